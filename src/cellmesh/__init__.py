@@ -1,0 +1,1 @@
+"""A simulated LoRa mesh of replicated cells."""

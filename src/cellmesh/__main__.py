@@ -1,0 +1,3 @@
+from cellmesh.cli.main import main
+
+main()

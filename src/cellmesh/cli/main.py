@@ -1,0 +1,60 @@
+"""The entry point. Subcommands are imported on demand, so client commands start quickly."""
+
+import importlib
+from typing import Any
+
+import click
+
+from cellmesh.errors import InputError
+
+INPUT_ERROR_EXIT_STATUS = 2
+
+# Subcommand name -> module in this package that defines `<name>_command`.
+COMMAND_MODULES = {
+    "run": "run",
+    "check": "check",
+    "report": "report",
+    "compare": "compare",
+    "capacity": "capacity",
+    "coverage": "coverage",
+    "generate": "generate",
+    "soak": "soak",
+    "host": "host",
+    "up": "up",
+    "nodes": "client",
+    "send": "client",
+    "inbox": "client",
+    "set": "client",
+    "watch": "client",
+    "stop": "drills",
+    "kill": "drills",
+    "start": "drills",
+    "partition": "drills",
+    "heal": "drills",
+    "gateway": "gateway",
+}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMAND_MODULES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMAND_MODULES:
+            return None
+        module = importlib.import_module(f"cellmesh.cli.{COMMAND_MODULES[cmd_name]}")
+        command: click.Command = getattr(module, f"{cmd_name}_command")
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except InputError as error:
+            click.echo(f"error: {error}", err=True)
+            ctx.exit(INPUT_ERROR_EXIT_STATUS)
+
+
+@click.group(cls=LazyGroup)
+@click.version_option(package_name="cellmesh")
+def main() -> None:
+    """Simulate and operate a LoRa mesh of replicated cells."""

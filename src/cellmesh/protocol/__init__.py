@@ -1,0 +1,1 @@
+"""The sans-I/O node: it takes frames, writes and time, and returns effects."""

@@ -1,0 +1,142 @@
+"""What a node asks its host to persist, report and transmit."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+from cellmesh.protocol.values import CellCopy, MessageId
+
+
+class Purpose(StrEnum):
+    MESSAGES = "messages"
+    POSITIONS = "positions"
+    TELEMETRY = "telemetry"
+    LIVENESS = "liveness"
+    SUMMARIES = "summaries"
+    REPAIR = "repair"
+    SCHEDULING = "scheduling"
+    OVERHEAD = "overhead"
+
+
+@dataclass(frozen=True, slots=True)
+class Transmission:
+    payload: bytes
+    tx_power_dbm: int
+    purpose_sizes_bytes: Mapping[Purpose, int]  # Off-air; the sum is len(payload).
+
+
+@dataclass(frozen=True, slots=True)
+class StoreRecord:
+    """A key-value write. A `value` of None deletes the key.
+
+    `subject` names the message body or the node's own cell version that the record holds or
+    deletes. The host logs it in the history after the sync; it is not stored.
+    """
+
+    key: str
+    value: bytes | None
+    subject: MessageId | CellCopy | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SessionStarted:
+    """Emitted at boot, and again if the node opens a session with a higher epoch."""
+
+    epoch: int
+    session_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class CellStored:
+    """The node stored a version of its own cell: a client write, or a republished value.
+
+    `origin` is the version that a republished value was first written as.
+    """
+
+    copy: CellCopy
+    origin: CellCopy | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class CellAcknowledged:
+    """Another node holds this version. Earlier unacknowledged versions are superseded."""
+
+    copy: CellCopy
+
+
+@dataclass(frozen=True, slots=True)
+class MessageAcknowledged:
+    """Another node has synced this message of ours to its disk."""
+
+    message_id: MessageId
+
+
+@dataclass(frozen=True, slots=True)
+class ReceiptReceived:
+    """The recipient has this direct message of ours in its inbox."""
+
+    message_id: MessageId
+
+
+@dataclass(frozen=True, slots=True)
+class MessageDelivered:
+    """An inbox entry. A sender's own messages do not enter its inbox."""
+
+    message_id: MessageId
+    sender_name: str
+    recipient: str  # "#channel" or this node's name.
+    text: str
+
+
+@dataclass(frozen=True, slots=True)
+class GapNoticed:
+    """An inbox entry: this reader missed what was addressed to it in a range of one session."""
+
+    sender: int
+    sender_name: str
+    session_id: int
+    first_number: int
+    last_number: int  # Inclusive.
+
+
+@dataclass(frozen=True, slots=True)
+class OwnerGone:
+    """All the owner's cells are unreadable, each until it is in `Effects.shown_copies` again."""
+
+    owner: int
+
+
+@dataclass(frozen=True, slots=True)
+class ShutdownCompleted:
+    """The host may now stop the node."""
+
+
+Event = (
+    SessionStarted
+    | CellStored
+    | CellAcknowledged
+    | MessageAcknowledged
+    | ReceiptReceived
+    | MessageDelivered
+    | GapNoticed
+    | OwnerGone
+    | ShutdownCompleted
+)
+
+
+@dataclass(slots=True)
+class Effects:
+    """The host applies these in order.
+
+    1. It syncs `records`, and the inbox entries among `events`, in one transaction. The node
+       gets no input meanwhile. If the sync fails, the host discards the rest and stops the node.
+    2. It reports `held_copies`, `shown_copies` and then `events`.
+    3. It starts `transmission` or carrier sense. A node requests neither while one is running.
+    """
+
+    records: list[StoreRecord] = field(default_factory=list)
+    held_copies: list[CellCopy] = field(default_factory=list)  # Held, but not yet readable.
+    shown_copies: list[CellCopy] = field(default_factory=list)  # Other owners', now readable.
+    events: list[Event] = field(default_factory=list)
+    transmission: Transmission | None = None
+    sense_carrier: bool = False

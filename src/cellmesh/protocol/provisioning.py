@@ -1,0 +1,109 @@
+"""What a node is given before its first boot. A disk wipe does not remove it."""
+
+import random
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from enum import StrEnum
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+ADDRESS_BITS = 10
+MAX_NODE_COUNT = 1 << ADDRESS_BITS
+KEY_SIZE_BYTES = 32
+
+
+class NodeKind(StrEnum):
+    HANDHELD = "handheld"
+    VEHICLE = "vehicle"
+    REPEATER = "repeater"
+
+
+@dataclass(frozen=True, slots=True)
+class RadioSettings:
+    """The modem setting that all nodes share."""
+
+    airtime_us: tuple[int, ...]  # Indexed by payload size, 0 to 255 bytes.
+    symbol_us: int
+    sensitivity_dbm: float
+    turnaround_us: int  # From a transmit request to the first symbol, and from the last to receive.
+    carrier_sense_us: int
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    """One node's public identity."""
+
+    address: int
+    name: str
+    kind: NodeKind
+    channels: tuple[str, ...]
+    public_key: bytes
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Network:
+    """The provisioning that is equal on all nodes. It hashes by identity."""
+
+    key: bytes
+    radio: RadioSettings
+    reference_latitude: float
+    reference_longitude: float
+    position_tolerance_m: float
+    roster: Mapping[int, Member]  # By address. Walk-in radios are absent.
+
+
+@dataclass(frozen=True, slots=True)
+class Provisioning:
+    network: Network
+    member: Member
+    private_key: bytes
+    max_tx_power_dbm: int
+
+
+@dataclass(frozen=True, slots=True)
+class Enrolment:
+    """The operator's description of a node that is to be provisioned."""
+
+    name: str
+    kind: NodeKind
+    channels: tuple[str, ...]
+    on_roster: bool
+    max_tx_power_dbm: int
+
+
+def provision_network(
+    enrolments: Sequence[Enrolment],
+    radio: RadioSettings,
+    reference_latitude: float,
+    reference_longitude: float,
+    position_tolerance_m: float,
+    rng: random.Random,
+) -> list[Provisioning]:
+    """Draw all keys from `rng`. A node's address is its index in `enrolments`."""
+    if len(enrolments) > MAX_NODE_COUNT:
+        raise ValueError(f"node_count={len(enrolments)} exceeds max_node_count={MAX_NODE_COUNT}")
+    private_keys = [rng.randbytes(KEY_SIZE_BYTES) for _ in enrolments]
+    members = [
+        Member(
+            address,
+            enrolment.name,
+            enrolment.kind,
+            enrolment.channels,
+            X25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw(),
+        )
+        for address, (enrolment, private_key) in enumerate(
+            zip(enrolments, private_keys, strict=True)
+        )
+    ]
+    network = Network(
+        rng.randbytes(KEY_SIZE_BYTES),
+        radio,
+        reference_latitude,
+        reference_longitude,
+        position_tolerance_m,
+        {member.address: member for member in members if enrolments[member.address].on_roster},
+    )
+    return [
+        Provisioning(network, member, private_key, enrolment.max_tx_power_dbm)
+        for member, private_key, enrolment in zip(members, private_keys, enrolments, strict=True)
+    ]
