@@ -1,0 +1,1 @@
+"""Scenario files: the data model, validation, the generator and the bundled examples."""

@@ -1,0 +1,159 @@
+"""A validated scenario in memory. Nodes are referred to by index: their row in `nodes.csv`.
+
+Times are seconds, as in the files. `to_microseconds` converts them to simulated time.
+"""
+
+import math
+from dataclasses import dataclass, replace
+from enum import StrEnum
+from functools import cached_property
+from typing import NamedTuple
+
+FINAL_QUIET_S = 300
+BOOT_WINDOW_S = 60
+SHUTDOWN_TIMEOUT_S = 30
+BROADCAST_CHANNEL = "#all"
+
+
+def to_microseconds(time_s: float) -> int:
+    return round(time_s * 1_000_000)
+
+
+class NodeKind(StrEnum):
+    HANDHELD = "handheld"
+    VEHICLE = "vehicle"
+    REPEATER = "repeater"
+
+
+class Action(StrEnum):
+    CRASH = "crash"
+    SHUTDOWN = "shutdown"
+    START = "start"
+    PAUSE = "pause"
+    RESUME = "resume"
+    WIPE = "wipe"
+    SNAPSHOT = "snapshot"
+    RESTORE = "restore"
+    PARTITION = "partition"
+    HEAL = "heal"
+    CLOCK_STEP = "clock_step"
+    CLOCK_UNSET = "clock_unset"
+    LOSS = "loss"
+    STATUS = "status"
+    QUIET = "quiet"
+    ACTIVE = "active"
+
+
+@dataclass(frozen=True, slots=True)
+class RadioConfig:
+    frequency_mhz: float = 915
+    spreading_factor: int = 11
+    bandwidth_khz: float = 250
+    coding_rate: int = 5  # The denominator of 4/5 to 4/8.
+    preamble_symbols: int = 8
+    sensitivity_dbm: float = -131.5
+
+
+@dataclass(frozen=True, slots=True)
+class ChannelConfig:
+    shadowing_db: float = 6
+    fading_db: float = 3
+    capture_db: float = 6
+    loss_probability: float = 0.05
+    carrier_sense_miss_probability: float = 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class WorkloadConfig:
+    position_period_s: float = 30
+    telemetry_period_s: float = 120
+    gps_noise_m: float = 3
+    position_tolerance_m: float = 20
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    """The content of `scenario.toml`."""
+
+    seed: int = 1
+    warmup_s: float = 900
+    duration_s: float = 4500
+    radio: RadioConfig = RadioConfig()
+    channel: ChannelConfig = ChannelConfig()
+    workload: WorkloadConfig = WorkloadConfig()
+
+    @property
+    def end_s(self) -> float:
+        return self.duration_s + FINAL_QUIET_S
+
+
+class Waypoint(NamedTuple):
+    time_s: float
+    latitude: float
+    longitude: float
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    name: str
+    kind: NodeKind
+    latitude: float
+    longitude: float
+    antenna_height_m: float
+    tx_power_dbm: int
+    channels: tuple[str, ...]
+    on_roster: bool = True
+    track: tuple[Waypoint, ...] = ()  # Times increase strictly. Empty for a stationary node.
+
+
+@dataclass(frozen=True, slots=True)
+class Message:
+    time_s: float
+    sender: int
+    recipient: str  # "#channel" or a node name.
+    text: str
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    time_s: float
+    action: Action
+    nodes: tuple[int, ...] = ()
+    value: float | str | None = None  # A float for `clock_step` and `loss`, text for `status`.
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`messages` and `events` are sorted by time; equal times keep their file order."""
+
+    name: str
+    settings: Settings
+    nodes: tuple[Node, ...]
+    messages: tuple[Message, ...] = ()
+    events: tuple[Event, ...] = ()
+
+    @cached_property
+    def node_index_by_name(self) -> dict[str, int]:
+        return {node.name: index for index, node in enumerate(self.nodes)}
+
+    @cached_property
+    def reference_point(self) -> tuple[float, float]:
+        """The (latitude, longitude) of the centre of the nodes, also across the antimeridian."""
+        longitudes = [math.radians(node.longitude) for node in self.nodes]
+        longitude = math.atan2(
+            math.fsum(map(math.sin, longitudes)), math.fsum(map(math.cos, longitudes))
+        )
+        latitude = math.fsum(node.latitude for node in self.nodes) / len(self.nodes)
+        return round(latitude, 4), round(math.degrees(longitude), 4)
+
+    @cached_property
+    def initially_stopped_nodes(self) -> frozenset[int]:
+        """The nodes whose first event is `start`. All others boot in the first 60 s."""
+        first_actions: dict[int, Action] = {}
+        for event in self.events:
+            for index in event.nodes:
+                first_actions.setdefault(index, event.action)
+        return frozenset(index for index, action in first_actions.items() if action is Action.START)
+
+    def replace_seed(self, seed: int) -> "Scenario":
+        return replace(self, settings=replace(self.settings, seed=seed))
