@@ -1,0 +1,1 @@
+"""The durable store of a node: SQLite, or a simulated disk."""

@@ -1,0 +1,234 @@
+"""A node's disk as a SQLite database.
+
+The database and its write-ahead log have a directory to themselves, so that one atomic rename
+sets both aside. SQLite has no page checksums, so each row carries a CRC-32.
+"""
+
+import contextlib
+import itertools
+import logging
+import shutil
+import sqlite3
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.protocol.effects import GapNoticed, MessageDelivered
+from cellmesh.storage.files import PRIVATE_FILE_MODE, create_private_directory, sync_directory
+from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
+
+FORMAT_VERSION = 1
+DATABASE_NAME = "store.sqlite3"
+LOCK_TIMEOUT_S = 5.0
+
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER) WITHOUT ROWID;
+CREATE TABLE inbox (cursor INTEGER PRIMARY KEY, entry BLOB, checksum INTEGER);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_LOCK_ERROR_CODES = {sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED}
+# SQLITE_ERROR is the result of a damaged header or schema, such as a missing table.
+_CORRUPTION_ERROR_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR}
+_PRIMARY_ERROR_CODE_MASK = 0xFF
+
+_logger = logging.getLogger(__name__)
+
+
+class _InboxRow(msgspec.Struct, omit_defaults=True):
+    wall_clock_s: float
+    message: MessageDelivered | None = None
+    gap: GapNoticed | None = None
+
+
+class _UnusableDatabaseError(StoreError):
+    def __init__(self, reason: str, detail: object) -> None:
+        super().__init__(f"the database is {reason}: {detail}")
+        self.reason = reason
+
+
+class SqliteStore(Store):
+    """A store in `directory`. Its snapshot and set-aside databases are siblings of `directory`.
+
+    A database that is corrupt, or still locked by another process after `lock_timeout_s`, is
+    renamed to `<directory>.corrupt-N` or `<directory>.locked-N`, and the node boots empty.
+    """
+
+    def __init__(self, directory: Path, lock_timeout_s: float = LOCK_TIMEOUT_S) -> None:
+        super().__init__()
+        self._directory = directory
+        self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
+        self._lock_timeout_s = lock_timeout_s
+        self._connection: sqlite3.Connection | None = None
+
+    def open(self) -> dict[str, bytes]:
+        try:
+            return self._load_records()
+        except _UnusableDatabaseError as error:
+            self._set_aside(error)
+            return self._load_records()
+
+    def close(self) -> None:
+        super().close()
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def read_inbox(self, after_cursor: int, max_entry_count: int) -> list[InboxEntry]:
+        entries = []
+        with self._translate_errors():
+            for cursor, payload, checksum in self._get_connection().execute(
+                "SELECT cursor, entry, checksum FROM inbox WHERE cursor > ? ORDER BY 1 LIMIT ?",
+                (after_cursor, max_entry_count),
+            ):
+                _verify_checksum(b"", payload, checksum)
+                row = msgspec.json.decode(payload, type=_InboxRow)
+                event = row.message or row.gap
+                assert event is not None
+                entries.append(InboxEntry(cursor, row.wall_clock_s, event))
+        return entries
+
+    def get_inbox_size(self) -> int:
+        with self._translate_errors():
+            (cursor,) = self._get_connection().execute("SELECT max(cursor) FROM inbox").fetchone()
+        return cursor or 0
+
+    def wipe(self) -> None:
+        with self._translate_errors():
+            if self._directory.exists():
+                shutil.rmtree(self._directory)
+
+    def snapshot(self) -> None:
+        with self._translate_errors(), contextlib.ExitStack() as stack:
+            if self._connection is None:
+                self.open()
+                stack.callback(self.close)
+            path = _create_database_file(self._snapshot_directory)
+            target = stack.enter_context(contextlib.closing(sqlite3.connect(path)))
+            self._get_connection().backup(target)
+
+    def restore(self) -> None:
+        if not self._snapshot_directory.exists():
+            raise StoreError(f"{self._directory} has no snapshot")
+        self.wipe()
+        with self._translate_errors():
+            shutil.copytree(self._snapshot_directory, self._directory)
+
+    def _commit(
+        self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
+    ) -> None:
+        with self._translate_errors(), self._get_connection() as connection:
+            for key, value in records.items():
+                if value is None:
+                    connection.execute("DELETE FROM records WHERE key = ?", (key,))
+                else:
+                    connection.execute(
+                        "REPLACE INTO records VALUES (?, ?, ?)",
+                        (key, value, _compute_checksum(key.encode(), value)),
+                    )
+            for wall_clock_s, event in inbox:
+                payload = msgspec.json.encode(
+                    _InboxRow(wall_clock_s, message=event)
+                    if isinstance(event, MessageDelivered)
+                    else _InboxRow(wall_clock_s, gap=event)
+                )
+                connection.execute(
+                    "INSERT INTO inbox (entry, checksum) VALUES (?, ?)",
+                    (payload, _compute_checksum(b"", payload)),
+                )
+
+    def _get_connection(self) -> sqlite3.Connection:
+        if self._connection is None:
+            raise StoreError(f"{self._directory} is not open")
+        return self._connection
+
+    def _load_records(self) -> dict[str, bytes]:
+        try:
+            with self._translate_errors():
+                self._connection = connection = sqlite3.connect(
+                    _create_database_file(self._directory), timeout=self._lock_timeout_s
+                )
+                connection.text_factory = bytes  # Checksums are verified before decoding.
+                self._prepare_database(connection)
+                for payload, checksum in connection.execute("SELECT entry, checksum FROM inbox"):
+                    _verify_checksum(b"", payload, checksum)
+                records = {}
+                for key, value, checksum in connection.execute(
+                    "SELECT key, value, checksum FROM records ORDER BY key"
+                ):
+                    _verify_checksum(key, value, checksum)
+                    records[key.decode()] = value
+                return records
+        except StoreError:
+            self.close()
+            raise
+
+    def _prepare_database(self, connection: sqlite3.Connection) -> None:
+        # The exclusive lock keeps other processes out for as long as the node runs.
+        connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise StoreError(
+                f"{self._directory} has format_version={version}; "
+                f"this program supports format_version={FORMAT_VERSION}"
+            )
+        connection.execute("PRAGMA journal_mode = WAL")
+        connection.execute("PRAGMA synchronous = FULL")
+        connection.execute("PRAGMA fullfsync = ON")  # On macOS, fsync omits the drive's cache.
+        # The default of 1,000 pages would cost 4 GB of logs for 1,000 nodes.
+        connection.execute("PRAGMA wal_autocheckpoint = 64")
+        if version == 0:
+            connection.executescript(_SCHEMA)
+        (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+        if result != b"ok":
+            raise _UnusableDatabaseError("corrupt", result.decode(errors="replace"))
+
+    def _set_aside(self, error: _UnusableDatabaseError) -> None:
+        candidates = (
+            self._directory.with_name(f"{self._directory.name}.{error.reason}-{index}")
+            for index in itertools.count(1)
+        )
+        destination = next(path for path in candidates if not path.exists())
+        with self._translate_errors():
+            self._directory.rename(destination)
+            sync_directory(destination.parent)
+        _logger.warning("%s; it was moved to %s and the node boots empty", error, destination)
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except UnicodeDecodeError as error:  # SQLite's message quotes a damaged schema.
+            raise _UnusableDatabaseError("corrupt", "malformed schema") from error
+        except (sqlite3.Error, OSError) as error:
+            code = getattr(error, "sqlite_errorcode", 0) & _PRIMARY_ERROR_CODE_MASK
+            if code in _LOCK_ERROR_CODES:
+                raise _UnusableDatabaseError("locked", error) from error
+            if code in _CORRUPTION_ERROR_CODES:
+                raise _UnusableDatabaseError("corrupt", error) from error
+            raise StoreError(f"{self._directory}: {error}") from error
+
+
+def _create_database_file(directory: Path) -> Path:
+    """SQLite gives the write-ahead log the mode of the database file."""
+    create_private_directory(directory)
+    path = directory / DATABASE_NAME
+    if not path.exists():
+        path.touch(PRIVATE_FILE_MODE)
+    return path
+
+
+def _compute_checksum(key: bytes, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key))
+
+
+def _verify_checksum(key: object, value: object, checksum: object) -> None:
+    if not (
+        isinstance(key, bytes)
+        and isinstance(value, bytes)
+        and _compute_checksum(key, value) == checksum
+    ):
+        raise _UnusableDatabaseError("corrupt", "a row does not match its checksum")

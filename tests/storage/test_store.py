@@ -1,0 +1,166 @@
+import contextlib
+import resource
+import sqlite3
+import stat
+import subprocess
+import sys
+
+import pytest
+
+from cellmesh.protocol.effects import GapNoticed, MessageDelivered, StoreRecord
+from cellmesh.protocol.values import MessageId
+from cellmesh.storage.simulated import SimulatedStore
+from cellmesh.storage.sqlite import DATABASE_NAME, SqliteStore
+from cellmesh.storage.store import InboxEntry, StoreError
+
+MESSAGE = MessageDelivered(MessageId(3, 0xFFFFFFFF, 1), "ana", "#all", "Évacuez \x00 now")
+GAP = GapNoticed(3, "ana", 7, 2, 40)
+
+
+@pytest.fixture(params=["sqlite", "simulated"])
+def store(request, tmp_path):
+    store = SqliteStore(tmp_path / "store") if request.param == "sqlite" else SimulatedStore()
+    assert store.open() == {}
+    yield store
+    store.close()
+
+
+def commit_value(store, key, value, inbox_events=()):
+    store.write([StoreRecord(key, value)], inbox_events, 12.5)
+    store.sync()
+
+
+def reopen_store(store):
+    store.close()
+    return store.open()
+
+
+def create_database(tmp_path):
+    store = SqliteStore(tmp_path / "store", lock_timeout_s=0.05)
+    store.open()
+    commit_value(store, "key", b"original value", [MESSAGE])
+    store.close()
+    return store, tmp_path / "store" / DATABASE_NAME
+
+
+def test_synced_records_are_loaded_in_key_order(store):
+    for key, value in [("b", b"1"), ("a", b""), ("c", b"3"), ("b", b"2"), ("c", None)]:
+        commit_value(store, key, value)
+    assert list(reopen_store(store).items()) == [("a", b""), ("b", b"2")]
+
+
+def test_unsynced_writes_are_lost(store):
+    store.write([StoreRecord("key", b"1")], [MESSAGE])
+    assert reopen_store(store) == {}
+    store.sync()
+    assert store.get_inbox_size() == 0
+
+
+def test_inbox_is_read_from_cursor(store):
+    commit_value(store, "key", b"1", [MESSAGE, GAP, MESSAGE])
+    reopen_store(store)
+    assert store.get_inbox_size() == 3
+    assert store.read_inbox(0, 2) == [InboxEntry(1, 12.5, MESSAGE), InboxEntry(2, 12.5, GAP)]
+    assert store.read_inbox(2, 10) == [InboxEntry(3, 12.5, MESSAGE)]
+
+
+@pytest.mark.parametrize("is_open", [True, False])
+def test_snapshot_survives_wipe(store, is_open):
+    store.snapshot()
+    commit_value(store, "key", b"old", [MESSAGE])
+    if not is_open:
+        store.close()
+    store.snapshot()
+    reopen_store(store)
+    commit_value(store, "key", b"new", [GAP])
+    store.close()
+    store.wipe()
+    assert (store.open(), store.get_inbox_size()) == ({}, 0)
+    store.close()
+    store.restore()
+    assert (store.open(), store.get_inbox_size()) == ({"key": b"old"}, 1)
+
+
+def test_restore_without_snapshot_changes_nothing(store):
+    commit_value(store, "key", b"1")
+    store.close()
+    with pytest.raises(StoreError, match="no snapshot"):
+        store.restore()
+    assert store.open() == {"key": b"1"}
+
+
+def test_full_simulated_disk_commits_nothing():
+    store = SimulatedStore()
+    store.is_full = True
+    with pytest.raises(StoreError, match="full"):
+        commit_value(store, "key", b"1", [MESSAGE])
+    assert (store.open(), store.get_inbox_size()) == ({}, 0)
+
+
+def test_failed_sqlite_commit_changes_nothing(tmp_path):
+    store, _ = create_database(tmp_path)
+    store.open()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1_000_000, limits[1]))
+    try:
+        with pytest.raises(StoreError):
+            commit_value(store, "key", bytes(1_500_000), [GAP])
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (reopen_store(store), store.get_inbox_size()) == ({"key": b"original value"}, 1)
+
+
+@pytest.mark.parametrize(
+    "corrupt_contents",
+    [
+        lambda contents: b"not a database" * 400,
+        lambda contents: contents[:5000],
+        lambda contents: contents.replace(b"original", b"modified"),
+        lambda contents: contents.replace(b"vacuez", b"vacuer"),
+        lambda contents: contents.replace(b"CREATE TABLE", b"CREATE \xff\xfeBLE"),
+    ],
+)
+def test_corrupt_database_is_set_aside(tmp_path, caplog, corrupt_contents):
+    for index in (1, 2):
+        store, path = create_database(tmp_path)
+        contents = corrupt_contents(path.read_bytes())
+        path.write_bytes(contents)
+        assert store.open() == {}
+        store.close()
+        assert (tmp_path / f"store.corrupt-{index}" / DATABASE_NAME).read_bytes() == contents
+        assert f"store.corrupt-{index}" in caplog.text
+
+
+def test_locked_database_is_set_aside(tmp_path):
+    store, path = create_database(tmp_path)
+    program = (
+        "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1]);"
+        "connection.execute('BEGIN EXCLUSIVE'); print(flush=True); sys.stdin.read();"
+        "connection.close()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", program, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        process.stdout.readline()
+        assert store.open() == {}
+        commit_value(store, "key", b"new")
+    assert path.with_name(f"{DATABASE_NAME}-wal").exists()
+    assert reopen_store(store) == {"key": b"new"}
+    assert SqliteStore(tmp_path / "store.locked-1").open() == {"key": b"original value"}
+
+
+def test_newer_format_is_refused_and_kept(tmp_path):
+    store, path = create_database(tmp_path)
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(StoreError, match="format_version=2"):
+        store.open()
+    assert [entry.name for entry in tmp_path.iterdir()] == ["store"]
+
+
+def test_database_files_are_private(tmp_path):
+    store, _ = create_database(tmp_path)
+    store.open()
+    commit_value(store, "key", b"1")
+    store.snapshot()
+    assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.rglob("*")} == {0o600, 0o700}
