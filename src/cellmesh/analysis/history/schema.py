@@ -1,0 +1,93 @@
+"""Names and constants of the history format. Node processes import this without Arrow."""
+
+import struct
+from enum import StrEnum
+
+FORMAT_VERSION = 1
+
+HISTORY_DIRECTORY_NAME = "history"
+SCENARIO_DIRECTORY_NAME = "scenario"
+PARTS_DIRECTORY_NAME = "parts"  # Inside the history directory, until the history is finalized.
+MANIFEST_FILE_NAME = "manifest.json"
+CHANNEL_PART_NAME = "channel"
+
+INJECTED_SENDER = -1  # The sender of a forged, altered or replayed frame.
+PURPOSES = (
+    "messages",
+    "positions",
+    "telemetry",
+    "liveness",
+    "summaries",
+    "repair",
+    "scheduling",
+    "overhead",
+)
+
+CELL_KIND_NAMES = ("identity", "position", "telemetry", "status")
+IDENTITY, POSITION, TELEMETRY, STATUS = range(len(CELL_KIND_NAMES))
+
+Copy = tuple[int, int, int, int, int, int | str]
+"""(owner, kind, epoch, session_id, sequence, value)"""
+
+MessageKey = tuple[int, int, int]
+"""(sender, session_id, number)"""
+
+# A `Copy` in a part. A text value is stored as -1 - its index in the chunk's text list.
+COPY_STRUCT = struct.Struct("<HBqIqq")
+CHUNK_HEADER_STRUCT = struct.Struct("<I")  # The size in bytes of the MessagePack body.
+
+
+class EventType(StrEnum):
+    BOOT = "boot"
+    CRASH = "crash"
+    SHUTDOWN = "shutdown"
+    STOP = "stop"
+    PAUSE = "pause"
+    RESUME = "resume"
+    WIPE = "wipe"
+    SNAPSHOT = "snapshot"
+    RESTORE = "restore"
+    SESSION_STARTED = "session_started"
+    CELL_WRITTEN = "cell_written"
+    CELL_WRITE_REFUSED = "cell_write_refused"
+    CELL_WRITE_SKIPPED = "cell_write_skipped"
+    CELL_STORED = "cell_stored"
+    CELL_SYNCED = "cell_synced"
+    CELL_EVICTED = "cell_evicted"
+    CELL_ACKNOWLEDGED = "cell_acknowledged"
+    MESSAGE_SENT = "message_sent"
+    MESSAGE_REFUSED = "message_refused"
+    MESSAGE_SKIPPED = "message_skipped"
+    MESSAGE_SYNCED = "message_synced"
+    MESSAGE_EVICTED = "message_evicted"
+    MESSAGE_ACKNOWLEDGED = "message_acknowledged"
+    RECEIPT_RECEIVED = "receipt_received"
+    MESSAGE_DELIVERED = "message_delivered"
+    GAP_NOTICED = "gap_noticed"
+    OWNER_GONE = "owner_gone"
+
+
+# The columns of events.parquet that each event type fills, in the order of the recorded tuple.
+# A `Copy` is recorded for each `*version_id` column.
+_MESSAGE_COLUMNS = ("owner", "session_id", "number")
+EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
+    **dict.fromkeys(EventType, ()),
+    EventType.SESSION_STARTED: ("epoch", "session_id"),
+    EventType.CELL_WRITTEN: ("version_id", "value", "text"),
+    EventType.CELL_WRITE_REFUSED: ("kind",),
+    EventType.CELL_WRITE_SKIPPED: ("kind",),
+    EventType.CELL_STORED: ("version_id", "origin_version_id"),
+    EventType.CELL_SYNCED: ("key", "version_id"),
+    EventType.CELL_EVICTED: ("key", "version_id"),
+    EventType.CELL_ACKNOWLEDGED: ("version_id",),
+    EventType.MESSAGE_SENT: (*_MESSAGE_COLUMNS, "recipient", "text"),
+    EventType.MESSAGE_REFUSED: ("recipient", "text"),
+    EventType.MESSAGE_SKIPPED: ("recipient", "text"),
+    EventType.MESSAGE_SYNCED: ("key", *_MESSAGE_COLUMNS),
+    EventType.MESSAGE_EVICTED: ("key", *_MESSAGE_COLUMNS),
+    EventType.MESSAGE_ACKNOWLEDGED: _MESSAGE_COLUMNS,
+    EventType.RECEIPT_RECEIVED: _MESSAGE_COLUMNS,
+    EventType.MESSAGE_DELIVERED: (*_MESSAGE_COLUMNS, "recipient", "text"),
+    EventType.GAP_NOTICED: (*_MESSAGE_COLUMNS, "last_number"),
+    EventType.OWNER_GONE: ("owner",),
+}
