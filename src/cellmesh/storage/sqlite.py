@@ -55,10 +55,15 @@ class SqliteStore(Store):
 
     A database that is corrupt, or still locked by another process after `lock_timeout_s`, is
     renamed to `<directory>.corrupt-N` or `<directory>.locked-N`, and the node boots empty.
+
+    `use_fsync=False` is for virtual time only, where a power loss is simulated by `close`.
     """
 
-    def __init__(self, directory: Path, lock_timeout_s: float = LOCK_TIMEOUT_S) -> None:
+    def __init__(
+        self, directory: Path, *, use_fsync: bool = True, lock_timeout_s: float = LOCK_TIMEOUT_S
+    ) -> None:
         super().__init__()
+        self._use_fsync = use_fsync
         self._directory = directory
         self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
         self._lock_timeout_s = lock_timeout_s
@@ -175,8 +180,8 @@ class SqliteStore(Store):
                 f"{self._directory} has format_version={version}; "
                 f"this program supports format_version={FORMAT_VERSION}"
             )
+        connection.execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         connection.execute("PRAGMA journal_mode = WAL")
-        connection.execute("PRAGMA synchronous = FULL")
         connection.execute("PRAGMA fullfsync = ON")  # On macOS, fsync omits the drive's cache.
         # The default of 1,000 pages would cost 4 GB of logs for 1,000 nodes.
         connection.execute("PRAGMA wal_autocheckpoint = 64")

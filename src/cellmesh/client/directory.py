@@ -1,0 +1,77 @@
+"""The layout of a data directory, and the part of it that clients read."""
+
+import contextlib
+import difflib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.errors import InputError
+
+FORMAT_VERSION = 1
+_MAX_SOCKET_PATH_SIZE_BYTES = 100  # sun_path holds 104 bytes on macOS and 108 on Linux.
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    format_version: int
+    mesh_id: str
+    scenario: str
+    protocol: str
+    node_names: tuple[str, ...]  # By address.
+
+    def get_address(self, name: str) -> int:
+        if name not in self.node_names:
+            suggestions = difflib.get_close_matches(name, self.node_names, 1)
+            hint = f"; did you mean {suggestions[0]!r}?" if suggestions else ""
+            raise InputError(f"the mesh has no node named {name!r}{hint}")
+        return self.node_names.index(name)
+
+
+class _VersionHeader(msgspec.Struct):
+    format_version: int
+
+
+class DataDirectory:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).absolute()
+        self.manifest_path = self.path / "mesh.json"
+        self.socket_directory = self.path / "sockets"
+        self.control_socket_path = self.socket_directory / "control.sock"
+
+    def get_node_socket_path(self, address: int) -> Path:
+        return self.socket_directory / f"{address}.sock"
+
+    def get_store_directory(self, address: int) -> Path:
+        return self.path / "nodes" / str(address)
+
+    def read_manifest(self) -> Manifest:
+        try:
+            contents = self.manifest_path.read_bytes()
+            version = msgspec.json.decode(contents, type=_VersionHeader).format_version
+            if version != FORMAT_VERSION:
+                raise InputError(
+                    f"{self.manifest_path} has format_version={version}; "
+                    f"this program supports format_version={FORMAT_VERSION}"
+                )
+            return msgspec.json.decode(contents, type=Manifest)
+        except FileNotFoundError as error:
+            raise InputError(
+                f"{self.path} holds no mesh; create one with `cellmesh up --data-directory`"
+            ) from error
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"cannot read {self.manifest_path}: {error}") from error
+
+
+@contextlib.contextmanager
+def shorten_socket_path(path: Path) -> Iterator[str]:
+    """Yield an address for `path` that fits in sun_path. A long one needs Linux's /proc."""
+    if len(os.fsencode(path)) <= _MAX_SOCKET_PATH_SIZE_BYTES:
+        yield str(path)
+        return
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        yield f"/proc/self/fd/{descriptor}/{path.name}"
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,34 @@
+"""A blocking client for the launcher: process states and drills."""
+
+import contextlib
+import os
+from collections.abc import Iterable
+from typing import cast
+
+from cellmesh.client.connection import Connection
+from cellmesh.client.directory import DataDirectory
+from cellmesh.client.model import MeshStatus
+from cellmesh.client.requests import ControlRequest, DrillAction, GetStatus, RunDrill
+
+
+class MeshClient:
+    def __init__(self, data_directory: str | os.PathLike[str], timeout_s: float = 120.0) -> None:
+        self._directory = DataDirectory(data_directory)
+        self._directory.read_manifest()
+        self._timeout_s = timeout_s
+
+    def get_status(self) -> MeshStatus:
+        return self._send_request(GetStatus())
+
+    def run_drill(self, action: DrillAction, node_names: Iterable[str] = ()) -> MeshStatus:
+        """Return once the action has taken effect. "heal" without nodes ends all partitions."""
+        return self._send_request(RunDrill(action, tuple(node_names)))
+
+    def _send_request(self, request: ControlRequest) -> MeshStatus:
+        connection = Connection(
+            self._directory.control_socket_path,
+            f"the mesh in {self._directory.path}",
+            self._timeout_s,
+        )
+        with contextlib.closing(connection):
+            return cast(MeshStatus, connection.send_request(request, MeshStatus))

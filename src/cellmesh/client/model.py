@@ -1,0 +1,133 @@
+"""The results and events of the node API.
+
+Ages are durations in mesh seconds, which pass `speed` times as fast as real seconds.
+Timestamps are real Unix times, read on the node's machine.
+"""
+
+from typing import Generic, Literal, TypeVar
+
+from msgspec import Struct
+
+API_VERSION = 1
+
+T = TypeVar("T")
+
+CellName = Literal["display_name", "position", "telemetry", "status"]
+CellState = Literal["pending", "acknowledged", "superseded"]
+MessageState = Literal["pending", "acknowledged", "delivered"]
+Topic = Literal["nodes", "inbox", "writes"]
+
+
+class Version(Struct, frozen=True):
+    epoch: int
+    session_id: int
+    sequence: int
+
+
+class Position(Struct, frozen=True):
+    latitude: float
+    longitude: float
+
+
+class Telemetry(Struct, frozen=True):
+    battery_percent: int
+    temperature_c: int
+
+
+class Cell(Struct, Generic[T], frozen=True):
+    value: T
+    version: Version
+    age_s: float | None  # An upper bound on the time since the write; None if unknown.
+
+
+class NodeView(Struct, frozen=True, tag="node"):
+    """One owner as the connected node sees it. A cell that is not readable is None."""
+
+    address: int
+    name: str
+    kind: str  # "handheld", "vehicle" or "repeater".
+    channels: tuple[str, ...]
+    state: str  # "alive", "catching_up" or "gone".
+    last_heard_s: float | None
+    display_name: Cell[str] | None
+    position: Cell[Position] | None
+    telemetry: Cell[Telemetry] | None
+    status: Cell[str] | None
+
+
+class NodeInfo(Struct, frozen=True):
+    """The connected node itself."""
+
+    api_version: int
+    address: int
+    name: str
+    kind: str
+    channels: tuple[str, ...]
+    protocol: str
+    speed: float
+    uptime_s: float
+    inbox_id: str  # Changes when the node boots with an empty disk, which restarts the cursors.
+    inbox_cursor: int  # Of the newest entry; 0 if the inbox is empty.
+    rejected_frame_count: int
+
+
+class CellWrite(Struct, frozen=True, tag="cell_write"):
+    """A version of one of the connected node's cells. `value` is what was stored."""
+
+    cell: CellName
+    value: str | dict[str, int | float]
+    version: Version
+    state: CellState
+
+
+class SentMessage(Struct, frozen=True, tag="sent_message"):
+    message_id: str
+    sent_at: float
+    recipient: str
+    text: str
+    state: MessageState
+
+
+class InboxMessage(Struct, frozen=True, tag="message"):
+    cursor: int
+    received_at: float
+    message_id: str
+    sender: str
+    sender_address: int
+    recipient: str  # "#channel" or the connected node's name.
+    text: str
+
+
+class InboxGap(Struct, frozen=True, tag="gap"):
+    """Whatever was addressed to this node in a range of one session's messages was missed."""
+
+    cursor: int
+    received_at: float
+    sender: str
+    sender_address: int
+    session_id: int
+    first_number: int
+    last_number: int  # Inclusive.
+
+
+InboxItem = InboxMessage | InboxGap
+Change = NodeView | InboxMessage | InboxGap | SentMessage | CellWrite
+
+
+class NodeProcess(Struct, frozen=True):
+    """One node as the launcher sees it."""
+
+    name: str
+    state: Literal["running", "stopped", "unreachable"]
+    pid: int | None
+    host: str | None  # None for the launcher's machine.
+    partition: int  # 0 is the main group.
+
+
+class MeshStatus(Struct, frozen=True):
+    scenario: str
+    protocol: str
+    speed: float
+    mesh_time_s: float
+    channel_pid: int | None
+    nodes: list[NodeProcess]

@@ -1,0 +1,192 @@
+"""A blocking client for one node."""
+
+import functools
+import math
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import Literal, Self, TypeVar, cast
+
+import msgspec
+
+from cellmesh.client import requests
+from cellmesh.client.connection import Connection, RequestRefusedError
+from cellmesh.client.directory import DataDirectory
+from cellmesh.client.model import (
+    CellState,
+    CellWrite,
+    Change,
+    InboxItem,
+    NodeInfo,
+    NodeView,
+    SentMessage,
+    Topic,
+)
+
+T = TypeVar("T")
+WriteT = TypeVar("WriteT", CellWrite, SentMessage)
+
+_CHANGE_DECODER = msgspec.json.Decoder(Change)
+
+
+class Subscription:
+    """A stream of changes. It raises `UnavailableError` when the node stops.
+
+    A slow reader gets the newest state of each node and write, and every inbox entry.
+    """
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def read_change(self, timeout_s: float | None = None) -> Change | None:
+        """Return the next change, or None at the timeout."""
+        line = self._connection.read_line(timeout_s)
+        return None if line is None else _CHANGE_DECODER.decode(line)
+
+    def __iter__(self) -> Iterator[Change]:
+        while change := self.read_change():
+            yield change
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
+class NodeClient:
+    """A connection to one running node. Threads may share it. It does not reconnect.
+
+    Each write returns once it is on the node's disk. All timeouts are real seconds.
+    """
+
+    def __init__(
+        self, data_directory: str | os.PathLike[str], node_name: str, timeout_s: float = 10.0
+    ) -> None:
+        directory = DataDirectory(data_directory)
+        path = directory.get_node_socket_path(directory.read_manifest().get_address(node_name))
+        self._connect = functools.partial(Connection, path, f"node {node_name!r}", timeout_s)
+        self._connection = self._connect()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def get_info(self) -> NodeInfo:
+        return self._send_request(requests.GetInfo(), NodeInfo)
+
+    def list_nodes(self) -> list[NodeView]:
+        """Return every known node, this one included, in address order."""
+        return self._send_request(requests.ListNodes(), list[NodeView])
+
+    def get_node(self, name: str) -> NodeView:
+        return self._send_request(requests.GetNode(name), NodeView)
+
+    def set_position(self, latitude: float, longitude: float) -> CellWrite:
+        """Also stops the periodic position writes, across restarts, until `release_cell`."""
+        if not (math.isfinite(latitude) and math.isfinite(longitude)):  # JSON has no NaN.
+            raise RequestRefusedError(f"{latitude=} and {longitude=} must be finite")
+        return self._send_request(requests.SetPosition(latitude, longitude), CellWrite)
+
+    def set_telemetry(self, battery_percent: int, temperature_c: int) -> CellWrite:
+        """Also stops the periodic telemetry writes, across restarts, until `release_cell`."""
+        return self._send_request(requests.SetTelemetry(battery_percent, temperature_c), CellWrite)
+
+    def set_status(self, text: str) -> CellWrite:
+        return self._send_request(requests.SetStatus(text), CellWrite)
+
+    def set_display_name(self, text: str) -> CellWrite:
+        return self._send_request(requests.SetDisplayName(text), CellWrite)
+
+    def release_cell(self, cell: Literal["position", "telemetry"]) -> None:
+        """Resume the periodic writes of `cell`."""
+        self._connection.send_request(requests.ReleaseCell(cell), None)
+
+    def get_cell_state(self, write: CellWrite) -> CellState:
+        request = requests.GetCellState(write.cell, write.version)
+        return cast(CellState, self._connection.send_request(request, CellState))
+
+    def wait_for_cell(self, write: CellWrite, timeout_s: float | None) -> CellWrite:
+        """Return `write` once it is acknowledged or superseded, or as pending at the timeout."""
+        return self._wait_for_write(
+            lambda: msgspec.structs.replace(write, state=self.get_cell_state(write)),
+            ("acknowledged", "superseded"),
+            timeout_s,
+        )
+
+    def send_message(self, recipient: str, text: str) -> SentMessage:
+        """`recipient` is "#channel" or a node's provisioned name."""
+        return self._send_request(requests.SendMessage(recipient, text), SentMessage)
+
+    def get_sent_message(self, message_id: str) -> SentMessage:
+        return self._send_request(requests.GetSentMessage(message_id), SentMessage)
+
+    def list_sent_messages(self) -> list[SentMessage]:
+        """Return this node's last 1,000 messages, oldest first. They survive restarts."""
+        return self._send_request(requests.ListSentMessages(), list[SentMessage])
+
+    def wait_for_message(
+        self,
+        message_id: str,
+        state: Literal["acknowledged", "delivered"],
+        timeout_s: float | None,
+    ) -> SentMessage:
+        """Return the message once it reaches `state`, or in its earlier state at the timeout.
+
+        Only a direct message becomes delivered.
+        """
+        return self._wait_for_write(
+            lambda: self.get_sent_message(message_id), (state, "delivered"), timeout_s
+        )
+
+    def read_inbox(self, after_cursor: int = 0) -> list[InboxItem]:
+        """Return all entries whose cursor exceeds `after_cursor`, oldest first."""
+        items: list[InboxItem] = []
+        while True:
+            page = self._send_request(requests.ReadInbox(after_cursor), list[InboxItem])
+            items += page
+            if len(page) < requests.MAX_INBOX_PAGE_SIZE:
+                return items
+            after_cursor = page[-1].cursor
+
+    def subscribe(
+        self,
+        topics: Iterable[Topic] = ("nodes", "inbox", "writes"),
+        after_cursor: int | None = None,
+    ) -> Subscription:
+        """Open a second connection that streams every change after this call returns.
+
+        "nodes" gives a `NodeView` when an owner's cells or state change. "inbox" gives each
+        entry after `after_cursor`, by default only new ones. "writes" gives a `SentMessage` or
+        `CellWrite` for each write of this node and each change of its state.
+        """
+        connection = self._connect()
+        try:
+            connection.send_request(requests.Subscribe(tuple(topics), after_cursor), None)
+        except BaseException:
+            connection.close()
+            raise
+        return Subscription(connection)
+
+    def _wait_for_write(
+        self, get_write: Callable[[], WriteT], states: Iterable[str], timeout_s: float | None
+    ) -> WriteT:
+        deadline_s = None if timeout_s is None else time.monotonic() + timeout_s
+        with self.subscribe(["writes"]) as subscription:
+            while (write := get_write()).state not in states:
+                remaining_s = None if deadline_s is None else deadline_s - time.monotonic()
+                if remaining_s is not None and remaining_s <= 0:
+                    break
+                subscription.read_change(remaining_s)
+        return write
+
+    def _send_request(self, request: requests.NodeRequest, result_type: type[T]) -> T:
+        return cast(T, self._connection.send_request(request, result_type))

@@ -1,0 +1,122 @@
+"""The requests of the node API and of the launcher's control socket, and their envelope."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Raw, Struct
+
+from cellmesh.client.model import CellName, Topic, Version
+
+MAX_REQUEST_SIZE_BYTES = 256 * 1024
+MAX_INBOX_PAGE_SIZE = 1000
+
+Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
+
+
+class Request(Struct, tag_field="method", forbid_unknown_fields=True):
+    pass
+
+
+class GetInfo(Request, tag="get_info"):
+    pass
+
+
+class ListNodes(Request, tag="list_nodes"):
+    pass
+
+
+class GetNode(Request, tag="get_node"):
+    name: str
+
+
+class SetPosition(Request, tag="set_position"):
+    latitude: float
+    longitude: float
+
+
+class SetTelemetry(Request, tag="set_telemetry"):
+    battery_percent: int
+    temperature_c: int
+
+
+class SetStatus(Request, tag="set_status"):
+    text: str
+
+
+class SetDisplayName(Request, tag="set_display_name"):
+    text: str
+
+
+class ReleaseCell(Request, tag="release_cell"):
+    cell: Literal["position", "telemetry"]
+
+
+class GetCellState(Request, tag="get_cell_state"):
+    cell: CellName
+    version: Version
+
+
+class SendMessage(Request, tag="send_message"):
+    recipient: str
+    text: str
+
+
+class GetSentMessage(Request, tag="get_sent_message"):
+    message_id: str
+
+
+class ListSentMessages(Request, tag="list_sent_messages"):
+    pass
+
+
+class ReadInbox(Request, tag="read_inbox"):
+    after_cursor: Cursor = 0
+    limit: Annotated[int, Meta(ge=1, le=MAX_INBOX_PAGE_SIZE)] = MAX_INBOX_PAGE_SIZE
+
+
+class Subscribe(Request, tag="subscribe"):
+    topics: tuple[Topic, ...] = ("nodes", "inbox", "writes")
+    after_cursor: Cursor | None = None
+
+
+NodeRequest = (
+    GetInfo
+    | ListNodes
+    | GetNode
+    | SetPosition
+    | SetTelemetry
+    | SetStatus
+    | SetDisplayName
+    | ReleaseCell
+    | GetCellState
+    | SendMessage
+    | GetSentMessage
+    | ListSentMessages
+    | ReadInbox
+    | Subscribe
+)
+
+DrillAction = Literal["stop", "kill", "start", "partition", "heal"]
+
+
+class GetStatus(Request, tag="get_status"):
+    pass
+
+
+class RunDrill(Request, tag="run_drill"):
+    action: DrillAction
+    nodes: tuple[str, ...] = ()
+
+
+ControlRequest = GetStatus | RunDrill
+
+
+class Error(Struct):
+    code: Literal["invalid_request", "refused", "unavailable"]
+    message: str
+
+
+class Response(Struct, omit_defaults=True):
+    """Exactly one field is present."""
+
+    result: Raw = Raw()
+    error: Error | None = None
