@@ -1,0 +1,1 @@
+"""The radio channel: airtime, mobility, propagation and reception. It never reads a payload."""
