@@ -1,0 +1,1 @@
+"""Hosting a node: its clocks, disk, radio and clients."""

@@ -1,0 +1,43 @@
+"""Translation of a node's effects into history records."""
+
+from typing import assert_never
+
+from cellmesh.analysis.history.recorder import NodeRecorder
+from cellmesh.protocol.effects import (
+    CellAcknowledged,
+    CellStored,
+    Event,
+    GapNoticed,
+    MessageAcknowledged,
+    MessageDelivered,
+    OwnerGone,
+    ReceiptReceived,
+    SessionStarted,
+    ShutdownCompleted,
+)
+
+
+def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
+    match event:
+        case CellStored():
+            recorder.record_cell_store(time_us, event.copy, event.origin)
+        case CellAcknowledged():
+            recorder.record_cell_acknowledgement(time_us, event.copy)
+        case MessageDelivered():
+            recorder.record_delivery(time_us, event.message_id, event.recipient, event.text)
+        case MessageAcknowledged():
+            recorder.record_message_acknowledgement(time_us, event.message_id)
+        case ReceiptReceived():
+            recorder.record_receipt(time_us, event.message_id)
+        case GapNoticed():
+            recorder.record_gap_notice(
+                time_us, event.sender, event.session_id, event.first_number, event.last_number
+            )
+        case OwnerGone():
+            recorder.record_owner_gone(time_us, event.owner)
+        case SessionStarted():
+            recorder.record_session_start(time_us, event.epoch, event.session_id)
+        case ShutdownCompleted():
+            pass  # The host records the stop.
+        case _:
+            assert_never(event)

@@ -1,0 +1,34 @@
+"""Client writes as values, so that a host can queue them and a socket can carry them."""
+
+import msgspec
+
+
+class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class PositionWrite(_Write, frozen=True):
+    latitude: float
+    longitude: float
+
+
+class TelemetryWrite(_Write, frozen=True):
+    battery_percent: int
+    temperature_c: int
+
+
+class StatusWrite(_Write, frozen=True):
+    text: str
+
+
+class DisplayNameWrite(_Write, frozen=True):
+    text: str
+
+
+class MessageSend(_Write, frozen=True):
+    recipient: str  # "#channel" or a node's name.
+    text: str
+
+
+CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite
+Write = CellWrite | MessageSend

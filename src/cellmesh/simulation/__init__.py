@@ -1,0 +1,1 @@
+"""Running a scenario in virtual time, in one process or with a process for each node."""
