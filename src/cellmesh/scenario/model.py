@@ -4,6 +4,7 @@ Times are seconds, as in the files. `to_microseconds` converts them to simulated
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from enum import StrEnum
 from functools import cached_property
@@ -23,6 +24,10 @@ class NodeKind(StrEnum):
     HANDHELD = "handheld"
     VEHICLE = "vehicle"
     REPEATER = "repeater"
+
+
+DEFAULT_ANTENNA_HEIGHTS_M = {NodeKind.HANDHELD: 1.5, NodeKind.VEHICLE: 2.5, NodeKind.REPEATER: 15.0}
+DEFAULT_TX_POWERS_DBM = {NodeKind.HANDHELD: 22, NodeKind.VEHICLE: 22, NodeKind.REPEATER: 27}
 
 
 class Action(StrEnum):
@@ -106,6 +111,16 @@ class Node:
     track: tuple[Waypoint, ...] = ()  # Times increase strictly. Empty for a stationary node.
 
 
+def compute_centre(nodes: Sequence[Node]) -> tuple[float, float]:
+    """Return the mean (latitude, longitude), which is also correct across the antimeridian."""
+    longitudes = [math.radians(node.longitude) for node in nodes]
+    longitude = math.atan2(
+        math.fsum(map(math.sin, longitudes)), math.fsum(map(math.cos, longitudes))
+    )
+    latitude = math.fsum(node.latitude for node in nodes) / len(nodes)
+    return round(latitude, 4), round(math.degrees(longitude), 4)
+
+
 @dataclass(frozen=True, slots=True)
 class Message:
     time_s: float
@@ -138,13 +153,7 @@ class Scenario:
 
     @cached_property
     def reference_point(self) -> tuple[float, float]:
-        """The (latitude, longitude) of the centre of the nodes, also across the antimeridian."""
-        longitudes = [math.radians(node.longitude) for node in self.nodes]
-        longitude = math.atan2(
-            math.fsum(map(math.sin, longitudes)), math.fsum(map(math.cos, longitudes))
-        )
-        latitude = math.fsum(node.latitude for node in self.nodes) / len(self.nodes)
-        return round(latitude, 4), round(math.degrees(longitude), 4)
+        return compute_centre(self.nodes)
 
     @cached_property
     def initially_stopped_nodes(self) -> frozenset[int]:

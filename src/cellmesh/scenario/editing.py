@@ -1,0 +1,56 @@
+"""Scenarios derived from another one."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.model import Action, Scenario
+from cellmesh.scenario.names import NodeLookup
+
+
+def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
+    """Remove nodes, their events, and the messages that lose their sender or every recipient.
+
+    The remaining nodes are renumbered.
+    """
+    lookup = NodeLookup(scenario.nodes)
+    removed_indexes = set()
+    for name in names:
+        index = lookup.find_index(name)
+        if index is None:
+            raise InputError(f"cannot remove {lookup.describe_unknown_name(name)}")
+        removed_indexes.add(index)
+    kept_indexes = [index for index in range(len(scenario.nodes)) if index not in removed_indexes]
+    if not kept_indexes:
+        raise InputError("cannot remove every node of the scenario")
+    new_indexes = {index: new_index for new_index, index in enumerate(kept_indexes)}
+    nodes = tuple(scenario.nodes[index] for index in kept_indexes)
+    recipients = {recipient for node in nodes for recipient in (node.name, *node.channels)}
+    messages = tuple(
+        replace(message, sender=new_indexes[message.sender])
+        for message in scenario.messages
+        if message.sender in new_indexes and message.recipient in recipients
+    )
+    events = []
+    for event in scenario.events:
+        event_nodes = tuple(new_indexes[index] for index in event.nodes if index in new_indexes)
+        if event_nodes or not event.nodes:  # A `heal` with an emptied list would heal everything.
+            events.append(replace(event, nodes=event_nodes))
+    return replace(scenario, nodes=nodes, messages=messages, events=tuple(events))
+
+
+def truncate_scenario(scenario: Scenario, duration_s: float) -> Scenario:
+    """Set `duration_s`, and drop the writes after it. Other events are kept.
+
+    An event after the end of the run never applies, but a late `start` keeps its node stopped.
+    """
+    return replace(
+        scenario,
+        settings=replace(scenario.settings, duration_s=duration_s),
+        messages=tuple(message for message in scenario.messages if message.time_s <= duration_s),
+        events=tuple(
+            event
+            for event in scenario.events
+            if event.time_s <= duration_s or event.action is not Action.STATUS
+        ),
+    )

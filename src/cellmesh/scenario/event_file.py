@@ -1,0 +1,81 @@
+"""Parsing of `events.csv`."""
+
+import csv
+from pathlib import Path
+
+from cellmesh.scenario import limits
+from cellmesh.scenario.lifecycle import InvalidTransitionError, NodeLifecycle, NodeState
+from cellmesh.scenario.model import Action, Event
+from cellmesh.scenario.names import NodeLookup, normalize_name
+from cellmesh.scenario.source import quote_value
+from cellmesh.scenario.table import Row, Schema, Table
+
+EVENT_SCHEMA = Schema(
+    columns=("time_s", "action", "nodes", "value"),
+    required_column_count=2,
+    numeric_columns=("time_s",),
+    max_row_count=limits.MAX_EVENT_COUNT,
+)
+ACTIONS = {action.value: action for action in Action}
+NETWORK_ACTIONS = frozenset({Action.LOSS, Action.QUIET, Action.ACTIVE})
+
+
+def parse_node_list(row: Row, lookup: NodeLookup) -> tuple[int, ...]:
+    """Parse space-separated names. A name with a space is the whole cell, or is in quotes."""
+    text = normalize_name(row.get_text("nodes"))
+    names = next(csv.reader([text], delimiter=" "))
+    whole_cell_index = lookup.find_index(text)
+    if whole_cell_index is None:
+        return tuple(dict.fromkeys(lookup.resolve_name(row, name) for name in names))
+    if len(names) > 1 and all(lookup.find_index(name) is not None for name in names):
+        raise row.create_error(
+            f"nodes={text!r} is ambiguous: it names one node and also {len(names)} nodes; "
+            "enclose each name in double quotes"
+        )
+    return (whole_cell_index,)
+
+
+def parse_value(row: Row, action: Action) -> float | str | None:
+    text = row.get_text("value")
+    if action is Action.CLOCK_STEP:
+        return row.parse_number("value", -limits.MAX_CLOCK_STEP_S, limits.MAX_CLOCK_STEP_S)
+    if action is Action.LOSS:
+        return row.parse_number("value", 0, 1)
+    if action is Action.STATUS:
+        row.validate_size("value", text, limits.MAX_STATUS_SIZE_BYTES)
+        return text
+    if text:
+        raise row.create_error(f"{action} takes no value, but value={quote_value(text)}")
+    return None
+
+
+def parse_event(row: Row, lookup: NodeLookup) -> Event:
+    time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
+    action = row.parse_choice("action", ACTIONS)
+    if action in NETWORK_ACTIONS and row.get_text("nodes"):
+        raise row.create_error(f"{action} applies to the whole network, so nodes must be empty")
+    nodes = parse_node_list(row, lookup)
+    if not nodes and action not in NETWORK_ACTIONS and action is not Action.HEAL:
+        raise row.create_error(f"{action} needs at least one name in nodes")
+    return Event(time_s, action, nodes, parse_value(row, action))
+
+
+def read_events(path: Path, lookup: NodeLookup) -> list[Event]:
+    entries = [(row, parse_event(row, lookup)) for row in Table(path, EVENT_SCHEMA).rows]
+    entries.sort(key=lambda entry: entry[1].time_s)
+    lifecycles: dict[int, NodeLifecycle] = {}
+    for row, event in entries:
+        for index in event.nodes:
+            if index not in lifecycles:
+                is_stopped = event.action is Action.START
+                lifecycles[index] = NodeLifecycle(
+                    NodeState.STOPPED if is_stopped else NodeState.RUNNING
+                )
+            try:
+                lifecycles[index].apply_action(event.time_s, event.action)
+            except InvalidTransitionError as error:
+                raise row.create_error(
+                    f"cannot {event.action} {lookup.nodes[index].name!r} "
+                    f"at time_s={event.time_s:g}: {error}"
+                ) from error
+    return [event for _, event in entries]

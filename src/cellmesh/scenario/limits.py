@@ -1,0 +1,18 @@
+"""The stated limits of a scenario. Input beyond them is refused before a run starts."""
+
+MAX_NODE_COUNT = 1024  # Addresses have 10 bits.
+MAX_NAME_SIZE_BYTES = 32
+MAX_CHANNEL_NAME_SIZE_BYTES = 24  # The leading "#" included.
+MAX_CHANNELS_PER_NODE = 8  # With the name limits, one frame holds a walk-in radio's identity.
+MAX_MESSAGE_SIZE_BYTES = 200
+MAX_STATUS_SIZE_BYTES = 32
+MAX_DISTANCE_FROM_CENTRE_M = 300_000
+MAX_ABSOLUTE_LATITUDE = 85  # Distances use a planar projection, which fails at the poles.
+MAX_DURATION_S = 7 * 24 * 3600
+MAX_TIME_S = 10**8  # Of a row. It excludes Unix timestamps.
+MAX_CLOCK_STEP_S = 100 * 365 * 24 * 3600
+MAX_SEED = 2**63 - 1
+MAX_WAYPOINT_COUNT = 1_000_000
+MAX_MESSAGE_COUNT = 200_000
+MAX_EVENT_COUNT = 200_000
+MAX_FILE_SIZE_BYTES = 64 * 1024 * 1024

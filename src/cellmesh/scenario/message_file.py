@@ -1,0 +1,44 @@
+"""Parsing of `messages.csv`."""
+
+from pathlib import Path
+
+from cellmesh.scenario import limits
+from cellmesh.scenario.model import Message
+from cellmesh.scenario.names import NodeLookup, normalize_name
+from cellmesh.scenario.source import format_suggestion, quote_value
+from cellmesh.scenario.table import Row, Schema, Table
+
+MESSAGE_SCHEMA = Schema(
+    columns=("time_s", "sender", "recipient", "text"),
+    required_column_count=4,
+    numeric_columns=("time_s",),
+    max_row_count=limits.MAX_MESSAGE_COUNT,
+)
+
+
+def parse_recipient(row: Row, sender: int, lookup: NodeLookup, channels: set[str]) -> str:
+    text = row.get_required_text("recipient")
+    if text.startswith("#"):
+        channel = normalize_name(text).lower()
+        if channel not in channels:
+            raise row.create_error(
+                f"no node has the channel {quote_value(text)}"
+                + format_suggestion(channel, sorted(channels))
+            )
+        return channel
+    index = lookup.resolve_name(row, text)
+    if index == sender:
+        raise row.create_error(f"{text!r} is both the sender and the recipient")
+    return lookup.nodes[index].name
+
+
+def read_messages(path: Path, lookup: NodeLookup) -> list[Message]:
+    channels = {channel for node in lookup.nodes for channel in node.channels}
+    messages = []
+    for row in Table(path, MESSAGE_SCHEMA).rows:
+        time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
+        sender = lookup.resolve_name(row, row.get_required_text("sender"))
+        recipient = parse_recipient(row, sender, lookup, channels)
+        text = row.get_required_text("text", limits.MAX_MESSAGE_SIZE_BYTES)
+        messages.append(Message(time_s, sender, recipient, text))
+    return sorted(messages, key=lambda message: message.time_s)

@@ -1,0 +1,95 @@
+"""Parsing of `scenario.toml`."""
+
+import re
+import tomllib
+from dataclasses import dataclass, fields, is_dataclass, replace
+from pathlib import Path
+from typing import Any
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
+from cellmesh.scenario.model import Settings
+from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
+
+# Dotted key -> (minimum, maximum), both inclusive.
+VALUE_RANGES: dict[str, tuple[float, float]] = {
+    "seed": (0, MAX_SEED),
+    "warmup_s": (0, MAX_DURATION_S),
+    "duration_s": (1, MAX_DURATION_S),
+    "radio.frequency_mhz": (100, 2500),
+    "radio.spreading_factor": (7, 12),
+    "radio.bandwidth_khz": (7.8, 1625),
+    "radio.coding_rate": (5, 8),
+    "radio.preamble_symbols": (6, 1024),
+    "radio.sensitivity_dbm": (-160, -50),
+    "channel.shadowing_db": (0, 30),
+    "channel.fading_db": (0, 30),
+    "channel.capture_db": (0, 100),
+    "channel.loss_probability": (0, 1),
+    "channel.carrier_sense_miss_probability": (0, 1),
+    "workload.position_period_s": (1, 10 * MAX_DURATION_S),
+    "workload.telemetry_period_s": (1, 10 * MAX_DURATION_S),
+    "workload.gps_noise_m": (0, 1000),
+    "workload.position_tolerance_m": (1, 10_000),
+}
+
+
+@dataclass(frozen=True, slots=True)
+class SettingsDocument:
+    path: Path
+    text: str
+
+    def locate_key(self, key: str) -> Location:
+        """Return the first line that defines `key`; `tomllib` does not report positions."""
+        match = re.search(rf"^[^#\n]*(?<!\w){re.escape(key)}[\"']?\s*[=\].]", self.text, re.M)
+        return Location(self.path, self.text.count("\n", 0, match.start() if match else 0) + 1)
+
+    def apply_table(self, defaults: Any, table: dict[str, Any], prefix: str) -> Any:
+        """Return the dataclass instance `defaults` with the validated values of `table`."""
+        field_types = {field.name: field.type for field in fields(defaults)}
+        changes = {}
+        for key, value in table.items():
+            location = self.locate_key(key)
+            dotted_key = prefix + key
+            if key not in field_types:
+                candidates = [*VALUE_RANGES, *(prefix + name for name in field_types)]
+                raise location.create_error(
+                    f"unknown key {quote_value(dotted_key)}"
+                    + format_suggestion(
+                        dotted_key,
+                        [name for name in candidates if name.endswith(key)] or candidates,
+                    )
+                )
+            if not is_dataclass(field_types[key]):
+                validate_value(location, dotted_key, value, field_types[key] is int)
+                changes[key] = value
+            elif isinstance(value, dict):
+                changes[key] = self.apply_table(getattr(defaults, key), value, f"{dotted_key}.")
+            else:
+                raise location.create_error(f"{key} must be a table, written as [{key}]")
+        return replace(defaults, **changes)
+
+
+def validate_value(location: Location, key: str, value: Any, is_integer: bool) -> None:
+    if type(value) not in ((int,) if is_integer else (int, float)):
+        expected_type = "an integer" if is_integer else "a number"
+        raise location.create_error(f"{key}={quote_value(value)} is not {expected_type}")
+    minimum, maximum = VALUE_RANGES[key]
+    if not minimum <= value <= maximum:
+        raise location.create_error(f"{key}={value} is outside {minimum} to {maximum}")
+
+
+def read_settings(path: Path) -> Settings:
+    document = SettingsDocument(path, read_text(path))
+    try:
+        table = tomllib.loads(document.text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: invalid TOML: {error}") from error
+    settings: Settings = document.apply_table(Settings(), table, "")
+    if settings.warmup_s >= settings.duration_s:
+        raise document.locate_key(
+            "duration_s" if "duration_s" in table else "warmup_s"
+        ).create_error(
+            f"warmup_s={settings.warmup_s} must be less than duration_s={settings.duration_s}"
+        )
+    return settings

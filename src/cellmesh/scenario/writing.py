@@ -1,0 +1,105 @@
+"""Writing a scenario as the files that `load_scenario` reads back to an equal value."""
+
+import csv
+from collections.abc import Iterable, Sequence
+from dataclasses import asdict
+from pathlib import Path
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.event_file import EVENT_SCHEMA
+from cellmesh.scenario.message_file import MESSAGE_SCHEMA
+from cellmesh.scenario.model import Scenario, Settings
+from cellmesh.scenario.node_file import NODE_SCHEMA
+from cellmesh.scenario.table import Schema, escape_formula
+from cellmesh.scenario.track_file import TRACK_SCHEMA
+
+Cell = str | float | None
+
+
+def format_cell(value: Cell) -> str:
+    if value is None:
+        return ""
+    return escape_formula(value) if isinstance(value, str) else repr(value).removesuffix(".0")
+
+
+def format_settings(settings: Settings) -> str:
+    lines = []
+    for key, value in asdict(settings).items():
+        if isinstance(value, dict):
+            lines += ["", f"[{key}]", *(f"{name} = {item!r}" for name, item in value.items())]
+        else:
+            lines.append(f"{key} = {value!r}")
+    return "\n".join(lines) + "\n"
+
+
+def format_node_list(names: Sequence[str], all_names: set[str]) -> str:
+    """Quote the names where a space or a quote in any name would make the list ambiguous."""
+    if len(names) > 1 and " ".join(names) in all_names:
+        return " ".join(map(quote_name, names))
+    return " ".join(quote_name(name) if " " in name or '"' in name else name for name in names)
+
+
+def quote_name(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def write_table(path: Path, schema: Schema, rows: Iterable[Iterable[Cell]]) -> None:
+    with path.open("x", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(schema.columns)
+        writer.writerows(map(format_cell, row) for row in rows)
+
+
+def write_files(scenario: Scenario, directory: Path) -> None:
+    names = [node.name for node in scenario.nodes]
+    name_set = set(names)
+    (directory / "scenario.toml").write_text(format_settings(scenario.settings), encoding="utf-8")
+    write_table(
+        directory / "nodes.csv",
+        NODE_SCHEMA,
+        (
+            (
+                *(node.name, node.kind, node.latitude, node.longitude),
+                *(node.antenna_height_m, node.tx_power_dbm, " ".join(node.channels)),
+                "yes" if node.on_roster else "no",
+            )
+            for node in scenario.nodes
+        ),
+    )
+    write_table(
+        directory / "tracks.csv",
+        TRACK_SCHEMA,
+        ((node.name, *waypoint) for node in scenario.nodes for waypoint in node.track),
+    )
+    write_table(
+        directory / "messages.csv",
+        MESSAGE_SCHEMA,
+        (
+            (message.time_s, names[message.sender], message.recipient, message.text)
+            for message in scenario.messages
+        ),
+    )
+    write_table(
+        directory / "events.csv",
+        EVENT_SCHEMA,
+        (
+            (
+                event.time_s,
+                event.action,
+                format_node_list([names[index] for index in event.nodes], name_set),
+                event.value,
+            )
+            for event in scenario.events
+        ),
+    )
+
+
+def write_scenario(scenario: Scenario, directory: Path) -> None:
+    """Create `directory` if needed. A directory that is not empty raises `InputError`."""
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        if any(directory.iterdir()):
+            raise InputError(f"{directory}: the directory is not empty; nothing was written")
+        write_files(scenario, directory)
+    except OSError as error:
+        raise InputError(f"{error.filename or directory}: {error.strerror}") from error
