@@ -1,0 +1,264 @@
+"""Converts the recorded parts to the canonically ordered Parquet files."""
+
+import shutil
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import chain
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from cellmesh.analysis.history.schema import (
+    CHANNEL_PART_NAME,
+    CHUNK_HEADER_STRUCT,
+    COPY_STRUCT,
+    EVENT_COLUMNS,
+    FORMAT_VERSION,
+    HISTORY_DIRECTORY_NAME,
+    MANIFEST_FILE_NAME,
+    PARTS_DIRECTORY_NAME,
+    Copy,
+)
+from cellmesh.analysis.history.tables import TABLE_SCHEMAS, Manifest, get_table_path
+from cellmesh.analysis.parallel import map_in_order
+
+# The layout of `COPY_STRUCT`, as four overlapping 64-bit words that cover all its bytes.
+COPY_WORDS_DTYPE = np.dtype(
+    {
+        "names": ["a", "b", "c", "d"],
+        "formats": ["<u8"] * 4,
+        "offsets": [0, 8, 16, COPY_STRUCT.size - 8],
+        "itemsize": COPY_STRUCT.size,
+    }
+)
+HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # 2^64 divided by the golden ratio.
+HASH_SLOTS_PER_VERSION = 16  # About 3% of the versions collide and take the dictionary path.
+NODE_BITS = 16
+
+
+class _NodeChunk(msgspec.Struct, array_like=True):
+    events: msgspec.Raw
+    batches: msgspec.Raw
+    packed_copies: memoryview
+    texts: msgspec.Raw
+    accepted_frame_ids: msgspec.Raw
+
+
+@dataclass(frozen=True, slots=True)
+class _CopyRows:
+    times_us: NDArray[np.int64]
+    is_shown: NDArray[np.bool_]
+    version_ids: NDArray[np.int32]
+    unresolved_rows: NDArray[np.intp]
+    unresolved_copies: list[Copy]
+
+
+class _VersionIds(dict[Copy, int]):
+    """Numbers the distinct copies in order of first appearance."""
+
+    def __missing__(self, copy: Copy) -> int:
+        self[copy] = len(self)
+        return self[copy]
+
+
+class _PackedCopyIndex:
+    """A direct-mapped hash table from packed copies with integer values to version ids."""
+
+    def __init__(self, version_ids: _VersionIds) -> None:
+        # The first entry matches no row, because a negative value marks a text.
+        entries: list[tuple[Copy, int]] = [((0, 0, 0, 0, 0, -(1 << 62)), -1)]
+        entries += [(copy, i) for copy, i in version_ids.items() if isinstance(copy[5], int)]
+        self._words = _split_words(b"".join(COPY_STRUCT.pack(*copy) for copy, _ in entries))
+        self._version_ids = np.array([version_id for _, version_id in entries], np.int32)
+        self._slot_bits = (len(entries) * HASH_SLOTS_PER_VERSION).bit_length()
+        self._entry_by_slot = np.zeros(1 << self._slot_bits, np.int32)
+        self._entry_by_slot[self._compute_slots(self._words)] = np.arange(len(entries))
+
+    def _compute_slots(self, words: Sequence[NDArray[np.uint64]]) -> NDArray[np.int64]:
+        digest = np.zeros(len(words[0]), np.uint64)
+        for word in words:
+            digest ^= word
+            digest ^= digest >> np.uint64(32)
+            digest *= HASH_MULTIPLIER
+        return (digest >> np.uint64(64 - self._slot_bits)).view(np.int64)
+
+    def find_version_ids(self, packed_copies: bytes) -> NDArray[np.int32]:
+        """Return -1 for each copy that is not in the table."""
+        words = _split_words(packed_copies)
+        entries = self._entry_by_slot[self._compute_slots(words)].astype(np.intp)
+        version_ids: NDArray[np.int32] = self._version_ids[entries]
+        for word, table_word in zip(words, self._words, strict=True):
+            version_ids[table_word[entries] != word] = -1
+        return version_ids
+
+
+def _split_words(packed_copies: bytes) -> list[NDArray[np.uint64]]:
+    rows = np.frombuffer(packed_copies, COPY_WORDS_DTYPE)
+    return [rows[name].copy() for name in "abcd"]
+
+
+def _read_chunks(path: Path, chunk_type: Any) -> Iterator[Any]:
+    """Yield a part's chunks. A killed process may leave a truncated one, which is dropped."""
+    part = memoryview(path.read_bytes() if path.exists() else b"")
+    offset = 0
+    while offset + CHUNK_HEADER_STRUCT.size <= len(part):
+        start = offset + CHUNK_HEADER_STRUCT.size
+        offset = start + CHUNK_HEADER_STRUCT.unpack_from(part, offset)[0]
+        if offset <= len(part):
+            yield msgspec.msgpack.decode(part[start:offset], type=chunk_type)
+
+
+def _convert_events(node: int, path: Path, version_ids: _VersionIds) -> tuple[pa.Table, list[int]]:
+    """Return the node's events and the ids of the frames that it accepted."""
+    events = []
+    accepted_frame_ids = []
+    copy_row_count = 0
+    for chunk in _read_chunks(path, _NodeChunk):
+        for event in msgspec.msgpack.decode(chunk.events):
+            event[2] += copy_row_count
+            events.append(event)
+        copy_row_count += len(chunk.packed_copies) // COPY_STRUCT.size
+        accepted_frame_ids += msgspec.msgpack.decode(chunk.accepted_frame_ids)
+    schema = TABLE_SCHEMAS["events"]
+    columns: dict[str, list[Any]] = {name: [None] * len(events) for name in schema.names}
+    columns["node"] = [node] * len(events)
+    columns_by_type = {
+        event_type: [columns[name] for name in ("type", "time_us", "copy_row_count", *names)]
+        for event_type, names in EVENT_COLUMNS.items()
+    }
+    for row, event in enumerate(events):
+        for column, value in zip(columns_by_type[event[0]], event, strict=True):
+            column[row] = value
+    for name in ("version_id", "origin_version_id"):
+        columns[name] = [copy and version_ids[tuple(copy)] for copy in columns[name]]
+    return pa.table(columns, schema), accepted_frame_ids
+
+
+def _convert_copies(path: Path, index: _PackedCopyIndex) -> _CopyRows:
+    chunks = list(_read_chunks(path, _NodeChunk))
+    packed_copies = b"".join(chunk.packed_copies for chunk in chunks)
+    version_ids = index.find_version_ids(packed_copies)
+    unresolved_rows = np.flatnonzero(version_ids < 0)
+    packed_rows = np.frombuffer(packed_copies, f"V{COPY_STRUCT.size}")
+    # Texts were recorded in row order, and every row with a text is unresolved.
+    texts = chain.from_iterable(msgspec.msgpack.decode(chunk.texts) for chunk in chunks)
+    unresolved_copies: list[Copy] = [
+        copy if copy[5] >= 0 else (*copy[:5], next(texts))
+        for copy in COPY_STRUCT.iter_unpack(packed_rows[unresolved_rows].tobytes())
+    ]
+    batches = chain.from_iterable(msgspec.msgpack.decode(chunk.batches) for chunk in chunks)
+    times_us, counts, is_shown = np.fromiter(batches, np.int64).reshape(-1, 3).T
+    return _CopyRows(
+        times_us.repeat(counts),
+        is_shown.astype(bool).repeat(counts),
+        version_ids,
+        unresolved_rows,
+        unresolved_copies,
+    )
+
+
+def _write_copies(
+    output_directory: Path, node_paths: dict[int, Path], version_ids: _VersionIds, job_count: int
+) -> None:
+    """Write one row group for each reader that has rows."""
+    index = _PackedCopyIndex(version_ids)
+    schema = TABLE_SCHEMAS["copies"]
+    results = map_in_order(lambda p: _convert_copies(p, index), node_paths.values(), job_count)
+    with pq.ParquetWriter(
+        get_table_path(output_directory, "copies"),
+        schema,
+        compression="zstd",
+        use_dictionary=False,
+        write_statistics=["reader"],
+        column_encoding=dict.fromkeys(("reader", "time_us", "version_id"), "DELTA_BINARY_PACKED"),
+    ) as writer:
+        for node, rows in zip(node_paths, results, strict=True):
+            row_count = len(rows.times_us)
+            if row_count:
+                rows.version_ids[rows.unresolved_rows] = [
+                    version_ids[copy] for copy in rows.unresolved_copies
+                ]
+                readers = np.full(row_count, node, np.int16)
+                columns = [readers, rows.times_us, rows.version_ids, rows.is_shown]
+                writer.write_table(pa.table(columns, schema=schema), row_group_size=row_count)
+
+
+def _build_table(table_name: str, rows: Sequence[Sequence[Any]]) -> pa.Table:
+    schema = TABLE_SCHEMAS[table_name]
+    return pa.table(list(zip(*rows, strict=True)), schema=schema) if rows else schema.empty_table()
+
+
+def _convert_channel_part(path: Path, accepted_keys: NDArray[np.int64]) -> dict[str, pa.Table]:
+    frames = []
+    actions = []
+    reception_chunks = [np.empty((3, 0), np.int64)]
+    for chunk_frames, chunk_actions in _read_chunks(path, Any):
+        actions += chunk_actions
+        frame_ids, receivers, rssi_dbm = [], [], []
+        for *header, sizes_bytes, frame_receivers, frame_rssi_dbm in chunk_frames:
+            frames.append(header + sizes_bytes)
+            frame_ids += [header[0]] * len(frame_receivers)
+            receivers += frame_receivers
+            rssi_dbm += frame_rssi_dbm
+        reception_chunks.append(np.array([frame_ids, receivers, rssi_dbm], np.int64))
+    receptions = np.concatenate(reception_chunks, axis=1)
+    keys = receptions[0] << NODE_BITS | receptions[1]
+    order = keys.argsort(kind="stable")
+    is_accepted = np.isin(keys[order], accepted_keys, assume_unique=True)
+    return {
+        "frames": _build_table("frames", sorted(frames)),
+        "receptions": pa.table(
+            [*receptions[:, order], is_accepted], schema=TABLE_SCHEMAS["receptions"]
+        ),
+        "actions": _build_table("actions", actions),
+    }
+
+
+def finalize_history(
+    output_directory: Path,
+    *,
+    protocol: str,
+    end_us: int,
+    node_process_count: int,
+    promises_enforced: bool,
+    is_complete: bool = True,
+    job_count: int = 1,
+) -> None:
+    """Replace the parts in `output_directory` with Parquet files. The manifest is written last."""
+    history_directory = output_directory / HISTORY_DIRECTORY_NAME
+    parts_directory = history_directory / PARTS_DIRECTORY_NAME
+    parts_directory.mkdir(parents=True, exist_ok=True)
+    node_paths = dict(
+        sorted((int(path.name), path) for path in parts_directory.iterdir() if path.name.isdigit())
+    )
+    version_ids = _VersionIds()
+    event_tables = [TABLE_SCHEMAS["events"].empty_table()]
+    accepted_keys = [np.empty(0, np.int64)]
+    for node, path in node_paths.items():
+        events, accepted_frame_ids = _convert_events(node, path, version_ids)
+        event_tables.append(events)
+        accepted_keys.append(np.array(accepted_frame_ids, np.int64) << NODE_BITS | node)
+    _write_copies(output_directory, node_paths, version_ids, job_count)
+    version_rows = [
+        (version_id, *copy[:5], *((None, copy[5]) if isinstance(copy[5], str) else (copy[5], None)))
+        for copy, version_id in version_ids.items()
+    ]
+    tables = {
+        "events": pa.concat_tables(event_tables),
+        "versions": _build_table("versions", version_rows),
+        **_convert_channel_part(parts_directory / CHANNEL_PART_NAME, np.concatenate(accepted_keys)),
+    }
+    for table_name, table in tables.items():
+        pq.write_table(table, get_table_path(output_directory, table_name), compression="zstd")
+    manifest = Manifest(
+        FORMAT_VERSION, protocol, end_us, node_process_count, promises_enforced, is_complete
+    )
+    (history_directory / MANIFEST_FILE_NAME).write_bytes(
+        msgspec.json.format(msgspec.json.encode(manifest))
+    )
+    shutil.rmtree(parts_directory)
