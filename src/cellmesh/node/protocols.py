@@ -22,8 +22,10 @@ PROTOCOLS = {
     "cells-contention": ProtocolEntry(
         "cellmesh.protocol.node:CellNode", True, {"access": "contention"}
     ),
-    "flood": ProtocolEntry("cellmesh.baselines.managed_flood:ManagedFloodNode", False),
-    "flood-repeaters": ProtocolEntry("cellmesh.baselines.repeater_flood:RepeaterFloodNode", False),
+    "flood": ProtocolEntry("cellmesh.baselines.managed_flood:create_flood_node", False),
+    "flood-repeaters": ProtocolEntry(
+        "cellmesh.baselines.repeater_flood:create_repeater_flood_node", False
+    ),
 }
 
 
