@@ -375,6 +375,8 @@ class NodeHost:
             report_write(time_us)
         if self.effects_observer is not None:
             self.effects_observer(time_us, effects)
+            if self.node is None:  # The observer called `crash`.
+                return
         if is_shutdown_complete:
             self._complete_shutdown(time_us)
         elif effects.transmission is not None:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellmesh.channel.mobility import Mobility
+from cellmesh.node.host import NEVER_US
 from cellmesh.node.writes import MessageSend, PositionWrite, StatusWrite, TelemetryWrite, Write
 from cellmesh.protocol.values import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from cellmesh.scenario.model import (
@@ -97,9 +98,9 @@ class Workload:
         self._next = next(self._schedule, None)
 
     @property
-    def next_time_us(self) -> int | None:
-        """The time of what `pop_items` returns next, or None at the end."""
-        return None if self._next is None else self._next.time_us
+    def next_time_us(self) -> int:
+        """The time of what `pop_items` returns next, or `NEVER_US` at the end."""
+        return NEVER_US if self._next is None else self._next.time_us
 
     def pop_items(self) -> list[WorkloadItem]:
         """Return the next items, possibly none, which are all due at `next_time_us`."""

@@ -1,0 +1,89 @@
+"""Child processes that share a preloaded parent's memory and never outlive it."""
+
+import contextlib
+import ctypes
+import gc
+import os
+import resource
+import signal
+import sys
+import traceback
+from collections.abc import Callable, Collection, Iterable
+
+from cellmesh.errors import InputError
+
+RESERVED_DESCRIPTOR_COUNT = 64
+_FIRST_INHERITED_DESCRIPTOR = 3
+_PR_SET_PDEATHSIG = 1  # From <linux/prctl.h>.
+
+
+def raise_open_file_limit(descriptor_count: int) -> None:
+    """Allow this process `descriptor_count` descriptors beyond its ordinary needs."""
+    required_count = descriptor_count + RESERVED_DESCRIPTOR_COUNT
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft_limit == resource.RLIM_INFINITY or soft_limit >= required_count:
+        return
+    try:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (required_count, hard_limit))
+    except (ValueError, OSError) as error:
+        raise InputError(
+            f"this command needs {required_count} open files, but the hard limit is {hard_limit}; "
+            f"raise it with `ulimit -Hn {required_count}` as root, or `nofile` in "
+            "/etc/security/limits.conf"
+        ) from error
+
+
+def fork_process(run: Callable[[], object], kept_descriptors: Collection[int] = ()) -> int:
+    """Call `run` in a child process, and return its process id.
+
+    The child keeps only the standard streams and `kept_descriptors`, and ignores Ctrl-C. On Linux
+    the kernel kills it when the calling thread ends, even if it is stopped or hung.
+    """
+    parent_id = os.getpid()
+    sys.stdout.flush()
+    sys.stderr.flush()
+    gc.freeze()  # A collection in the child would copy every page that holds a parent's object.
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
+    try:
+        process_id = os.fork()
+        if process_id == 0:
+            _run_child(run, kept_descriptors, parent_id)
+    finally:
+        gc.unfreeze()
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
+    return process_id
+
+
+def kill_processes(process_ids: Iterable[int]) -> None:
+    """Kill and reap children that have not been reaped."""
+    process_ids = list(process_ids)
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    for process_id in process_ids:
+        os.waitpid(process_id, 0)
+
+
+def _run_child(
+    run: Callable[[], object], kept_descriptors: Collection[int], parent_id: int
+) -> None:
+    exit_status = 1
+    try:
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        if sys.platform == "linux":
+            ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() == parent_id:
+            first_descriptor = _FIRST_INHERITED_DESCRIPTOR
+            for descriptor in sorted(kept_descriptors):
+                os.closerange(first_descriptor, descriptor)
+                first_descriptor = descriptor + 1
+            os.closerange(first_descriptor, os.sysconf("SC_OPEN_MAX"))
+            run()
+            exit_status = 0
+    except BaseException:
+        with contextlib.suppress(OSError):
+            traceback.print_exc()
+    finally:
+        os._exit(exit_status)

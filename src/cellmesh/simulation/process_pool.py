@@ -1,0 +1,193 @@
+"""Nodes as processes on this machine, each with its own socket and SQLite database."""
+
+import contextlib
+import os
+import signal
+import socket
+import struct
+import time
+import traceback
+from collections.abc import Iterator, Sequence
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
+from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.simulation.forking import fork_process, kill_processes, raise_open_file_limit
+from cellmesh.simulation.messages import Grant, Report
+from cellmesh.simulation.scheduler import SimulationError
+from cellmesh.simulation.worker import NodeWorker, WorkerSettings
+from cellmesh.storage.sqlite import SqliteStore
+
+DATABASES_DIRECTORY_NAME = "nodes"
+DEFAULT_NODE_TIMEOUT_S = 60.0
+RECEIVE_SIZE_BYTES = 1 << 16
+_SIZE_STRUCT = struct.Struct("<I")
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_grant = msgspec.msgpack.Decoder(Grant).decode
+_decode_reply = msgspec.msgpack.Decoder(Report | str).decode  # A string is a failure.
+
+
+def _send_message(stream: socket.socket, message: object) -> None:
+    body = _encode(message)
+    stream.sendall(_SIZE_STRUCT.pack(len(body)) + body)
+
+
+def _receive_message(stream: socket.socket) -> bytes:
+    """Requests and replies alternate, so the stream never holds part of a second message."""
+    data = stream.recv(RECEIVE_SIZE_BYTES)
+    while len(data) < 4 or len(data) - 4 < _SIZE_STRUCT.unpack_from(data)[0]:
+        more_data = stream.recv(RECEIVE_SIZE_BYTES)
+        if not more_data:
+            raise ConnectionResetError("the peer closed the socket")
+        data += more_data
+    return data[4:]
+
+
+def _serve_grants(
+    stream: socket.socket,
+    settings: WorkerSettings,
+    provisioning: Provisioning,
+    output_directory: Path,
+    sink: ChunkSink,
+) -> None:
+    """The node process. It ends when the scheduler closes the socket."""
+    database_directory = output_directory / DATABASES_DIRECTORY_NAME
+    # Power loss is simulated above SQLite, so a real fsync would cost time and change nothing.
+    store = SqliteStore(database_directory / str(provisioning.member.address), use_fsync=False)
+    recorder = NodeRecorder(sink)
+    worker = NodeWorker(settings, provisioning, store, recorder)
+    with contextlib.suppress(ConnectionError):
+        while True:
+            grant = _decode_grant(_receive_message(stream))
+            try:
+                report = worker.run(grant)
+            except Exception:
+                _send_message(stream, traceback.format_exc())
+                break
+            if worker.store_error is not None:
+                _send_message(stream, f"its disk failed: {worker.store_error}")
+                break
+            _send_message(stream, report)
+    recorder.flush()
+    store.close()
+
+
+class ProcessPool:
+    """The nodes append their history to the parts in `output_directory`. Call `close` last."""
+
+    def __init__(
+        self,
+        settings: WorkerSettings,
+        provisionings: Sequence[Provisioning],
+        output_directory: Path,
+        node_timeout_s: float = DEFAULT_NODE_TIMEOUT_S,
+    ) -> None:
+        raise_open_file_limit(len(provisionings))
+        self._node_timeout_s = node_timeout_s
+        self._names = {item.member.address: item.member.name for item in provisionings}
+        self._streams: dict[int, socket.socket] = {}
+        self.process_ids: dict[int, int] = {}
+        try:
+            for provisioning in provisionings:
+                self._start_node(settings, provisioning, output_directory)
+        except BaseException:
+            self._release_nodes()
+            raise
+
+    def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterator[tuple[int, Report]]:
+        self.send_grants(nodes, grants)
+        return self.receive_reports(nodes)
+
+    def send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
+        streams = self._streams
+        for node, grant in zip(nodes, grants, strict=True):
+            try:
+                _send_message(streams[node], grant)
+            except OSError as error:
+                raise self._drop_node(node, error) from error
+
+    def receive_reports(self, nodes: list[int]) -> Iterator[tuple[int, Report]]:
+        streams = self._streams
+        for node in nodes:
+            try:
+                reply = _decode_reply(_receive_message(streams[node]))
+            except OSError as error:
+                raise self._drop_node(node, error) from error
+            if isinstance(reply, str):
+                raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
+            yield node, reply
+
+    def close(self) -> None:
+        """Let the nodes write the rest of their history. Raise if one of them does not."""
+        try:
+            for stream in self._streams.values():
+                with contextlib.suppress(OSError):
+                    stream.shutdown(socket.SHUT_WR)
+            deadline_s = time.monotonic() + self._node_timeout_s
+            errors = [self._wait_for_exit(node, deadline_s) for node in list(self.process_ids)]
+        finally:
+            self._release_nodes()
+        for error in filter(None, errors):
+            raise error
+
+    def _start_node(
+        self, settings: WorkerSettings, provisioning: Provisioning, output_directory: Path
+    ) -> None:
+        node = provisioning.member.address
+        sink = create_part_sink(output_directory, node)
+        self._streams[node], child_stream = socket.socketpair()
+        # Kernel timeouts cost no system call for each message, unlike `socket.settimeout`.
+        timeout = struct.pack("ll", *divmod(round(self._node_timeout_s * 1e6), 1_000_000))
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            self._streams[node].setsockopt(socket.SOL_SOCKET, option, timeout)
+        with child_stream:
+            serve = partial(
+                _serve_grants, child_stream, settings, provisioning, output_directory, sink
+            )
+            try:
+                self.process_ids[node] = fork_process(serve, [child_stream.fileno()])
+            except OSError as error:
+                raise SimulationError(
+                    f"cannot start more than {len(self.process_ids)} node processes: "
+                    f"{error.strerror}; raise `ulimit -u`, or use --in-process"
+                ) from error
+
+    def _wait_for_exit(self, node: int, deadline_s: float) -> SimulationError | None:
+        stream = self._streams[node]
+        try:
+            stream.settimeout(max(deadline_s - time.monotonic(), 0.001))
+            while stream.recv(RECEIVE_SIZE_BYTES):
+                pass
+        except OSError as error:
+            return self._drop_node(node, error)
+        exit_status = self._reap_node(node)
+        if exit_status == 0:
+            return None
+        return SimulationError(f"node {self._names[node]!r} {_describe_exit(exit_status)}")
+
+    def _drop_node(self, node: int, error: OSError) -> SimulationError:
+        process_id = self.process_ids[node]
+        os.kill(process_id, signal.SIGKILL)
+        cause = _describe_exit(self._reap_node(node))
+        if isinstance(error, BlockingIOError | TimeoutError):
+            cause = f"did not answer within node_timeout_s={self._node_timeout_s:g}"
+        return SimulationError(f"node {self._names[node]!r} (process {process_id}) {cause}")
+
+    def _reap_node(self, node: int) -> int:
+        return os.waitstatus_to_exitcode(os.waitpid(self.process_ids.pop(node), 0)[1])
+
+    def _release_nodes(self) -> None:
+        kill_processes(self.process_ids.values())
+        self.process_ids.clear()
+        for stream in self._streams.values():
+            stream.close()
+
+
+def _describe_exit(exit_status: int) -> str:
+    if exit_status < 0:
+        return f"was killed by {signal.Signals(-exit_status).name}"
+    return f"exited with status {exit_status}"

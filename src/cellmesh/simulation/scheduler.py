@@ -1,0 +1,252 @@
+"""The channel's side of virtual time: conservative parallel simulation in rounds.
+
+The medium sees every operation in time order, but nodes lag behind it. A node runs only when it
+might use its radio, and then takes all receptions since its last run. No input can reach any node
+before the next frame ends, so one round runs all nodes that are due before then concurrently.
+"""
+
+import heapq
+import itertools
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from cellmesh.analysis.history.recorder import ChannelRecorder
+from cellmesh.analysis.history.schema import INJECTED_SENDER
+from cellmesh.channel.medium import Frame, Medium
+from cellmesh.node.host import NEVER_US
+from cellmesh.protocol.effects import Purpose, Transmission
+from cellmesh.scenario.model import Action, Scenario
+from cellmesh.simulation.messages import (
+    CarrierSenseResult,
+    Command,
+    Grant,
+    NodeAction,
+    RadioOperation,
+    Reception,
+    Report,
+)
+from cellmesh.simulation.workload import ScheduledAction, ScheduledWrite, Workload, WorkloadItem
+
+_MESH_ACTIONS = frozenset({Action.PARTITION, Action.HEAL, Action.LOSS, Action.QUIET, Action.ACTIVE})
+_CLOCK_ACTIONS = frozenset({Action.CLOCK_STEP, Action.CLOCK_UNSET})
+
+
+class SimulationError(Exception):
+    """A node failed, hung or was lost, so the run cannot continue."""
+
+
+class NodePool(Protocol):
+    def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterable[tuple[int, Report]]:
+        """Return each node's report, in any order, or raise `SimulationError`."""
+
+
+class EndedFrame(NamedTuple):
+    frame_id: int
+    sender: int
+    start_us: int
+    end_us: int
+    payload: bytes
+    receivers: list[int]
+
+
+class Scheduler:
+    """Everything before `now_us` has happened on the channel; `synchronize` updates nodes."""
+
+    def __init__(self, scenario: Scenario, pool: NodePool, recorder: ChannelRecorder) -> None:
+        self.now_us = 0
+        self.medium = Medium(scenario)
+        self.workload = Workload(scenario)
+        self.frame_observer: Callable[[EndedFrame], None] | None = None
+        self.round_count = 0
+        self.grant_count = 0
+        self._pool = pool
+        self._recorder = recorder
+        node_count = len(scenario.nodes)
+        self._wake_us = np.full(node_count, NEVER_US)
+        self._reaction_delay_us = np.full(node_count, NEVER_US)
+        self._receptions: list[list[Reception]] = [[] for _ in range(node_count)]
+        self._commands: dict[int, list[Command]] = {}
+        self._sense_results: dict[int, CarrierSenseResult] = {}
+        self._last_frames: dict[int, Frame] = {}
+        self._frame_ids = itertools.count()
+        self._sequence = itertools.count()  # Keeps the order of heap entries with equal times.
+        self._frame_ends: list[tuple[int, int, int, Frame, Transmission]] = []
+        self._operations: list[
+            tuple[int, int, int, RadioOperation | ScheduledAction, Transmission | None]
+        ] = []
+        self._medium_us = 0
+        timing = self.medium.timing
+        self._min_frame_delay_us = timing.turnaround_us + timing.airtime_us[1]
+
+    def advance(self, end_us: int) -> None:
+        """Simulate everything before `end_us`."""
+        workload = self.workload
+        while (time_us := self._advance_medium(end_us)) < end_us:
+            self.now_us = time_us
+            horizon_us = min(end_us, time_us + self._min_frame_delay_us)
+            if self._frame_ends:
+                horizon_us = min(horizon_us, self._frame_ends[0][0])
+            while workload.next_time_us < horizon_us:
+                self.schedule_items(workload.pop_items())
+            self._run_round((self._wake_us < horizon_us).nonzero()[0].tolist(), horizon_us)
+        self.now_us = max(self.now_us, end_us)
+
+    def synchronize(self, nodes: Iterable[int]) -> None:
+        """Run `nodes` up to `now_us`."""
+        self._run_round(list(nodes), self.now_us)
+
+    def schedule_items(self, items: Iterable[WorkloadItem]) -> None:
+        for item in items:
+            if isinstance(item, ScheduledWrite):
+                self._add_command(item.node, (item.time_us, item.write))
+                continue
+            if item.action in _MESH_ACTIONS:
+                entry = (item.time_us, -1, next(self._sequence), item, None)
+                heapq.heappush(self._operations, entry)
+            else:
+                for node in item.nodes:
+                    self._add_command(node, (item.time_us, NodeAction(item.action, item.value)))
+            if item.action in _MESH_ACTIONS or item.action in _CLOCK_ACTIONS:
+                value = "" if item.value is None else str(item.value)
+                self._recorder.record_action(item.time_us, item.action, item.nodes, value)
+
+    def inject_frame(self, receiver: int, payload: bytes, rssi_dbm: int) -> Reception:
+        """Record a frame that reaches only `receiver`, now, without using the medium."""
+        frame_id, now_us = next(self._frame_ids), self.now_us
+        sizes_bytes = {Purpose.OVERHEAD.value: len(payload)}
+        self._recorder.record_frame(
+            frame_id,
+            INJECTED_SENDER,
+            now_us,
+            now_us,
+            0,
+            payload,
+            sizes_bytes,
+            [receiver],
+            [rssi_dbm],
+        )
+        return now_us, frame_id, payload, rssi_dbm
+
+    def set_link_blocked(self, sender: int, receiver: int, is_blocked: bool) -> None:
+        self._medium_us = self.now_us
+        self.medium.set_link_blocked(self.now_us, sender, receiver, is_blocked)
+        action = "block_link" if is_blocked else "unblock_link"
+        self._recorder.record_action(self.now_us, action, (sender, receiver))
+
+    def record_unfinished_frames(self) -> None:
+        """Cut off the frames on the air at the end of the run, so that their airtime counts."""
+        for _, _, _, frame, transmission in sorted(self._frame_ends):
+            self.medium.abort_transmission(self.now_us, frame)
+            self._record_frame(frame, transmission, [], [])
+        self._frame_ends.clear()
+
+    def _add_command(self, node: int, command: Command) -> None:
+        self._commands.setdefault(node, []).append(command)
+        if command[0] < self._wake_us[node]:
+            self._wake_us[node] = command[0]
+
+    def _advance_medium(self, end_us: int) -> int:
+        """Apply the operations that no node can precede; return when the next node is due."""
+        frame_ends, operations = self._frame_ends, self._operations
+        due_us = min(int(self._wake_us.min()), self.workload.next_time_us)
+        while True:
+            frame_end_us = frame_ends[0][0] if frame_ends else NEVER_US
+            time_us = min(frame_end_us, operations[0][0]) if operations else frame_end_us
+            if time_us > due_us or time_us >= end_us:
+                return due_us
+            # Only the power-off after a disk failure can be reported late.
+            self._medium_us = max(self._medium_us, time_us)
+            if time_us == frame_end_us:
+                due_us = min(due_us, self._end_frame(*heapq.heappop(frame_ends)[3:]))
+                continue
+            _, node, _, operation, transmission = heapq.heappop(operations)
+            if transmission is not None:
+                self._start_frame(node, transmission)
+            elif operation is RadioOperation.SENSE_CARRIER:
+                self._sense_results[node] = (time_us, self.medium.sense_carrier(time_us, node))
+                self._wake_us[node] = due_us = time_us
+            elif isinstance(operation, ScheduledAction):
+                self._apply_mesh_action(operation)
+            else:
+                self._switch_radio(node, operation)
+
+    def _start_frame(self, sender: int, transmission: Transmission) -> None:
+        frame = self.medium.start_transmission(
+            self._medium_us, sender, len(transmission.payload), transmission.tx_power_dbm
+        )
+        self._last_frames[sender] = frame
+        entry = (frame.end_us, sender, next(self._sequence), frame, transmission)
+        heapq.heappush(self._frame_ends, entry)
+
+    def _end_frame(self, frame: Frame, transmission: Transmission) -> int:
+        """Queue the receptions, and return the first time at which a receiver might react."""
+        receiver_array, rssi_array = self.medium.end_transmission(frame)
+        receivers, rssi_dbm = receiver_array.tolist(), rssi_array.tolist()
+        frame_id = self._record_frame(frame, transmission, receivers, rssi_dbm)
+        if not receivers:
+            return NEVER_US
+        end_us, payload, receptions = frame.end_us, transmission.payload, self._receptions
+        for receiver, rssi in zip(receivers, rssi_dbm, strict=True):
+            receptions[receiver].append((end_us, frame_id, payload, rssi))
+        wake_us = np.minimum(
+            self._wake_us[receiver_array], self._reaction_delay_us[receiver_array] + end_us
+        )
+        self._wake_us[receiver_array] = wake_us
+        return int(wake_us.min())
+
+    def _record_frame(
+        self, frame: Frame, transmission: Transmission, receivers: list[int], rssi_dbm: list[int]
+    ) -> int:
+        frame_id, payload = next(self._frame_ids), transmission.payload
+        header = (frame_id, frame.sender, frame.start_us, frame.end_us)
+        sizes_bytes = {
+            purpose.value: size for purpose, size in transmission.purpose_sizes_bytes.items()
+        }
+        self._recorder.record_frame(
+            *header, transmission.tx_power_dbm, payload, sizes_bytes, receivers, rssi_dbm
+        )
+        if self.frame_observer is not None:
+            self.frame_observer(EndedFrame(*header, payload, receivers))
+        return frame_id
+
+    def _switch_radio(self, node: int, operation: RadioOperation) -> None:
+        is_listening = operation is RadioOperation.START_LISTENING
+        self.medium.set_listening(self._medium_us, node, is_listening)
+        if operation is RadioOperation.POWER_OFF and node in self._last_frames:
+            self.medium.abort_transmission(self._medium_us, self._last_frames.pop(node))
+
+    def _apply_mesh_action(self, item: ScheduledAction) -> None:
+        if item.action is Action.PARTITION:
+            self.medium.partition_nodes(item.time_us, item.nodes)
+        elif item.action is Action.HEAL:
+            self.medium.heal_nodes(item.time_us, item.nodes)
+        elif item.action is Action.LOSS:
+            assert item.value is not None
+            self.medium.set_loss_probability(item.time_us, item.value)
+
+    def _run_round(self, nodes: list[int], horizon_us: int) -> None:
+        if not nodes:
+            return
+        self.round_count += 1
+        self.grant_count += len(nodes)
+        receptions, commands, sense_results = self._receptions, self._commands, self._sense_results
+        grants = []
+        for node in nodes:
+            grants.append(
+                Grant(
+                    horizon_us,
+                    receptions[node],
+                    commands.pop(node, []),
+                    sense_results.pop(node, None),
+                )
+            )
+            receptions[node] = []
+        wake_us, reaction_delay_us = self._wake_us, self._reaction_delay_us
+        for node, report in self._pool.run_nodes(nodes, grants):
+            wake_us[node] = report.wake_us
+            reaction_delay_us[node] = report.reaction_delay_us
+            for time_us, operation, transmission in report.radio_requests:
+                entry = (time_us, node, next(self._sequence), operation, transmission)
+                heapq.heappush(self._operations, entry)
