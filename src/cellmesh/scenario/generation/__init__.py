@@ -1,0 +1,1 @@
+"""The parts of the scenario generator: layout, movement and traffic."""
