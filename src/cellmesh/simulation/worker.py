@@ -84,7 +84,7 @@ class NodeWorker:
             elif time_us == command_us:
                 command = commands.popleft()[1]
                 if isinstance(command, NodeAction):
-                    self.apply_action(time_us, command)
+                    self._apply_action(time_us, command)
                 else:
                     host.write(time_us, command)
             elif time_us == request_us:
@@ -98,7 +98,7 @@ class NodeWorker:
         radio_requests, self._radio_requests = self._radio_requests, []
         return Report(wake_us, reaction_delay_us, radio_requests)
 
-    def apply_action(self, time_us: int, command: NodeAction) -> None:
+    def _apply_action(self, time_us: int, command: NodeAction) -> None:
         host = self.host
         match command.action:
             case Action.START if host.state is HostState.STOPPED:
@@ -106,8 +106,7 @@ class NodeWorker:
                 self._boot_count += 1
                 host.boot(time_us, create_rng(self._seed, "boot", self._name, self._boot_count))
             case Action.CRASH if host.state is not HostState.STOPPED:
-                host.crash(time_us)
-                self.handle_stop(time_us, None)
+                self.crash(time_us)
             case Action.PAUSE if host.state is HostState.RUNNING:
                 self._radio_requests.append((time_us, RadioOperation.STOP_LISTENING, None))
                 host.pause(time_us)
@@ -127,6 +126,10 @@ class NodeWorker:
                 host.clock.wall_clock_step_s += command.value
             case Action.CLOCK_UNSET:
                 host.clock.is_unset_at_boot = True
+
+    def crash(self, time_us: int) -> None:
+        self.host.crash(time_us)
+        self.handle_stop(time_us, None)
 
     def transmit(self, time_us: int, transmission: Transmission) -> None:
         radio = self._radio

@@ -61,10 +61,16 @@ class Workload:
     """Iterate once. With `is_endless`, periodic writes continue past `duration_s`.
 
     Periodic writes are produced as they are consumed, and omitted while `is_quiet` is set.
+    With `start_us`, the stream starts at that time and has no first boots.
     """
 
-    def __init__(self, scenario: Scenario, is_endless: bool = False) -> None:
+    def __init__(self, scenario: Scenario, is_endless: bool = False, start_us: int | None = None) -> None:
+        self._start_us = start_us or 0
+        events = list(map(_convert_event_time, scenario.events))
         self.is_quiet = False
+        for time_us, event in events:
+            if time_us < self._start_us and event.action in (Action.QUIET, Action.ACTIVE):
+                self.is_quiet = event.action is Action.QUIET
         self._scenario = scenario
         self._is_endless = is_endless
         seed, nodes = scenario.settings.seed, scenario.nodes
@@ -82,8 +88,8 @@ class Workload:
             rng.randint(*INITIAL_TEMPERATURE_C_RANGE) for rng in self._telemetry_rngs
         ]
         self._schedule: Iterator[_TimedEvent | ScheduledWrite | _PeriodicWrite] = heapq.merge(
-            self._list_first_boots(),
-            map(_convert_event_time, scenario.events),
+            self._list_first_boots() if start_us is None else (),
+            events,
             (
                 ScheduledWrite(
                     to_microseconds(message.time_s),
@@ -95,7 +101,9 @@ class Workload:
             self._iterate_periodic_writes(),
             key=attrgetter("time_us"),
         )
-        self._next = next(self._schedule, None)
+        self._next = next(
+            (entry for entry in self._schedule if entry.time_us >= self._start_us), None
+        )
 
     @property
     def next_time_us(self) -> int:
@@ -166,7 +174,7 @@ class Workload:
                 if not (is_position and node.kind is NodeKind.REPEATER)
             )
             if phases:
-                streams.append(_repeat_phases(phases, period_us, is_position))
+                streams.append(_repeat_phases(phases, period_us, self._start_us, is_position))
         end_us = to_microseconds(settings.duration_s)
         return itertools.takewhile(
             lambda write: self._is_endless or write.time_us < end_us, heapq.merge(*streams)
@@ -205,8 +213,8 @@ def _convert_event_time(event: Event) -> _TimedEvent:
 
 
 def _repeat_phases(
-    phases: list[tuple[int, int]], period_us: int, is_position: bool
+    phases: list[tuple[int, int]], period_us: int, start_us: int, is_position: bool
 ) -> Iterator[_PeriodicWrite]:
-    for period_start_us in itertools.count(0, period_us):
+    for period_start_us in itertools.count(start_us - start_us % period_us, period_us):
         for phase_us, node in phases:
             yield _PeriodicWrite(period_start_us + phase_us, node, is_position)

@@ -1,0 +1,41 @@
+"""`cellmesh host`"""
+
+import contextlib
+import signal
+
+import click
+
+from cellmesh.cli.run import FAILED_RUN_EXIT_STATUS
+from cellmesh.errors import InputError
+
+CONNECT_TIMEOUT_S = 120
+
+
+@click.command("host")
+@click.argument("address_text", metavar="HOST:PORT")
+@click.pass_context
+def host_command(context: click.Context, address_text: str) -> None:
+    """Run a share of the nodes for the machine that listens at HOST:PORT.
+
+    Set CELLMESH_TOKEN to the same value on both machines.
+    """
+    from cellmesh.simulation import transport
+    from cellmesh.simulation.remote import VIRTUAL_TIME_MODE, serve_virtual_time_run
+    from cellmesh.simulation.scheduler import SimulationError
+
+    address, token = transport.parse_address(address_text), transport.read_token()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        connection = transport.connect(address, token, CONNECT_TIMEOUT_S)
+    except OSError as error:
+        raise InputError(f"cannot join {address}: {error}") from error
+    try:
+        with contextlib.closing(connection):
+            mode = connection.receive_message()
+            if mode != VIRTUAL_TIME_MODE:
+                raise InputError(f"{address} requests the unknown mode {mode!r}")
+            node_count = serve_virtual_time_run(connection)
+    except (SimulationError, OSError) as error:
+        click.echo(f"error: the run at {address} failed: {error}", err=True)
+        context.exit(FAILED_RUN_EXIT_STATUS)
+    click.echo(f"The run has ended; this machine hosted {node_count} nodes.")

@@ -1,0 +1,228 @@
+"""`cellmesh run`"""
+
+import contextlib
+import signal
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from cellmesh.errors import InputError
+from cellmesh.node.protocols import DEFAULT_PROTOCOL, PROTOCOLS, parse_options
+
+if TYPE_CHECKING:
+    from cellmesh.scenario.model import Scenario
+    from cellmesh.simulation.scheduler import Scheduler
+    from cellmesh.simulation.transport import Connection
+
+FAILED_RUN_EXIT_STATUS = 3
+INTERRUPTED_EXIT_STATUS = 130
+
+
+@click.command("run")
+@click.argument("scenario_source", metavar="[SCENARIO]", required=False)
+@click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(path_type=Path),
+    help="A new or empty directory.  [default: a new one under out/]",
+)
+@click.option("--in-process", is_flag=True, help="Run the nodes as objects, on one core.")
+@click.option("--seed", type=click.IntRange(min=0), help="Replace the scenario's seed.")
+@click.option(
+    "--protocol", type=click.Choice(list(PROTOCOLS)), default=DEFAULT_PROTOCOL, show_default=True
+)
+@click.option(
+    "--option", "assignments", multiple=True, metavar="KEY=VALUE", help="Set a protocol option."
+)
+@click.option(
+    "--without", "name_lists", multiple=True, metavar="NAME[,NAME]", help="Remove these nodes."
+)
+@click.option(
+    "--duration",
+    "duration_s",
+    type=float,
+    metavar="SECONDS",
+    help="Replace duration_s. A warmup_s that would not be shorter becomes half of it.",
+)
+@click.option(
+    "--listen",
+    "listen_address",
+    metavar="HOST:PORT",
+    help="Share the nodes with machines that run `cellmesh host`. Needs CELLMESH_TOKEN.",
+)
+@click.option(
+    "--hosts", "host_count", type=click.IntRange(min=1), help="How many such machines to wait for."
+)
+@click.option(
+    "--node-timeout",
+    "node_timeout_s",
+    type=click.IntRange(1, 86_400),
+    default=60,
+    show_default=True,
+    metavar="SECONDS",
+    help="End the run if a node process does not answer for so long.",
+)
+@click.pass_context
+def run_command(
+    context: click.Context,
+    scenario_source: str | None,
+    output_directory: Path | None,
+    in_process: bool,
+    seed: int | None,
+    protocol: str,
+    assignments: tuple[str, ...],
+    name_lists: tuple[str, ...],
+    duration_s: float | None,
+    listen_address: str | None,
+    host_count: int | None,
+    node_timeout_s: int,
+) -> None:
+    """Play a scenario in virtual time and check the promises.
+
+    SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
+
+    The exit status is 0 if no promise was broken, 1 if one was, 2 for bad input, and 3 if a node
+    or machine failed.
+    """
+    started_at = time.monotonic()
+    from cellmesh.simulation.output import create_default_output_directory
+    from cellmesh.simulation.runner import ProcessMode, count_usable_cores, run_scenario
+    from cellmesh.simulation.scheduler import SimulationError
+    from cellmesh.simulation.setup import RunSetup
+
+    if (listen_address is None) != (host_count is None):
+        raise InputError("--listen and --hosts must be given together")
+    if in_process and host_count:
+        raise InputError("--in-process cannot be combined with --hosts")
+    scenario = _load_edited_scenario(scenario_source, seed, name_lists, duration_s)
+    setup = RunSetup(scenario, protocol, parse_options(assignments))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.ExitStack() as stack:
+        process_mode = ProcessMode(node_timeout_s)
+        if listen_address is not None and host_count:
+            accept_hosts = stack.enter_context(_listen_for_hosts(listen_address, host_count))
+            process_mode = ProcessMode(node_timeout_s, accept_hosts)
+        if output_directory is None:
+            output_directory = create_default_output_directory(scenario.name)
+            stack.callback(_remove_if_empty, output_directory)
+        try:
+            with _show_progress(scenario) as report_progress:
+                result = run_scenario(
+                    setup,
+                    output_directory,
+                    process_mode=None if in_process else process_mode,
+                    job_count=1 if in_process else count_usable_cores(),
+                    report_progress=report_progress,
+                    started_at=started_at,
+                )
+        except (SimulationError, OSError) as error:
+            _print_failure(f"error: {error}", error)
+            context.exit(FAILED_RUN_EXIT_STATUS)
+        except KeyboardInterrupt as error:
+            _print_failure("Interrupted.", error)
+            context.exit(INTERRUPTED_EXIT_STATUS)
+    from cellmesh.analysis.summary_table import print_result
+
+    print_result(result)
+    click.echo(f"Summary and history: {output_directory}")
+    context.exit(result.exit_status)
+
+
+def _load_edited_scenario(
+    source: str | None, seed: int | None, name_lists: tuple[str, ...], duration_s: float | None
+) -> "Scenario":
+    from cellmesh.scenario.editing import remove_nodes, truncate_scenario
+    from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
+    from cellmesh.scenario.loading import load_scenario
+
+    scenario = load_scenario(source)
+    if seed is not None:
+        if seed > MAX_SEED:
+            raise InputError(f"--seed {seed} exceeds {MAX_SEED}")
+        scenario = scenario.replace_seed(seed)
+    if name_lists:
+        names = [
+            name.strip()
+            for text in name_lists
+            for name in ([text] if text in scenario.node_index_by_name else text.split(","))
+        ]
+        scenario = remove_nodes(scenario, names)
+    if duration_s is not None:
+        if not 0 < duration_s <= MAX_DURATION_S:
+            raise InputError(f"--duration {duration_s:g} is outside 0 to {MAX_DURATION_S} s")
+        if scenario.settings.warmup_s >= duration_s:
+            settings = replace(scenario.settings, warmup_s=duration_s / 2)
+            scenario = replace(scenario, settings=settings)
+        scenario = truncate_scenario(scenario, duration_s)
+    return scenario
+
+
+@contextlib.contextmanager
+def _listen_for_hosts(address: str, host_count: int) -> Iterator[Callable[[], list["Connection"]]]:
+    from cellmesh.simulation import transport
+
+    token = transport.read_token()
+    with transport.open_listener(transport.parse_address(address)) as listener:
+
+        def accept_hosts() -> list["Connection"]:
+            bound_address = transport.Address(*listener.getsockname()[:2])
+            click.echo(f"Waiting for {host_count} hosts on {bound_address}", err=True)
+            connections = []
+            for _ in range(host_count):
+                connections.append(transport.accept_connection(listener, token))
+                click.echo(f"Host {connections[-1].peer} joined", err=True)
+            listener.close()
+            return connections
+
+        yield accept_hosts
+
+
+@contextlib.contextmanager
+def _show_progress(scenario: "Scenario") -> Iterator[Callable[["Scheduler"], None]]:
+    """The bar's thread starts at the first report, which follows the forks."""
+    from rich.console import Console
+    from rich.progress import Progress, TimeElapsedColumn
+
+    console = Console(stderr=True)
+    progress = Progress(
+        *Progress.get_default_columns(),
+        TimeElapsedColumn(),
+        console=console,
+        transient=True,
+        refresh_per_second=2,
+        disable=not console.is_terminal,
+    )
+    end_s = scenario.settings.end_s
+    task = progress.add_task("", total=end_s)
+
+    def report_progress(scheduler: "Scheduler") -> None:
+        now_s = scheduler.now_us / 1e6
+        if now_s < end_s:
+            description = f"{len(scenario.nodes)} nodes, {now_s:.0f} of {end_s:.0f} s"
+            progress.update(task, completed=now_s, description=description)
+        else:
+            progress.update(task, completed=now_s, description="Checking the history")
+        progress.start()
+
+    try:
+        yield report_progress
+    finally:
+        if progress.live.is_started:
+            progress.stop()
+
+
+def _print_failure(message: str, error: BaseException) -> None:
+    if error.__cause__ is not None and not isinstance(error.__cause__, OSError):
+        import traceback
+
+        traceback.print_exception(error.__cause__)
+    click.echo("\n".join([message, *getattr(error, "__notes__", ())]), err=True)
+
+
+def _remove_if_empty(directory: Path) -> None:
+    with contextlib.suppress(OSError):
+        directory.rmdir()
