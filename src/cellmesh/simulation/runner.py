@@ -78,7 +78,9 @@ def run_scenario(
     end_us = scheduler.now_us
     del scheduler, pool  # The checker reuses the nodes' memory.
     write_history(setup, output_directory, recorder, end_us, node_process_count, True, job_count)
-    from cellmesh.analysis.checker import check_run  # Arrow starts threads, so it follows the forks.
+    from cellmesh.analysis.checker import (
+        check_run,
+    )  # Arrow starts threads, so it follows the forks.
 
     return check_run(output_directory, job_count=job_count, started_at=started_at)
 
@@ -164,7 +166,9 @@ def _open_process_pool(
         hosts = []
         for index, connection in enumerate(connections, start=1):
             nodes = list(range(index, len(provisionings), machine_count))
-            hosts.append(RemoteHost(connection, setup, nodes, output_directory, mode.node_timeout_s))
+            hosts.append(
+                RemoteHost(connection, setup, nodes, output_directory, mode.node_timeout_s)
+            )
             close_on_exit(hosts[-1])
         local_pool = ProcessPool(
             settings, provisionings[::machine_count], output_directory, mode.node_timeout_s

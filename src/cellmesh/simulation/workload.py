@@ -64,7 +64,9 @@ class Workload:
     With `start_us`, the stream starts at that time and has no first boots.
     """
 
-    def __init__(self, scenario: Scenario, is_endless: bool = False, start_us: int | None = None) -> None:
+    def __init__(
+        self, scenario: Scenario, is_endless: bool = False, start_us: int | None = None
+    ) -> None:
         self._start_us = start_us or 0
         events = list(map(_convert_event_time, scenario.events))
         self.is_quiet = False
