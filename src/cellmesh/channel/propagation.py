@@ -1,6 +1,7 @@
 """Mean link power: path loss and shadowing, as a pure function of seed, scenario and time."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +26,18 @@ _MATRIX_BLOCK_ROW_COUNT = 16  # Keeps the temporaries of a full matrix in the CP
 
 def convert_from_db(value_db: float) -> float:
     return math.pow(10, value_db / 10)
+
+
+class _Antennas(NamedTuple):
+    """What a link's gain depends on at each of its ends. The last axis is the node."""
+
+    east_m: Floats
+    north_m: Floats
+    square_keys: Keys  # A hash of the node and its shadowing square.
+    egli_factors: Floats
+
+    def select_nodes(self, nodes: int | slice | NDArray[np.integer]) -> "_Antennas":
+        return _Antennas._make(values[..., nodes] for values in self)
 
 
 class Propagation:
@@ -55,22 +68,22 @@ class Propagation:
 
     def compute_gains(self, sender: int, time_us: int) -> Floats:
         """Return the linear mean gain from `sender` to each node; 0 to itself."""
-        positions_m = self.mobility.compute_positions_m(time_us)
-        square_keys = self._hash_squares(positions_m)
-        gains: Floats = self._compute_block(positions_m, square_keys, sender, 1)[0]
+        antennas = self._locate_antennas(self.mobility.compute_positions_m(time_us))
+        gains = self._compute_pair_gains(antennas.select_nodes(sender), antennas)
         gains[sender] = 0
         return gains
 
     def compute_mean_power_mw(self, time_us: int) -> Floats:
         """Return the mean power at full transmit power, indexed [sender, receiver]."""
-        positions_m = self.mobility.compute_positions_m(time_us)
-        square_keys = self._hash_squares(positions_m)
-        power_mw = np.concatenate(
-            [
-                self._compute_block(positions_m, square_keys, first, _MATRIX_BLOCK_ROW_COUNT)
-                for first in range(0, len(square_keys), _MATRIX_BLOCK_ROW_COUNT)
-            ]
-        )
+        antennas = self._locate_antennas(self.mobility.compute_positions_m(time_us))
+        node_count = self.mobility.node_count
+        power_mw = np.empty((node_count, node_count))
+        for first in range(0, node_count, _MATRIX_BLOCK_ROW_COUNT):
+            rows = slice(first, first + _MATRIX_BLOCK_ROW_COUNT)
+            senders = antennas.select_nodes(np.arange(node_count)[rows, None])
+            gains = self._compute_pair_gains(senders, antennas.select_nodes(slice(first, None)))
+            power_mw[rows, first:] = gains
+            power_mw[first:, rows] = gains.T
         power_mw *= self._tx_power_mw[:, None]
         np.fill_diagonal(power_mw, 0)
         return power_mw
@@ -80,23 +93,35 @@ class Propagation:
         is_usable = self.compute_mean_power_mw(time_us) >= self._connected_power_mw
         return is_usable & is_usable.T
 
-    def _hash_squares(self, positions_m: Floats) -> Keys:
-        squares = np.floor(positions_m / SHADOWING_SQUARE_M).astype(np.int64)
-        return mix_keys(self.node_keys + ((squares[0] << 32) + squares[1]).view(np.uint64))
+    def compute_pair_links(
+        self, positions_m: Floats, firsts: NDArray[np.integer], seconds: NDArray[np.integer]
+    ) -> NDArray[np.bool_]:
+        """Return `compute_links(t)[firsts, seconds]` for several times t, indexed [time, pair].
 
-    def _compute_block(
-        self, positions_m: Floats, square_keys: Keys, first_sender: int, sender_count: int
-    ) -> Floats:
-        senders = slice(first_sender, first_sender + sender_count)
-        offsets_m = positions_m[:, senders, None] - positions_m[:, None, :]
-        offsets_m *= offsets_m
-        squared_distance = offsets_m[0] + offsets_m[1]
+        `positions_m` stacks the results of `Mobility.compute_positions_m` on axis 1.
+        """
+        antennas = self._locate_antennas(positions_m)
+        power_mw = self._compute_pair_gains(
+            antennas.select_nodes(firsts), antennas.select_nodes(seconds)
+        )
+        power_mw *= np.minimum(self._tx_power_mw[firsts], self._tx_power_mw[seconds])
+        is_linked: NDArray[np.bool_] = (power_mw >= self._connected_power_mw) & (firsts != seconds)
+        return is_linked
+
+    def _locate_antennas(self, positions_m: Floats) -> _Antennas:
+        squares = np.floor(positions_m * (1 / SHADOWING_SQUARE_M)).astype(np.int64)
+        square_numbers = (squares[0] << 32) + squares[1]
+        square_keys = mix_keys(self.node_keys + square_numbers.view(np.uint64))
+        return _Antennas(positions_m[0], positions_m[1], square_keys, self._egli_factors)
+
+    def _compute_pair_gains(self, first: _Antennas, second: _Antennas) -> Floats:
+        squared_distance = np.square(first.east_m - second.east_m)
+        squared_distance += np.square(first.north_m - second.north_m)
         np.maximum(squared_distance, MIN_DISTANCE_M**2, out=squared_distance)
-        gains: Floats = self._egli_factors[senders, None] * self._egli_factors
-        gains /= squared_distance
+        gains: Floats = first.egli_factors * second.egli_factors / squared_distance
         np.minimum(gains, self._free_space_factor, out=gains)
         gains /= squared_distance
         # The sum of two keys is symmetric, so both directions draw the same shadowing.
-        pair_hashes = mix_keys(square_keys[senders, None] + square_keys)
+        pair_hashes = mix_keys(first.square_keys + second.square_keys)
         gains *= select_quantiles(self._shadowing_table, pair_hashes)
         return gains
