@@ -1,0 +1,80 @@
+"""`cellmesh gateway`: serve one node of a live mesh to Meshtastic clients or to a browser."""
+
+import contextlib
+import logging
+import signal
+from pathlib import Path
+
+import click
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.gateways.follower import NodeLocator
+
+data_directory_option = click.option(
+    "--data-directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The directory of `cellmesh up`.",
+)
+node_option = click.option("--node", "node_name", required=True, help="The node's name.")
+PORT_RANGE = click.IntRange(0, 65535)
+PORT_HELP = "0 selects a free port."
+
+
+@click.group()
+def gateway_command() -> None:
+    """Serve one node of a live mesh to Meshtastic clients or to a browser."""
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@gateway_command.command("meshtastic")
+@data_directory_option
+@node_option
+@click.option("--port", type=PORT_RANGE, default=4403, show_default=True, help=PORT_HELP)
+def serve_meshtastic(data_directory: Path, node_name: str, port: int) -> None:
+    """Make a node look like a Meshtastic TCP device, on loopback."""
+    from cellmesh.gateways.meshtastic.server import LISTEN_ADDRESS, MeshtasticServer
+
+    DataDirectory(data_directory).read_manifest().get_address(node_name)
+    with (
+        MeshtasticServer(NodeLocator(data_directory, node_name), port) as server,
+        contextlib.suppress(KeyboardInterrupt),
+    ):
+        click.echo(f"Connect with: meshtastic --host {LISTEN_ADDRESS}:{server.server_address[1]}")
+        server.serve_forever()
+
+
+@gateway_command.command("web")
+@data_directory_option
+@node_option
+@click.option("--port", type=PORT_RANGE, default=8640, show_default=True, help=PORT_HELP)
+@click.option(
+    "--host",
+    default="127.0.0.1",
+    show_default=True,
+    help="The address to listen on. Any but loopback needs a token.",
+)
+@click.option(
+    "--token",
+    envvar="CELLMESH_PAGE_TOKEN",
+    show_envvar=True,
+    help="The secret that browsers must present; 16 characters or more.",
+)
+def serve_web(
+    data_directory: Path, node_name: str, port: int, host: str, token: str | None
+) -> None:
+    """Serve the coordinator's page: the map, messages and roll call as a node sees them."""
+    import asyncio
+
+    from cellmesh.gateways.web.access import AccessPolicy
+    from cellmesh.gateways.web.mirror import NodeMirror
+    from cellmesh.gateways.web.server import serve_page
+    from cellmesh.gateways.web.sightings import SightingLog
+
+    policy = AccessPolicy(host, token)
+    address = DataDirectory(data_directory).read_manifest().get_address(node_name)
+    sighting_log = SightingLog(data_directory / "gateways" / f"page-{address}.sqlite")
+    mirror = NodeMirror(NodeLocator(data_directory, node_name), sighting_log)
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(serve_page(mirror, policy, port, lambda url: click.echo(f"Open {url}")))

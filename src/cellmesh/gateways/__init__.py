@@ -1,0 +1,1 @@
+"""Servers that present one node of a live mesh to other clients."""

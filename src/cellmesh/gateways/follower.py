@@ -1,0 +1,92 @@
+"""A subscription to one node that continues across the node's restarts."""
+
+import threading
+import time
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from pathlib import Path
+
+from cellmesh.client import NodeClient
+from cellmesh.client.model import Change, InboxGap, InboxMessage, NodeInfo, Topic
+from cellmesh.errors import InputError
+
+RECONNECT_INTERVAL_S = 0.25
+TIMER_INTERVAL_S = 2.0
+
+
+@dataclass(frozen=True, slots=True)
+class NodeLocator:
+    data_directory: Path
+    node_name: str
+
+    def connect(self) -> NodeClient:
+        return NodeClient(self.data_directory, self.node_name)
+
+
+class NodeFollower(ABC):
+    """Calls its `handle_*` methods from one thread, between `start` and `stop`.
+
+    Each inbox entry is handled once. Other changes during a disconnection are not repeated, so
+    `handle_connection` must read the current state.
+    """
+
+    def __init__(self, locator: NodeLocator, topics: tuple[Topic, ...]) -> None:
+        self.locator = locator
+        self._topics = topics
+        self._inbox_id: str | None = None
+        self._inbox_cursor = 0
+        self._stop_event = threading.Event()
+        self._thread = threading.Thread(target=self._follow_node, daemon=True)
+
+    def start(self, after: NodeInfo | None = None) -> None:
+        """Follow the inbox from its end in `after`, or from its first entry."""
+        if after is not None:
+            self._inbox_id, self._inbox_cursor = after.inbox_id, after.inbox_cursor
+        self._thread.start()
+
+    def stop(self) -> None:
+        """Return at once; the thread ends within `TIMER_INTERVAL_S`."""
+        self._stop_event.set()
+
+    def is_running(self) -> bool:
+        return self._thread.is_alive()
+
+    @abstractmethod
+    def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
+        """Called after each subscription starts."""
+
+    @abstractmethod
+    def handle_change(self, node: NodeClient, change: Change) -> None: ...
+
+    def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
+        """Called every `TIMER_INTERVAL_S` while connected."""
+
+    def handle_disconnection(self, error: InputError) -> None:  # noqa: B027
+        """Called when the connection ends, and after each failed attempt to connect."""
+
+    def _follow_node(self) -> None:
+        while not self._stop_event.is_set():
+            try:
+                with self.locator.connect() as node:
+                    self._follow_connection(node)
+            except InputError as error:
+                self.handle_disconnection(error)
+                self._stop_event.wait(RECONNECT_INTERVAL_S)
+
+    def _follow_connection(self, node: NodeClient) -> None:
+        info = node.get_info()
+        if info.inbox_id != self._inbox_id:
+            self._inbox_id, self._inbox_cursor = info.inbox_id, 0
+        self._inbox_cursor = min(self._inbox_cursor, info.inbox_cursor)  # After a disk restore.
+        with node.subscribe(self._topics, self._inbox_cursor) as subscription:
+            self.handle_connection(node, info)
+            deadline_s = time.monotonic() + TIMER_INTERVAL_S
+            while not self._stop_event.is_set():
+                change = subscription.read_change(max(0.0, deadline_s - time.monotonic()))
+                if change is not None:
+                    self.handle_change(node, change)
+                    if isinstance(change, InboxMessage | InboxGap):
+                        self._inbox_cursor = change.cursor
+                if time.monotonic() >= deadline_s:
+                    self.handle_timer(node)
+                    deadline_s = time.monotonic() + TIMER_INTERVAL_S

@@ -1,0 +1,1 @@
+"""A Meshtastic TCP device in front of one node."""

@@ -1,0 +1,110 @@
+"""Validates a client's packet and performs it as a write on the node."""
+
+from typing import Any
+
+from google.protobuf.message import DecodeError
+
+from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
+from cellmesh.client.model import CellWrite, SentMessage
+from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.meshtastic.schema import (
+    BROADCAST_NODE_NUMBER,
+    ConfigType,
+    PortNumber,
+    RoutingError,
+    decode_message,
+)
+from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
+from cellmesh.protocol.values import MAX_MESSAGE_SIZE_BYTES, UNITS_PER_DEGREE
+
+# The official CLI sends `--setlat 38` as 38 units of 1e-7 degrees. This range is 2 m wide.
+MAX_AMBIGUOUS_COORDINATE_UNITS = 180
+
+Write = SentMessage | CellWrite
+
+
+class PacketRefusedError(Exception):
+    def __init__(self, routing_error: RoutingError, reason: str) -> None:
+        super().__init__(reason)
+        self.routing_error = routing_error
+
+
+def execute_packet(locator: NodeLocator, packet: Any) -> Write | None:
+    """Return the write that the `MeshPacket` caused, if any, or raise `PacketRefusedError`."""
+    port_number = packet.decoded.portnum
+    try:
+        with locator.connect() as node:
+            if port_number == PortNumber.TEXT_MESSAGE_APP:
+                return _send_text(node, packet)
+            if port_number == PortNumber.ADMIN_APP:
+                return _execute_admin_message(node, packet)
+    except UnavailableError as error:
+        raise PacketRefusedError(RoutingError.NO_INTERFACE, str(error)) from error
+    except (RequestRefusedError, DecodeError, UnicodeDecodeError) as error:
+        raise PacketRefusedError(RoutingError.BAD_REQUEST, str(error)) from error
+    raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
+
+
+def _send_text(node: NodeClient, packet: Any) -> SentMessage:
+    payload = packet.decoded.payload
+    if len(payload) > MAX_MESSAGE_SIZE_BYTES:
+        raise PacketRefusedError(
+            RoutingError.TOO_LARGE,
+            f"the text has {len(payload)} bytes; the limit is {MAX_MESSAGE_SIZE_BYTES}",
+        )
+    return node.send_message(_get_recipient(node, packet), payload.decode())
+
+
+def _get_recipient(node: NodeClient, packet: Any) -> str:
+    if packet.to == BROADCAST_NODE_NUMBER:
+        channels = node.get_info().channels
+        if packet.channel >= len(channels):
+            raise PacketRefusedError(
+                RoutingError.NO_CHANNEL, f"the node has no channel with index={packet.channel}"
+            )
+        return channels[int(packet.channel)]
+    for view in node.list_nodes():
+        if get_node_number(view.address) == packet.to:
+            return view.name
+    raise PacketRefusedError(
+        RoutingError.NO_ROUTE, f"no known node has the ID {format_node_id(packet.to)}"
+    )
+
+
+def _execute_admin_message(node: NodeClient, packet: Any) -> CellWrite | None:
+    if packet.to != get_node_number(node.get_info().address):
+        raise PacketRefusedError(
+            RoutingError.NOT_AUTHORIZED,
+            f"only the node {format_node_id(packet.to)} itself can write its cells",
+        )
+    message = decode_message("AdminMessage", packet.decoded.payload)
+    if message.HasField("set_fixed_position"):
+        position = message.set_fixed_position
+        return node.set_position(
+            _get_degrees(position, "latitude_i"), _get_degrees(position, "longitude_i")
+        )
+    if message.set_owner.long_name:
+        return node.set_display_name(message.set_owner.long_name)
+    if message.remove_fixed_position:
+        node.release_cell("position")
+    elif message.get_config_request != ConfigType.SESSIONKEY_CONFIG:  # Clients need no reply.
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            "the only supported settings are the fixed position and the owner's long name",
+        )
+    return None
+
+
+def _get_degrees(position: Any, field_name: str) -> float:
+    if not position.HasField(field_name):
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            f"the position has no {field_name}; pass both --setlat and --setlon, not equal to 0",
+        )
+    units: int = getattr(position, field_name)
+    if 0 < abs(units) <= MAX_AMBIGUOUS_COORDINATE_UNITS:
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            f"{field_name}={units} is in units of 1e-7 degrees; for degrees, pass {units}.0",
+        )
+    return units / UNITS_PER_DEGREE

@@ -1,0 +1,135 @@
+"""The state of one client connection."""
+
+import logging
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from cellmesh.client import NodeClient, RequestRefusedError
+from cellmesh.client.model import CellWrite, Change, NodeInfo, NodeView, SentMessage
+from cellmesh.gateways.follower import NodeFollower, NodeLocator
+from cellmesh.gateways.meshtastic.commands import PacketRefusedError, Write, execute_packet
+from cellmesh.gateways.meshtastic.schema import (
+    BROADCAST_NODE_NUMBER,
+    WITHOUT_NODES_CONFIG_ID,
+    decode_message,
+)
+from cellmesh.gateways.meshtastic.translation import Translator
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class UnacknowledgedPacket:
+    packet_id: int
+    recipient: int  # A node number.
+    write: Write
+
+
+class Session(NodeFollower):
+    """The server's thread calls `handle_payload`. The follower starts at the first handshake."""
+
+    def __init__(self, locator: NodeLocator, send_payloads: Callable[[list[bytes]], None]) -> None:
+        super().__init__(locator, ("nodes", "inbox", "writes"))
+        self._send_payloads = send_payloads
+        self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
+        with locator.connect() as node:
+            self._translator = Translator(node.get_info())
+        self._reported_views: dict[int, NodeView] = {}
+        self._unacknowledged_packets: list[UnacknowledgedPacket] = []
+
+    def handle_payload(self, payload: bytes) -> None:
+        """Handle one `ToRadio` message. A heartbeat or a disconnection notice needs no action."""
+        message = decode_message("ToRadio", payload)
+        with self._lock:
+            if message.HasField("want_config_id"):
+                self._send_handshake(message.want_config_id)
+            elif message.HasField("packet"):
+                self._handle_packet(message.packet)
+
+    def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
+        with self._lock:
+            self._translator = Translator(info)
+            for view in node.list_nodes():
+                self._report_view(view)
+            self._send_acknowledgements(node)
+
+    def handle_change(self, node: NodeClient, change: Change) -> None:
+        with self._lock:
+            if isinstance(change, NodeView):
+                # `change` can be older than the last handshake, and clients accept any position.
+                self._report_view(node.get_node(change.name))
+            elif isinstance(change, SentMessage | CellWrite):
+                self._send_acknowledgements(node)
+            else:
+                payloads = [self._translator.encode_inbox_item(change)]
+                # Clients take a text's arrival as `last_heard`, although its sender may be gone.
+                if sender_view := self._reported_views.get(change.sender_address):
+                    sender_view = node.get_node(sender_view.name)
+                    payloads.append(self._translator.encode_node_info(sender_view))
+                self._send_payloads(payloads)
+
+    def _send_handshake(self, config_id: int) -> None:
+        with self.locator.connect() as node:
+            info, views = node.get_info(), node.list_nodes()
+        self._reported_views = {view.address: view for view in views}
+        if config_id == WITHOUT_NODES_CONFIG_ID:
+            views = [self._reported_views[info.address]]
+        self._send_payloads(self._translator.encode_handshake(config_id, views))
+        if not self.is_running():
+            self.start(after=info)
+
+    def _handle_packet(self, packet: Any) -> None:
+        try:
+            write = execute_packet(self.locator, packet)
+        except PacketRefusedError as error:
+            logger.warning("Refused a packet: %s", error)
+            self._send_payloads(
+                self._translator.encode_refusal(packet.id, error.routing_error, str(error))
+            )
+            return
+        if write is not None:
+            self._acknowledge_or_retain(UnacknowledgedPacket(packet.id, packet.to, write), write)
+
+    def _report_view(self, view: NodeView) -> None:
+        previous = self._reported_views.get(view.address)
+        if previous is None or _get_revision(previous) != _get_revision(view):
+            self._send_payloads(self._translator.encode_node_update(previous, view))
+            self._reported_views[view.address] = view
+
+    def _send_acknowledgements(self, node: NodeClient) -> None:
+        # All reads come first, so that a disconnection leaves the list complete.
+        updates = [(p, _refresh_write(node, p.write)) for p in self._unacknowledged_packets]
+        self._unacknowledged_packets = []
+        for packet, write in updates:
+            if write is not None:
+                self._acknowledge_or_retain(packet, write)
+
+    def _acknowledge_or_retain(self, packet: UnacknowledgedPacket, write: Write) -> None:
+        """Clients use only the first acknowledgement, so a direct message gets none until it is
+        delivered. Any other write gets the local node's, which clients do not report as delivery.
+        """
+        is_direct = isinstance(write, SentMessage) and packet.recipient != BROADCAST_NODE_NUMBER
+        if write.state == ("delivered" if is_direct else "acknowledged"):
+            sender = packet.recipient if is_direct else self._translator.node_number
+            self._send_payloads([self._translator.encode_acknowledgement(packet.packet_id, sender)])
+        elif write.state != "superseded":
+            self._unacknowledged_packets.append(packet)
+
+
+def _refresh_write(node: NodeClient, write: Write) -> Write | None:
+    """Return `write` in its current state, or None if the node no longer has a record of it."""
+    try:
+        if isinstance(write, SentMessage):
+            return node.get_sent_message(write.message_id)
+        return msgspec.structs.replace(write, state=node.get_cell_state(write))
+    except RequestRefusedError:
+        return None
+
+
+def _get_revision(view: NodeView) -> tuple[object, ...]:
+    cells = (view.display_name, view.position, view.telemetry)
+    return (view.state, *(cell.version if cell else None for cell in cells))

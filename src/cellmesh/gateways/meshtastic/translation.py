@@ -1,0 +1,200 @@
+"""Encodes a node's views and inbox entries as `FromRadio` payloads."""
+
+import random
+import time
+from importlib.metadata import version
+
+from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView
+from cellmesh.gateways.meshtastic.schema import (
+    BROADCAST_NODE_NUMBER,
+    PRIVATE_HARDWARE_MODEL,
+    ChannelRole,
+    DeviceRole,
+    PortNumber,
+    RoutingError,
+    encode_message,
+)
+from cellmesh.gateways.presentation import (
+    convert_age_to_timestamp,
+    describe_gap,
+    replace_control_characters,
+)
+from cellmesh.protocol.values import UNITS_PER_DEGREE
+
+FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest node numbers.
+SHORT_NAME_SIZE_BYTES = 4
+MAX_NOTIFICATION_SIZE_BYTES = 400
+FIRMWARE_VERSION = f"cellmesh-{version('cellmesh')}"
+
+
+def get_node_number(address: int) -> int:
+    return FIRST_NODE_NUMBER + address
+
+
+def format_node_id(node_number: int) -> str:
+    return f"!{node_number:08x}"
+
+
+class Translator:
+    """The device that stands for the node in `info`."""
+
+    def __init__(self, info: NodeInfo) -> None:
+        self._info = info
+        self.node_number = get_node_number(info.address)
+
+    def encode_handshake(self, config_id: int, views: list[NodeView]) -> list[bytes]:
+        # Clients expect the local node first, and need a primary channel for direct messages too.
+        views = sorted(views, key=lambda view: view.address != self._info.address)
+        channels = [
+            {
+                "index": index,
+                "settings": {"name": name.removeprefix("#")},
+                "role": ChannelRole.SECONDARY if index else ChannelRole.PRIMARY,
+            }
+            for index, name in enumerate(self._info.channels or ("",))
+        ]
+        my_info = {"my_node_num": self.node_number, "nodedb_count": len(views)}
+        metadata = {"firmware_version": FIRMWARE_VERSION, "hw_model": PRIVATE_HARDWARE_MODEL}
+        return [
+            encode_message("FromRadio", my_info=my_info),
+            *map(self.encode_node_info, views),
+            *(encode_message("FromRadio", channel=channel) for channel in channels),
+            encode_message("FromRadio", metadata=metadata),
+            encode_message("FromRadio", config={"lora": {"tx_enabled": True}}),
+            encode_message("FromRadio", config_complete_id=config_id),
+        ]
+
+    def encode_node_info(self, view: NodeView) -> bytes:
+        """An unreadable cell is an empty message, which erases the client's earlier value."""
+        node_number = get_node_number(view.address)
+        long_name = view.display_name.value if view.display_name else view.name
+        user = {
+            "id": format_node_id(node_number),
+            # The official CLI prints names to the terminal without escaping.
+            "long_name": replace_control_characters(long_name),
+            "short_name": view.name.encode()[-SHORT_NAME_SIZE_BYTES:].decode(errors="ignore"),
+            "hw_model": PRIVATE_HARDWARE_MODEL,
+            "role": DeviceRole.ROUTER if view.kind == "repeater" else DeviceRole.CLIENT,
+        }
+        return encode_message(
+            "FromRadio",
+            node_info={
+                "num": node_number,
+                "user": user,
+                "position": self._get_position_fields(view),
+                "last_heard": self._get_timestamp(view.last_heard_s),
+                "device_metrics": _get_device_metrics_fields(view),
+            },
+        )
+
+    def encode_node_update(self, previous: NodeView | None, view: NodeView) -> list[bytes]:
+        """Return a packet for each cell with a new version, then the node's list entry."""
+        payloads = []
+        if view.position and not (
+            previous and previous.position and previous.position.version == view.position.version
+        ):
+            payloads.append(
+                (
+                    PortNumber.POSITION_APP,
+                    encode_message("Position", **self._get_position_fields(view)),
+                )
+            )
+        if view.telemetry and not (
+            previous and previous.telemetry and previous.telemetry.version == view.telemetry.version
+        ):
+            timestamp = self._get_timestamp(view.telemetry.age_s)
+            # The two kinds of metrics are alternatives of one `oneof`.
+            for metrics in (
+                {"device_metrics": _get_device_metrics_fields(view)},
+                {"environment_metrics": {"temperature": view.telemetry.value.temperature_c}},
+            ):
+                payloads.append(
+                    (
+                        PortNumber.TELEMETRY_APP,
+                        encode_message("Telemetry", time=timestamp, **metrics),
+                    )
+                )
+        sender = get_node_number(view.address)
+        return [
+            *(_encode_packet(sender, BROADCAST_NODE_NUMBER, *payload) for payload in payloads),
+            self.encode_node_info(view),  # Position packets do not refresh `last_heard`.
+        ]
+
+    def encode_inbox_item(self, item: InboxItem) -> bytes:
+        recipient, channel_index = self.node_number, 0
+        if isinstance(item, InboxGap):
+            text = f"[cellmesh] {describe_gap(item)}"
+        else:
+            text = item.text
+            if item.recipient in self._info.channels:
+                recipient = BROADCAST_NODE_NUMBER
+                channel_index = self._info.channels.index(item.recipient)
+        return _encode_packet(
+            get_node_number(item.sender_address),
+            recipient,
+            PortNumber.TEXT_MESSAGE_APP,
+            text.encode(),
+            channel_index=channel_index,
+            timestamp=item.received_at,
+        )
+
+    def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
+        """Clients report a delivery unless `sender` is the local node number."""
+        return self._encode_routing(packet_id, sender, RoutingError.NONE)
+
+    def encode_refusal(self, packet_id: int, error: RoutingError, reason: str) -> list[bytes]:
+        message = reason.encode()[:MAX_NOTIFICATION_SIZE_BYTES].decode(errors="ignore")
+        notification = {"reply_id": packet_id, "message": message}
+        return [
+            encode_message("FromRadio", clientNotification=notification),
+            self._encode_routing(packet_id, self.node_number, error),
+        ]
+
+    def _encode_routing(self, packet_id: int, sender: int, error: RoutingError) -> bytes:
+        payload = encode_message("Routing", error_reason=error)
+        return _encode_packet(
+            sender, self.node_number, PortNumber.ROUTING_APP, payload, request_id=packet_id
+        )
+
+    def _get_position_fields(self, view: NodeView) -> dict[str, int | None]:
+        if view.position is None:
+            return {}
+        return {
+            "latitude_i": round(view.position.value.latitude * UNITS_PER_DEGREE),
+            "longitude_i": round(view.position.value.longitude * UNITS_PER_DEGREE),
+            "time": self._get_timestamp(view.position.age_s),
+        }
+
+    def _get_timestamp(self, age_s: float | None) -> int | None:
+        timestamp = convert_age_to_timestamp(age_s, self._info.speed)
+        return None if timestamp is None else int(timestamp)
+
+
+def _get_device_metrics_fields(view: NodeView) -> dict[str, int]:
+    if view.telemetry is None:
+        return {}
+    # The official CLI prints a level of 0 as "Powered".
+    return {"battery_level": max(1, view.telemetry.value.battery_percent)}
+
+
+def _encode_packet(
+    sender: int,
+    recipient: int,
+    port_number: PortNumber,
+    payload: bytes,
+    *,
+    channel_index: int = 0,
+    request_id: int | None = None,
+    timestamp: float | None = None,
+) -> bytes:
+    return encode_message(
+        "FromRadio",
+        packet={
+            "from": sender,
+            "to": recipient,
+            "channel": channel_index,
+            "decoded": {"portnum": port_number, "payload": payload, "request_id": request_id},
+            "id": random.randrange(1, 1 << 32),
+            "rx_time": int(time.time() if timestamp is None else timestamp),
+        },
+    )

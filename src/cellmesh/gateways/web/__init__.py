@@ -1,0 +1,1 @@
+"""The coordinator's page: an HTTP server in front of one node."""

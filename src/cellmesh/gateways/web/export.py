@@ -1,0 +1,68 @@
+"""The last known positions as GeoJSON (RFC 7946) and as GPX 1.1 waypoints."""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from xml.etree import ElementTree
+
+import msgspec
+
+from cellmesh.gateways.presentation import replace_control_characters
+from cellmesh.gateways.web.sightings import Sighting
+
+GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
+
+
+def encode_geojson(sightings: Iterable[Sighting]) -> bytes:
+    """A radio without a known position is a feature with a null geometry."""
+    features = [
+        {
+            "type": "Feature",
+            "id": sighting.address,
+            "geometry": None
+            if sighting.latitude is None
+            else {"type": "Point", "coordinates": [sighting.longitude, sighting.latitude]},
+            "properties": {
+                "name": sighting.name,
+                "display_name": sighting.display_name,
+                "kind": sighting.kind,
+                "channels": " ".join(sighting.channels),
+                "state": sighting.state,
+                "fix_time": _format_timestamp(sighting.fix_at),
+                "last_heard_time": _format_timestamp(sighting.heard_at),
+                "battery_percent": sighting.battery_percent,
+                "temperature_c": sighting.temperature_c,
+                "status": sighting.status,
+            },
+        }
+        for sighting in sightings
+    ]
+    return msgspec.json.encode({"type": "FeatureCollection", "features": features})
+
+
+def encode_gpx(sightings: Iterable[Sighting]) -> bytes:
+    root = ElementTree.Element("gpx", xmlns=GPX_NAMESPACE, version="1.1", creator="cellmesh")
+    for sighting in sightings:
+        if sighting.latitude is None:
+            continue
+        waypoint = ElementTree.SubElement(
+            root, "wpt", lat=f"{sighting.latitude:.7f}", lon=f"{sighting.longitude:.7f}"
+        )
+        heard_time = _format_timestamp(sighting.heard_at) or "unknown"
+        for tag, text in (  # In the order that the GPX schema requires.
+            ("time", _format_timestamp(sighting.fix_at)),
+            ("name", sighting.display_name or sighting.name),
+            ("cmt", sighting.status),
+            ("desc", f"{sighting.name}: {sighting.state}; last heard {heard_time}"),
+            ("type", sighting.kind),
+        ):
+            if text:
+                ElementTree.SubElement(waypoint, tag).text = replace_control_characters(text)
+    ElementTree.indent(root)
+    document: bytes = ElementTree.tostring(root, encoding="utf-8", xml_declaration=True)
+    return document
+
+
+def _format_timestamp(timestamp: float | None) -> str | None:
+    if timestamp is None:
+        return None
+    return datetime.fromtimestamp(timestamp, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

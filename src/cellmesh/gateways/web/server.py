@@ -1,0 +1,126 @@
+"""The HTTP routes of the coordinator's page."""
+
+import asyncio
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from cellmesh.client import UnavailableError
+from cellmesh.client.model import SentMessage
+from cellmesh.errors import InputError
+from cellmesh.gateways.web.access import (
+    AccessPolicy,
+    add_security_headers,
+    create_access_middleware,
+)
+from cellmesh.gateways.web.export import encode_geojson, encode_gpx
+from cellmesh.gateways.web.mirror import NodeMirror
+
+STATIC_DIRECTORY = Path(__file__).parent / "static"
+MAX_REQUEST_SIZE_BYTES = 16 * 1024
+EXPORT_FORMATS = {
+    "geojson": ("application/geo+json", encode_geojson),
+    "gpx": ("application/gpx+xml", encode_gpx),
+}
+MIRROR_KEY = web.AppKey("mirror", NodeMirror)
+
+
+class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
+    recipient: str
+    text: str
+
+
+async def serve_page(
+    mirror: NodeMirror, policy: AccessPolicy, port: int, report_url: Callable[[str], None]
+) -> None:
+    """Serve until cancelled. `report_url` is called once the page can be opened."""
+    runner = web.AppRunner(create_application(mirror, policy), access_log=None, shutdown_timeout=1)
+    await runner.setup()
+    mirror.start()
+    try:
+        await asyncio.to_thread(mirror.first_attempt_event.wait)
+        try:
+            await web.TCPSite(runner, policy.host, port).start()
+        except OSError as error:
+            raise InputError(
+                f"cannot listen on host={policy.host!r}, port={port}: {error.strerror}"
+            ) from error
+        url = URL.build(scheme="http", host=policy.host, port=runner.addresses[0][1], path="/")
+        report_url(str(url if policy.token is None else url.with_query(token=policy.token)))
+        await asyncio.Future()
+    finally:
+        mirror.stop()
+        await runner.cleanup()
+
+
+def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Application:
+    application = web.Application(
+        middlewares=[create_access_middleware(policy)], client_max_size=MAX_REQUEST_SIZE_BYTES
+    )
+    application[MIRROR_KEY] = mirror
+    application.on_response_prepare.append(add_security_headers)
+    application.add_routes(
+        [
+            web.get("/", get_page),
+            web.get("/api/radios", get_radios),
+            web.get("/api/messages", get_messages),
+            web.post("/api/messages", send_message),
+            web.get("/export.{extension:geojson|gpx}", export_positions),
+            web.static("/static", STATIC_DIRECTORY),
+        ]
+    )
+    return application
+
+
+async def get_page(request: web.Request) -> web.FileResponse:
+    return web.FileResponse(STATIC_DIRECTORY / "index.html")
+
+
+async def get_radios(request: web.Request) -> web.Response:
+    return _create_json_response(request.app[MIRROR_KEY].get_radio_snapshot())
+
+
+async def get_messages(request: web.Request) -> web.Response:
+    try:
+        start_index = int(request.query.get("start_index", "0"))
+    except ValueError as error:
+        raise web.HTTPBadRequest(text="start_index must be an integer") from error
+    mirror_id = request.query.get("mirror_id", "")
+    return _create_json_response(request.app[MIRROR_KEY].get_message_page(mirror_id, start_index))
+
+
+async def send_message(request: web.Request) -> web.Response:
+    # Another origin cannot send this content type without a preflight request, which is refused.
+    if request.content_type != "application/json":
+        raise web.HTTPUnsupportedMediaType(text="Content-Type must be application/json")
+
+    def write_message(body: SendRequest) -> SentMessage:
+        with request.app[MIRROR_KEY].locator.connect() as node:
+            return node.send_message(body.recipient, body.text)
+
+    try:
+        body = msgspec.json.decode(await request.read(), type=SendRequest)
+        return _create_json_response(await asyncio.to_thread(write_message, body))
+    except UnavailableError as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
+    except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise web.HTTPBadRequest(text=str(error)) from error
+
+
+async def export_positions(request: web.Request) -> web.Response:
+    extension = request.match_info["extension"]
+    content_type, encode_sightings = EXPORT_FORMATS[extension]
+    file_name = f"radios-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.{extension}"
+    return web.Response(
+        body=encode_sightings(request.app[MIRROR_KEY].get_radio_snapshot().radios),
+        content_type=content_type,
+        headers={"Content-Disposition": f'attachment; filename="{file_name}"'},
+    )
+
+
+def _create_json_response(value: msgspec.Struct) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")

@@ -1,0 +1,24 @@
+// Requests to the gateway.
+
+const REQUEST_TIMEOUT_MS = 15000;
+
+/** Return the JSON response. An error has the HTTP `status` if the gateway answered. */
+export async function requestJson(path, options = {}) {
+  const response = await fetch(path, {
+    ...options,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (!response.ok) {
+    throw Object.assign(new Error(await response.text()), { status: response.status });
+  }
+  return response.json();
+}
+
+/** Call `update` repeatedly, with `intervalMs` between the end of one call and the next. */
+export async function startPolling(update, intervalMs) {
+  try {
+    await update();
+  } finally {
+    setTimeout(() => startPolling(update, intervalMs), intervalMs);
+  }
+}

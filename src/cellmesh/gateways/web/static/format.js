@@ -1,0 +1,26 @@
+// Text for durations, times and coordinates.
+
+const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const dateTimeFormat = new Intl.DateTimeFormat(undefined, {
+  dateStyle: "medium",
+  timeStyle: "short",
+});
+
+export function formatDuration(durationS) {
+  if (durationS < 60) return `${Math.floor(durationS)} s`;
+  const minutes = Math.floor(durationS / 60);
+  if (minutes < 60) return `${minutes} min`;
+  if (minutes < 48 * 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return `${Math.floor(minutes / (24 * 60))} days`;
+}
+
+export const formatAge = (ageS) => (ageS === null ? "unknown" : `${formatDuration(ageS)} ago`);
+
+export function formatTimestamp(timestamp) {
+  const date = new Date(timestamp * 1000);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return (isToday ? timeFormat : dateTimeFormat).format(date);
+}
+
+export const formatCoordinates = ({ latitude, longitude }) =>
+  `${latitude.toFixed(5)}, ${longitude.toFixed(5)}`;

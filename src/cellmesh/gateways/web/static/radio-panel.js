@@ -1,0 +1,149 @@
+// The summary, the three lists of radios, and the details of the selected radio.
+
+import { createBadge, createElement, getElement, renderList } from "./dom.js";
+import { formatAge, formatCoordinates, formatTimestamp } from "./format.js";
+import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
+
+const ROLL_CALL_ORDER = ["gone", "overdue", "unheard"];
+const collator = new Intl.Collator(undefined, { numeric: true });
+const compareNames = (a, b) => collator.compare(a.name, b.name);
+const isRepeater = (radio) => radio.kind === "repeater";
+const describeHeard = (radio) =>
+  radio.heardAgeS === null ? "Never heard" : `Heard ${formatAge(radio.heardAgeS)}`;
+const describeFix = (radio) =>
+  radio.latitude === null ? "no position" : `fix ${formatAge(radio.fixAgeS)}`;
+
+const TABS = {
+  rollCall: {
+    includes: (radio) => radio.condition !== "alive",
+    compare: (a, b) =>
+      ROLL_CALL_ORDER.indexOf(a.condition) - ROLL_CALL_ORDER.indexOf(b.condition) ||
+      compareNames(a, b),
+    describe: (radio) => [
+      describeHeard(radio) + (radio.status ? ` · ${radio.status}` : ""),
+      radio.latitude === null
+        ? "No position in this page's log"
+        : `Last seen at ${formatCoordinates(radio)}, ${describeFix(radio)}`,
+    ],
+    emptyText: "Nobody is overdue or gone.",
+  },
+  radios: {
+    includes: (radio) => !isRepeater(radio),
+    compare: compareNames,
+    describe: (radio) => [
+      [describeHeard(radio), describeFix(radio), radio.status].filter(Boolean).join(" · "),
+    ],
+    emptyText: "No radios.",
+  },
+  repeaters: {
+    includes: isRepeater,
+    compare: (a, b) => (a.battery_percent ?? -1) - (b.battery_percent ?? -1) || compareNames(a, b),
+    describe: (radio) => [
+      describeHeard(radio) + (radio.temperature_c === null ? "" : ` · ${radio.temperature_c} °C`),
+    ],
+    emptyText: "No repeaters.",
+  },
+};
+
+function createRadioRow({ key, label, lines, condition, batteryPercent, isSelected }) {
+  const heading = createElement("span", { className: "row" }, createElement("b", {}, label));
+  if (batteryPercent !== null) {
+    const limits = { max: 100, low: LOW_BATTERY_PERCENT + 0.5, high: 50, optimum: 100 };
+    heading.append(
+      createElement("meter", { ...limits, value: batteryPercent }),
+      `${batteryPercent}%`,
+    );
+  }
+  if (condition !== "alive") {
+    heading.append(createBadge(CONDITIONS[condition].label, CONDITIONS[condition].severity));
+  }
+  const details = lines.map((line) => createElement("small", {}, line));
+  const button = createElement(
+    "button",
+    { value: key, ariaCurrent: isSelected },
+    heading,
+    ...details,
+  );
+  return createElement("li", {}, button);
+}
+
+export function renderRadioList(matches, { tabName, query, selectedName }) {
+  for (const button of getElement("tabs").children) {
+    button.ariaSelected = button.dataset.tab === tabName;
+    button.lastChild.textContent = matches.filter(TABS[button.dataset.tab].includes).length;
+  }
+  const tab = TABS[tabName];
+  const models = matches
+    .filter(tab.includes)
+    .sort(tab.compare)
+    .map((radio) => ({
+      key: radio.name,
+      label: radio.label,
+      lines: tab.describe(radio),
+      condition: radio.condition,
+      batteryPercent: tabName === "repeaters" ? radio.battery_percent : null,
+      isSelected: radio.name === selectedName,
+    }));
+  renderList(getElement("radio-list"), models, createRadioRow);
+  getElement("overdue-setting").hidden = tabName !== "rollCall";
+  Object.assign(getElement("radio-list-empty"), {
+    hidden: models.length > 0,
+    textContent: query ? "Nothing in this list matches the search." : tab.emptyText,
+  });
+}
+
+/** Return `tabName` if that tab lists any of `matches`, and otherwise a tab that does. */
+export const findTabWithMatches = (matches, tabName) =>
+  [tabName, "radios", "repeaters"].find((name) => matches.some(TABS[name].includes)) ?? tabName;
+
+export function renderSummary(radios) {
+  const models = Object.entries(CONDITIONS).map(([condition, { label, severity }]) => ({
+    key: label.toLowerCase(),
+    count: radios.filter((radio) => radio.condition === condition).length,
+    severity,
+    tabName: condition === "alive" ? "radios" : "rollCall",
+  }));
+  models.push({
+    key: "repeaters low on battery",
+    count: radios.filter((radio) => isRepeater(radio) && hasLowBattery(radio)).length,
+    severity: "warning",
+    tabName: "repeaters",
+  });
+  renderList(getElement("summary"), models, ({ key, count, severity, tabName }) => {
+    const properties = { className: count ? severity : "", value: tabName };
+    const button = createElement("button", properties, createElement("b", {}, count), key);
+    return createElement("li", {}, button);
+  });
+}
+
+export function renderDetails(radio) {
+  getElement("details").hidden = !radio;
+  if (!radio) return;
+  const describeTime = (ageS, timestamp) =>
+    formatAge(ageS) + (timestamp === null ? "" : ` (${formatTimestamp(timestamp)})`);
+  const hasPosition = radio.latitude !== null;
+  const fields = {
+    State: CONDITIONS[radio.condition].label,
+    Status: radio.status,
+    "Last heard": describeTime(radio.heardAgeS, radio.heard_at),
+    [radio.isCurrent ? "Position" : "Last seen at"]: hasPosition
+      ? formatCoordinates(radio)
+      : "unknown",
+    Fix: hasPosition && describeTime(radio.fixAgeS, radio.fix_at),
+    Battery:
+      radio.battery_percent !== null && `${radio.battery_percent}% · ${radio.temperature_c} °C`,
+    Kind: radio.kind,
+    Channels: radio.channels.join(" "),
+  };
+  const models = Object.entries(fields)
+    .filter(([, text]) => text)
+    .flatMap(([name, text]) => [
+      { key: `dt ${name}`, tagName: "dt", text: name },
+      { key: `dd ${name}`, tagName: "dd", text },
+    ]);
+  getElement("details-name").textContent = radio.label;
+  getElement("details-message").hidden = radio.isLocal;
+  renderList(getElement("details-fields"), models, ({ tagName, text }) =>
+    createElement(tagName, {}, text),
+  );
+}

@@ -1,0 +1,66 @@
+// What the page derives from the gateway's list of radios.
+
+export const LOW_BATTERY_PERCENT = 25;
+
+export const CONDITIONS = {
+  alive: { label: "In contact", severity: "success" },
+  overdue: { label: "Overdue", severity: "warning" },
+  gone: { label: "Gone", severity: "danger" },
+  unheard: { label: "Not heard yet", severity: "" },
+};
+
+// The colours differ in lightness too, for readers with a colour vision deficiency.
+export const AGE_CLASSES = [
+  { maxAgeS: 120, colour: "#0d8a7c", label: "under 2 min" },
+  { maxAgeS: 300, colour: "#e9b800", label: "2–5 min" },
+  { maxAgeS: 900, colour: "#e2620f", label: "5–15 min" },
+  { maxAgeS: Infinity, colour: "#5b4a86", label: "older or unknown" },
+];
+
+export const getAgeColour = (ageS) =>
+  AGE_CLASSES.find(({ maxAgeS }) => (ageS ?? Infinity) <= maxAgeS).colour;
+
+/** Fold case and accents, and drop separators: "crew 07", "#crew-07" and "Crew07" are equal. */
+export const normalizeSearchText = (text) =>
+  text
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[\p{M}\s#_-]/gu, "");
+
+function getCondition(state, heardAgeS, overdueThresholdS) {
+  if (heardAgeS !== null && state === "gone") return "gone";
+  if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
+  return state === "alive" ? "alive" : "unheard";
+}
+
+export function deriveRadios(snapshot, overdueThresholdS) {
+  const getAge = (timestamp) =>
+    timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed;
+  return snapshot.radios.map((radio) => {
+    const heardAgeS = getAge(radio.heard_at);
+    const isRenamed = radio.display_name && radio.display_name !== radio.name;
+    return {
+      ...radio,
+      // Any radio can choose any display name, so the provisioned name is always shown.
+      label: isRenamed ? `${radio.name} · ${radio.display_name}` : radio.name,
+      heardAgeS,
+      fixAgeS: getAge(radio.fix_at),
+      condition: getCondition(radio.state, heardAgeS, overdueThresholdS),
+      isLocal: radio.name === snapshot.node_name,
+      isCurrent: radio.state === "alive" && snapshot.connection_error === null,
+    };
+  });
+}
+
+export function filterRadios(radios, query) {
+  const normalizedQuery = normalizeSearchText(query);
+  if (!normalizedQuery) return radios;
+  return radios.filter((radio) =>
+    [radio.label, radio.status ?? "", ...radio.channels].some((text) =>
+      normalizeSearchText(text).includes(normalizedQuery),
+    ),
+  );
+}
+
+export const hasLowBattery = (radio) =>
+  radio.battery_percent !== null && radio.battery_percent <= LOW_BATTERY_PERCENT;

@@ -1,0 +1,80 @@
+"""Runs the gateways and their real clients, all on loopback."""
+
+import contextlib
+import os
+import signal
+import socketserver
+import subprocess
+import sys
+import tempfile
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+CLIENT_TIMEOUT_S = 180
+
+
+@dataclass
+class Gateway:
+    address: str  # HOST:PORT of a Meshtastic gateway, or the URL of a page.
+    log_path: Path
+
+    @property
+    def port(self):
+        return int(self.address.rpartition(":")[2].partition("/")[0])
+
+
+@contextlib.contextmanager
+def run_gateway(kind, data_directory, node_name, *options):
+    """Run `cellmesh gateway` on a free port, and require a clean exit without a traceback."""
+    command = [sys.executable, "-m", "cellmesh", "gateway", kind, "--port", "0"]
+    command += ["--data-directory", str(data_directory), "--node", node_name, *options]
+    with (
+        tempfile.NamedTemporaryFile() as log_file,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log_file, text=True) as process,
+    ):
+        log_path = Path(log_file.name)
+        try:
+            first_line = process.stdout.readline()
+            assert first_line, log_path.read_text()
+            yield Gateway(first_line.split()[-1], log_path)
+        finally:
+            process.send_signal(signal.SIGTERM)
+        assert process.wait(CLIENT_TIMEOUT_S) == 0, log_path.read_text()
+        assert "Traceback" not in log_path.read_text(), log_path.read_text()
+
+
+@contextlib.contextmanager
+def start_meshtastic_cli(gateway, *arguments):
+    """Start the official CLI. Its version check goes to a loopback proxy that closes at once."""
+    with socketserver.TCPServer(("127.0.0.1", 0), socketserver.BaseRequestHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
+        environment = {
+            name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")
+        }
+        environment["https_proxy"] = f"http://127.0.0.1:{proxy.server_address[1]}"
+        environment["PYTHONUNBUFFERED"] = environment["PYTHONUTF8"] = "1"
+        command = [sys.executable, "-m", "meshtastic", "--host", gateway.address, *arguments]
+        with subprocess.Popen(
+            command,
+            env=environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            encoding="utf-8",
+        ) as process:
+            timer = threading.Timer(CLIENT_TIMEOUT_S, process.kill)
+            timer.start()
+            try:
+                yield process
+            finally:
+                timer.cancel()
+                process.kill()
+                proxy.shutdown()
+
+
+def run_meshtastic_cli(gateway, *arguments):
+    """Return the CLI's output. Callers must read it, because the CLI exits with 0 after a NAK."""
+    with start_meshtastic_cli(gateway, *arguments) as process:
+        output, _ = process.communicate()
+    assert process.returncode == 0, output
+    return output

@@ -1,0 +1,169 @@
+"""A node API server whose state a test sets directly, for cases that a mesh needs minutes for."""
+
+import contextlib
+import socket
+import socketserver
+import threading
+import time
+
+import msgspec
+
+from cellmesh.client import requests
+from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
+from cellmesh.client.model import (
+    API_VERSION,
+    Cell,
+    InboxGap,
+    InboxMessage,
+    NodeInfo,
+    NodeView,
+    Position,
+    SentMessage,
+    Telemetry,
+    Version,
+)
+
+
+def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequence=1, **fields):
+    """Return an alive handheld. `fields` override `NodeView` fields; cells are plain values."""
+    version = Version(1, 7, sequence)
+    values = {"display_name": name, "telemetry": Telemetry(80, 21), "status": None}
+    cells = {key: fields.pop(key, default) for key, default in values.items()}
+    defaults = {"kind": "handheld", "channels": ("#all",), "state": "alive", "last_heard_s": 5}
+    return NodeView(
+        address=address,
+        name=name,
+        position=position and Cell(Position(*position), version, fix_age_s),
+        **{key: value and Cell(value, Version(1, 7, 1), 30) for key, value in cells.items()},
+        **defaults | fields,
+    )
+
+
+def remove_cells(view, state, last_heard_s):
+    cells = dict.fromkeys(("display_name", "position", "telemetry", "status"))
+    return msgspec.structs.replace(view, state=state, last_heard_s=last_heard_s, **cells)
+
+
+class StubNode:
+    """Serves as the owner of `views[0]`. Addresses are indexes into `views`."""
+
+    def __init__(self, data_directory, views, speed=1.0):
+        self.data_directory = data_directory
+        self.name = views[0].name
+        self.views = list(views)
+        self.speed = speed
+        self.inbox_id = "first-disk"
+        self.inbox = []
+        self.sent_messages = []
+        self._lock = threading.RLock()
+        self._connections = []
+        self._topics_by_subscriber = {}
+        self._server = None
+        directory = DataDirectory(data_directory)
+        directory.socket_directory.mkdir(parents=True)
+        names = tuple(view.name for view in views)
+        manifest = Manifest(FORMAT_VERSION, "stub", "stub", "cells", names)
+        directory.manifest_path.write_bytes(msgspec.json.encode(manifest))
+        self._socket_path = directory.get_node_socket_path(0)
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *exception_info):
+        self.stop()
+
+    def start(self):
+        self._server = socketserver.ThreadingUnixStreamServer(
+            str(self._socket_path), lambda connection, *_: self._serve_connection(connection), False
+        )
+        self._server.daemon_threads = True
+        self._server.request_queue_size = 128
+        self._server.server_bind()
+        self._server.server_activate()
+        threading.Thread(target=self._server.serve_forever, args=(0.02,), daemon=True).start()
+
+    def stop(self):
+        if self._server is None:
+            return
+        self._socket_path.unlink()
+        self._server.shutdown()
+        self._server.server_close()
+        self._server = None
+        for connection in self._connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def set_view(self, view):
+        self.views[view.address] = view
+        self.publish_change("nodes", view)
+
+    def deliver_message(self, sender_address, recipient, text):
+        sender = self.views[sender_address].name
+        cursor = len(self.inbox) + 1
+        message_id = f"{self.inbox_id}-{cursor}"
+        self._append_inbox_item(
+            InboxMessage(cursor, time.time(), message_id, sender, sender_address, recipient, text)
+        )
+
+    def deliver_gap(self, sender_address, first_number, last_number):
+        sender = self.views[sender_address].name
+        cursor = len(self.inbox) + 1
+        self._append_inbox_item(
+            InboxGap(cursor, time.time(), sender, sender_address, 7, first_number, last_number)
+        )
+
+    def set_message_state(self, index, state):
+        self.sent_messages[index] = msgspec.structs.replace(self.sent_messages[index], state=state)
+        self.publish_change("writes", self.sent_messages[index])
+
+    def publish_change(self, topic, change):
+        with self._lock:
+            for connection, topics in self._topics_by_subscriber.items():
+                if topic in topics:
+                    self._send_line(connection, change)
+
+    def _append_inbox_item(self, item):
+        with self._lock:
+            self.inbox.append(item)
+            self.publish_change("inbox", item)
+
+    def _send_line(self, connection, value):
+        with contextlib.suppress(OSError):
+            connection.sendall(msgspec.json.encode(value) + b"\n")
+
+    def _serve_connection(self, connection):
+        self._connections.append(connection)
+        with contextlib.suppress(ConnectionError), connection.makefile("rb") as stream:
+            for line in stream:
+                request = msgspec.json.decode(line, type=requests.NodeRequest)
+                with self._lock:
+                    self._send_line(connection, {"result": self._get_result(request)})
+                    if isinstance(request, requests.Subscribe):
+                        self._topics_by_subscriber[connection] = request.topics
+                        for item in self.inbox[request.after_cursor :]:
+                            self._send_line(connection, item)
+
+    def _get_result(self, request):
+        match request:
+            case requests.GetInfo():
+                view = self.views[0]
+                identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
+                return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0)
+            case requests.ListNodes():
+                return self.views
+            case requests.GetNode(name=name):
+                return next(view for view in self.views if view.name == name)
+            case requests.ListSentMessages():
+                return self.sent_messages
+            case requests.GetSentMessage(message_id=message_id):
+                return self.sent_messages[int(message_id)]
+            case requests.SendMessage(recipient=recipient, text=text):
+                message_id = str(len(self.sent_messages))
+                message = SentMessage(message_id, time.time(), recipient, text, "pending")
+                self.sent_messages.append(message)
+                self.publish_change("writes", message)
+                return message
+            case requests.Subscribe():
+                return None
+        raise AssertionError(f"unexpected request={request}")
