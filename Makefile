@@ -29,3 +29,9 @@ $(VENV)/runtime-installed: pyproject.toml | $(BIN)/python
 $(VENV)/dev-installed: pyproject.toml | $(BIN)/python
 	$(BIN)/pip install -q -e ".[dev]"
 	touch $@
+
+# Rebuilds the text model. It reads WordNet from Debian's wordnet-base.
+.PHONY: text-model
+text-model: $(VENV)/runtime-installed
+	$(BIN)/pip install -q --no-deps chatterbot-corpus==1.3.3 Django==5.2.20 PyYAML
+	$(BIN)/python -m tools.text_model.train
