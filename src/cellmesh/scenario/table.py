@@ -6,6 +6,7 @@ import io
 import itertools
 import logging
 import re
+import unicodedata
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
@@ -24,6 +25,13 @@ from cellmesh.scenario.source import (
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 50
 COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "lng": "longitude", "long": "longitude"}
+COLUMN_UNITS = {
+    "latitude": "°",
+    "longitude": "°",
+    "antenna_height_m": "m",
+    "tx_power_dbm": "dbm",
+    "time_s": "s",
+}
 PLAIN_NUMBER_PATTERN = re.compile(r"-?\d+(?:\.(?:\d{1,2}|\d{4,}))?")  # One reading only.
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 
@@ -38,7 +46,7 @@ def escape_formula(text: str) -> str:
 
 def normalize_keyword(text: str) -> str:
     """Map "Antenna height (m)" to "antenna_height_m"."""
-    return "_".join(re.findall(r"[^\W_]+", text.casefold()))
+    return "_".join(re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold()))
 
 
 def normalize_column(text: str) -> str:
@@ -62,25 +70,27 @@ class Table:
         self.schema = schema
         self.delimiter = ","
         self.column_indexes: dict[str, int] = {}
-        self.rows: list[Row] = []
         text = read_text(path)
         if not text.strip():
-            return
+            raise InputError(f"{path}: the file is empty; expected {','.join(schema.columns)}")
         if "\0" in text:
             raise InputError(f'{path}: the file contains NUL bytes; save it as "CSV UTF-8"')
         lines = io.StringIO(text, newline=None)
         header_location, header = self._find_header(lines)
         self._index_columns(header_location, header)
-        lines.seek(0)
-        self._read_rows(lines, header_location.line_number, header)
+        # The first pass keeps no rows, so that an oversized file is refused quickly.
+        rows = self._iterate_rows(lines, header_location.line_number, header)
+        for row in itertools.islice(rows, schema.max_row_count, None):
+            raise row.create_error(f"the file exceeds the limit of {schema.max_row_count:,} rows")
+        self.rows = list(self._iterate_rows(lines, header_location.line_number, header))
 
     @cached_property
     def decimal_mark(self) -> str | None:
         """The decimal mark that the file's numbers establish, or None if they establish none."""
-        marks = find_decimal_marks(
-            row.get_text(column) for row in self.rows for column in self.schema.numeric_columns
-        )
-        if not marks and self.delimiter == ",":
+        columns = self.schema.numeric_columns
+        texts = {row.get_number_text(column) for row in self.rows for column in columns}
+        marks = find_decimal_marks(texts)
+        if not marks and self.delimiter == "," and not any("," in text for text in texts):
             return "."
         return marks.pop() if len(marks) == 1 else None
 
@@ -127,7 +137,10 @@ class Table:
         for column in unknown_columns:
             logger.warning("warning: %s: column %s is ignored", location, quote_value(column))
 
-    def _read_rows(self, lines: Iterator[str], header_line_number: int, header: list[str]) -> None:
+    def _iterate_rows(
+        self, lines: io.StringIO, header_line_number: int, header: list[str]
+    ) -> Iterator["Row"]:
+        lines.seek(0)
         reader = csv.reader(
             itertools.islice(lines, header_line_number, None),
             delimiter=self.delimiter,
@@ -147,11 +160,7 @@ class Table:
                         f"the row has {len(cells)} fields, but the header has {column_count}; "
                         f"enclose a value that contains {self.delimiter!r} in double quotes"
                     )
-                if len(self.rows) == self.schema.max_row_count:
-                    raise row.create_error(
-                        f"the file exceeds the limit of {self.schema.max_row_count:,} rows"
-                    )
-                self.rows.append(row)
+                yield row
         except csv.Error as error:
             location = Location(self.path, line_number)
             raise location.create_error(f"invalid CSV quoting: {error}") from error
@@ -177,6 +186,12 @@ class Row:
             return ""
         text = self.cells[index].strip()
         return text[1:] if text.startswith("'") and FORMULA_PATTERN.match(text) else text
+
+    def get_number_text(self, column: str) -> str:
+        """Return the cell without the column's own unit, as in "8 m" or "39.4°"."""
+        unit = COLUMN_UNITS.get(column, "")
+        text = unicodedata.normalize("NFKC", self.get_text(column)).lower()
+        return text.removesuffix(unit).rstrip()
 
     def get_required_text(self, column: str, max_size_bytes: int | None = None) -> str:
         text = self.get_text(column)
@@ -211,7 +226,7 @@ class Row:
         text = self.get_required_text(column)
         if PLAIN_NUMBER_PATTERN.fullmatch(text) and minimum <= (value := float(text)) <= maximum:
             return value
-        readings = list_readings(text)
+        readings = list_readings(self.get_number_text(column))
         if not readings:
             raise self.create_error(f"{column}={quote_value(text)} is not a decimal number")
         values = {value for value in readings.values() if minimum <= value <= maximum}
