@@ -1,7 +1,6 @@
 """The layout of a data directory, and the part of it that clients read."""
 
 import contextlib
-import difflib
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,14 +18,26 @@ class Manifest(msgspec.Struct, frozen=True):
     mesh_id: str
     scenario: str
     protocol: str
+    options: dict[str, str]
+    share: int  # The one that this directory holds. The launcher's is 0.
+    share_count: int
     node_names: tuple[str, ...]  # By address.
 
+    def list_share_addresses(self, share: int) -> range:
+        return range(share, len(self.node_names), self.share_count)
+
     def get_address(self, name: str) -> int:
-        if name not in self.node_names:
-            suggestions = difflib.get_close_matches(name, self.node_names, 1)
-            hint = f"; did you mean {suggestions[0]!r}?" if suggestions else ""
-            raise InputError(f"the mesh has no node named {name!r}{hint}")
-        return self.node_names.index(name)
+        """Letter case is ignored, as in a scenario's files."""
+        if name in self.node_names:
+            return self.node_names.index(name)
+        # Imported here, so that a command with an exact name starts faster.
+        from cellmesh.scenario.names import get_lookup_key
+        from cellmesh.scenario.source import format_suggestion, quote_value
+
+        with contextlib.suppress(ValueError):
+            return list(map(get_lookup_key, self.node_names)).index(get_lookup_key(name))
+        suggestion = format_suggestion(name, self.node_names)
+        raise InputError(f"unknown node {quote_value(name)}{suggestion}")
 
 
 class _VersionHeader(msgspec.Struct):

@@ -69,6 +69,8 @@ class NodeInfo(Struct, frozen=True):
     inbox_id: str  # Changes when the node boots with an empty disk, which restarts the cursors.
     inbox_cursor: int  # Of the newest entry; 0 if the inbox is empty.
     rejected_frame_count: int
+    # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
+    frame_lateness_counts: dict[int, int]
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):
@@ -124,10 +126,19 @@ class NodeProcess(Struct, frozen=True):
     partition: int  # 0 is the main group.
 
 
+class TransmissionCounts(Struct):
+    """Transmit requests since the channel process started, by how late they reached it."""
+
+    on_time: int = 0  # Placed within 1 ms of the requested time.
+    shifted: int = 0
+    dropped: int = 0
+
+
 class MeshStatus(Struct, frozen=True):
     scenario: str
     protocol: str
     speed: float
     mesh_time_s: float
     channel_pid: int | None
+    transmission_counts: TransmissionCounts
     nodes: list[NodeProcess]

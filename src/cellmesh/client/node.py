@@ -10,7 +10,7 @@ from typing import Literal, Self, TypeVar, cast
 import msgspec
 
 from cellmesh.client import requests
-from cellmesh.client.connection import Connection, RequestRefusedError
+from cellmesh.client.connection import Connection, RequestRefusedError, UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import (
     CellState,
@@ -67,7 +67,14 @@ class NodeClient:
         self, data_directory: str | os.PathLike[str], node_name: str, timeout_s: float = 10.0
     ) -> None:
         directory = DataDirectory(data_directory)
-        path = directory.get_node_socket_path(directory.read_manifest().get_address(node_name))
+        manifest = directory.read_manifest()
+        address = manifest.get_address(node_name)
+        if address not in manifest.list_share_addresses(manifest.share):
+            raise UnavailableError(
+                f"node {node_name!r} runs on the machine that hosts share "
+                f"{address % manifest.share_count}; use the data directory there"
+            )
+        path = directory.get_node_socket_path(address)
         self._connect = functools.partial(Connection, path, f"node {node_name!r}", timeout_s)
         self._connection = self._connect()
 

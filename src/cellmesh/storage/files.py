@@ -7,8 +7,8 @@ PRIVATE_DIRECTORY_MODE = 0o700
 PRIVATE_FILE_MODE = 0o600
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -20,4 +20,14 @@ def create_private_directory(directory: Path) -> None:
     if not directory.is_dir():
         create_private_directory(directory.parent)
         directory.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
-        sync_directory(directory.parent)
+        sync_path(directory.parent)
+
+
+def write_private_file(path: Path, contents: bytes) -> None:
+    """Replace `path` atomically."""
+    temporary_path = path.with_name(f"{path.name}.tmp")
+    temporary_path.touch(PRIVATE_FILE_MODE)
+    temporary_path.write_bytes(contents)
+    sync_path(temporary_path)
+    temporary_path.replace(path)
+    sync_path(path.parent)

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from cellmesh.protocol.effects import GapNoticed, MessageDelivered
-from cellmesh.storage.files import PRIVATE_FILE_MODE, create_private_directory, sync_directory
+from cellmesh.storage.files import PRIVATE_FILE_MODE, create_private_directory, sync_path
 from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 
 FORMAT_VERSION = 1
@@ -107,13 +107,15 @@ class SqliteStore(Store):
                 shutil.rmtree(self._directory)
 
     def snapshot(self) -> None:
-        with self._translate_errors(), contextlib.ExitStack() as stack:
-            if self._connection is None:
-                self.open()
-                stack.callback(self.close)
+        """A closed store copies the files, which a frozen process may hold open."""
+        with self._translate_errors():
+            shutil.rmtree(self._snapshot_directory, ignore_errors=True)
             path = _create_database_file(self._snapshot_directory)
-            target = stack.enter_context(contextlib.closing(sqlite3.connect(path)))
-            self._get_connection().backup(target)
+            if self._connection is not None:  # Closing a copied file would release its lock.
+                with contextlib.closing(sqlite3.connect(path)) as target:
+                    self._connection.backup(target)
+            elif self._directory.exists():
+                shutil.copytree(self._directory, self._snapshot_directory, dirs_exist_ok=True)
 
     def restore(self) -> None:
         if not self._snapshot_directory.exists():
@@ -199,7 +201,7 @@ class SqliteStore(Store):
         destination = next(path for path in candidates if not path.exists())
         with self._translate_errors():
             self._directory.rename(destination)
-            sync_directory(destination.parent)
+            sync_path(destination.parent)
         _logger.warning("%s; it was moved to %s and the node boots empty", error, destination)
 
     @contextlib.contextmanager

@@ -1,0 +1,225 @@
+"""The commands that read and write through one node of a live mesh."""
+
+import contextlib
+from pathlib import Path
+from typing import Any, Literal, get_args
+
+import click
+
+from cellmesh.cli import client_text
+from cellmesh.cli.live_options import data_directory_option, json_option, node_option, print_json
+from cellmesh.client import MeshClient, NodeClient
+from cellmesh.client.model import CellWrite, Change, Topic
+from cellmesh.errors import InputError
+
+TIMEOUT_EXIT_STATUS = 1
+
+_VALUE_NAMES = {
+    "position": ("LATITUDE", "LONGITUDE"),
+    "telemetry": ("BATTERY_PERCENT", "TEMPERATURE_C"),
+    "status": ("TEXT",),
+    "display-name": ("TEXT",),
+}
+
+timeout_option = click.option(
+    "--timeout",
+    "timeout_s",
+    type=click.FloatRange(0, 1e6),
+    default=120,
+    show_default=True,
+    help="Real seconds after which --wait gives up, with exit status 1.",
+)
+cursor_option = click.option(
+    "--after",
+    "after_cursor",
+    metavar="CURSOR",
+    type=click.IntRange(min=0),
+    help="Start with the inbox entry after this one.",
+)
+
+
+def print_change(change: Change, as_json: bool) -> None:
+    if as_json:
+        print_json(change)
+    else:
+        click.echo(client_text.format_change(change))
+
+
+def exit_with_timeout(expected_state: str, timeout_s: float) -> None:
+    click.echo(f"not {expected_state} after {timeout_s:g} s; the node keeps trying", err=True)
+    raise SystemExit(TIMEOUT_EXIT_STATUS)
+
+
+@click.command("nodes")
+@data_directory_option
+@click.option(
+    "--node",
+    "node_name",
+    metavar="NAME",
+    envvar="CELLMESH_NODE",
+    help="The node whose view to show.",
+)
+@json_option
+def nodes_command(data_directory: Path, node_name: str | None, as_json: bool) -> None:
+    """List a live mesh as one node sees it; without --node, its processes."""
+    if node_name is None:
+        status = MeshClient(data_directory).get_status()
+        if as_json:
+            print_json(status)
+        else:
+            click.echo(client_text.format_processes(status))
+        return
+    with NodeClient(data_directory, node_name) as client:
+        nodes = client.list_nodes()
+    if as_json:
+        print_json(nodes)
+    else:
+        rows = [client_text.NODE_COLUMNS, *map(client_text.format_node_row, nodes)]
+        click.echo(client_text.format_table(rows))
+
+
+@click.command("send")
+@click.argument("recipient")
+@click.argument("text")
+@data_directory_option
+@node_option
+@click.option(
+    "--wait",
+    "expected_state",
+    type=click.Choice(["acknowledged", "delivered"]),
+    help="Wait until another node holds the message, or until its recipient has it.",
+)
+@timeout_option
+@json_option
+def send_command(
+    recipient: str,
+    text: str,
+    data_directory: Path,
+    node_name: str,
+    expected_state: Literal["acknowledged", "delivered"] | None,
+    timeout_s: float,
+    as_json: bool,
+) -> None:
+    """Send TEXT to a node or to a '#channel'."""
+    if expected_state == "delivered" and recipient.startswith("#"):
+        raise InputError("--wait delivered applies to direct messages only; nothing was sent")
+    with NodeClient(data_directory, node_name) as client:
+        message = client.send_message(recipient, text)
+        try:
+            if expected_state:
+                message = client.wait_for_message(message.message_id, expected_state, timeout_s)
+        finally:
+            print_change(message, as_json)
+    if expected_state and message.state not in (expected_state, "delivered"):
+        exit_with_timeout(expected_state, timeout_s)
+
+
+@click.command("inbox")
+@data_directory_option
+@node_option
+@cursor_option
+@click.option("--sent", "shows_sent", is_flag=True, help="List sent messages and their states.")
+@json_option
+def inbox_command(
+    data_directory: Path, node_name: str, after_cursor: int | None, shows_sent: bool, as_json: bool
+) -> None:
+    """Print a node's messages and gap notices, oldest first."""
+    if shows_sent and after_cursor is not None:
+        raise InputError("--after does not apply to --sent")
+    with NodeClient(data_directory, node_name) as client:
+        items = client.list_sent_messages() if shows_sent else client.read_inbox(after_cursor or 0)
+    if as_json:
+        print_json(items)
+    elif items:
+        click.echo("\n".join(map(client_text.format_change, items)))
+
+
+# Unknown options are arguments, so that a negative longitude needs no "--".
+@click.command("set", context_settings={"ignore_unknown_options": True})
+@click.argument("cell", type=click.Choice(list(_VALUE_NAMES)), metavar="CELL")
+@click.argument("values", nargs=-1, metavar="VALUE...")
+@data_directory_option
+@node_option
+@click.option("--wait", "waits", is_flag=True, help="Wait until another node holds the value.")
+@timeout_option
+@json_option
+def set_command(
+    cell: str,
+    values: tuple[str, ...],
+    data_directory: Path,
+    node_name: str,
+    waits: bool,
+    timeout_s: float,
+    as_json: bool,
+) -> None:
+    """Write one of a node's cells.
+
+    \b
+    set position LATITUDE LONGITUDE
+    set telemetry BATTERY_PERCENT TEMPERATURE_C
+    set status TEXT
+    set display-name TEXT
+
+    A position or telemetry that was set stays until `set position auto` or `set telemetry auto`.
+    """
+    with NodeClient(data_directory, node_name) as client:
+        if values == ("auto",) and cell in ("position", "telemetry"):
+            client.release_cell("position" if cell == "position" else "telemetry")
+            click.echo("null" if as_json else f"{cell} follows the scenario again")
+            return
+        write = write_cell(client, cell, values)
+        try:
+            if waits:
+                write = client.wait_for_cell(write, timeout_s)
+        finally:
+            print_change(write, as_json)
+    if waits and write.state == "pending":
+        exit_with_timeout("acknowledged", timeout_s)
+
+
+def write_cell(client: NodeClient, cell: str, values: tuple[str, ...]) -> CellWrite:
+    names = _VALUE_NAMES[cell]
+    if len(values) != len(names):
+        raise InputError(f"set {cell} takes {' '.join(names)}, but got {list(values)}")
+
+    def parse_values(parameter_type: "click.ParamType[Any]") -> list[Any]:
+        return [parameter_type.convert(value, None, None) for value in values]
+
+    match cell:
+        case "position":
+            return client.set_position(*parse_values(click.FLOAT))
+        case "telemetry":
+            return client.set_telemetry(*parse_values(click.INT))
+        case "status":
+            return client.set_status(values[0])
+        case _:
+            return client.set_display_name(values[0])
+
+
+@click.command("watch")
+@data_directory_option
+@node_option
+@click.option(
+    "--topic",
+    "topics",
+    type=click.Choice(get_args(Topic)),
+    multiple=True,
+    help="May be repeated.  [default: all]",
+)
+@cursor_option
+@json_option
+def watch_command(
+    data_directory: Path,
+    node_name: str,
+    topics: tuple[Topic, ...],
+    after_cursor: int | None,
+    as_json: bool,
+) -> None:
+    """Print each change that a node sees, one a line, until Ctrl-C."""
+    with (
+        NodeClient(data_directory, node_name) as client,
+        client.subscribe(topics or get_args(Topic), after_cursor) as subscription,
+        contextlib.suppress(KeyboardInterrupt),
+    ):
+        for change in subscription:
+            print_change(change, as_json)

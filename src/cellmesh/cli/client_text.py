@@ -1,0 +1,103 @@
+"""The human-readable output of the client commands. Users' text cannot control the terminal."""
+
+import time
+import unicodedata
+from collections.abc import Sequence
+
+from cellmesh.client.model import (
+    CellWrite,
+    Change,
+    InboxGap,
+    InboxMessage,
+    MeshStatus,
+    NodeView,
+    SentMessage,
+)
+
+NODE_COLUMNS = (
+    "NAME",
+    "KIND",
+    "STATE",
+    "HEARD",
+    "POSITION",
+    "FIX AGE",
+    "BATTERY",
+    "TEMPERATURE",
+    "STATUS",
+)
+_JOINERS = "\u200c\u200d"  # Part of the spelling of several scripts, and of emoji.
+
+
+def escape_text(text: str) -> str:
+    """Replace control and format characters with their backslash escapes."""
+    if text.isprintable():
+        return text
+    return "".join(
+        ascii(character)[1:-1]
+        if unicodedata.category(character) in ("Cc", "Cf", "Zl", "Zp") and character not in _JOINERS
+        else character
+        for character in text
+    )
+
+
+def format_table(rows: Sequence[Sequence[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def format_age(age_s: float | None) -> str:
+    if age_s is None:
+        return "-"
+    return f"{age_s:.0f} s" if age_s < 120 else f"{age_s / 60:.0f} min"
+
+
+def format_node_row(node: NodeView) -> list[str]:
+    name, position, telemetry = node.name, node.position, node.telemetry
+    if node.display_name and node.display_name.value != name:
+        name += f" ({node.display_name.value})"
+    return [
+        escape_text(name),
+        node.kind,
+        node.state.replace("_", " "),
+        format_age(node.last_heard_s),
+        f"{position.value.latitude:.5f}, {position.value.longitude:.5f}" if position else "-",
+        format_age(position.age_s if position else None),
+        f"{telemetry.value.battery_percent}%" if telemetry else "-",
+        f"{telemetry.value.temperature_c} °C" if telemetry else "-",
+        escape_text(node.status.value) if node.status else "",
+    ]
+
+
+def format_processes(status: MeshStatus) -> str:
+    rows = [
+        (node.name, node.state, str(node.pid or "-"), str(node.partition or "-"), node.host or "")
+        for node in status.nodes
+    ]
+    return format_table([("NAME", "STATE", "PID", "PARTITION", "HOST"), *rows])
+
+
+def format_change(change: Change) -> str:
+    match change:
+        case NodeView():
+            line = "  ".join(format_node_row(change)).rstrip()
+        case InboxMessage():
+            line = (
+                f"{change.cursor}  {_format_timestamp(change.received_at)}  "
+                f"{change.sender} -> {change.recipient}: {change.text}"
+            )
+        case InboxGap():
+            line = (
+                f"{change.cursor}  {_format_timestamp(change.received_at)}  GAP: messages "
+                f"{change.first_number} to {change.last_number} of {change.sender} were missed"
+            )
+        case SentMessage():
+            line = f"{change.message_id}  {change.state}  -> {change.recipient}: {change.text}"
+        case CellWrite(cell, value, _, state):
+            if isinstance(value, dict):
+                value = " ".join(f"{key}={number}" for key, number in value.items())
+            line = f"{cell}  {state}  {value}"
+    return escape_text(line)
+
+
+def _format_timestamp(unix_time_s: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time_s))

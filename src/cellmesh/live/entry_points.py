@@ -1,0 +1,92 @@
+"""The blocking entry points of `cellmesh up` and of a live `cellmesh host`."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.client.model import MeshStatus
+from cellmesh.errors import InputError
+from cellmesh.live.launcher import Launcher
+from cellmesh.live.mesh_directory import (
+    MeshRequest,
+    create_mesh,
+    load_mesh,
+    lock_directory,
+    write_mesh,
+)
+from cellmesh.live.remote_agent import RemoteAgent
+from cellmesh.simulation.transport import Address, open_listener, read_token
+
+PRIVATE_UMASK = 0o077
+
+
+def run_mesh(
+    directory: DataDirectory,
+    request: MeshRequest,
+    speed: float,
+    listen_address: Address | None,
+    report_ready: Callable[[MeshStatus, Address | None], None],
+) -> None:
+    """Run until SIGINT, SIGTERM or SIGHUP. `report_ready` gets the address that is listened on."""
+    os.umask(PRIVATE_UMASK)
+    new_mesh = None if directory.manifest_path.exists() else create_mesh(request)
+    share_count = (new_mesh.manifest if new_mesh else directory.read_manifest()).share_count
+    if (share_count > 1) != (listen_address is not None):
+        raise InputError(
+            f"--listen is required with --machines 2 or more, and only then; this mesh has "
+            f"--machines {share_count}"
+        )
+    token = read_token() if listen_address else ""
+    with lock_directory(directory), contextlib.ExitStack() as stack:
+        remote_access = bound_address = None
+        if listen_address:
+            listener = stack.enter_context(open_listener(listen_address))
+            remote_access, bound_address = (listener, token), Address(*listener.getsockname()[:2])
+        if new_mesh and not directory.manifest_path.exists():
+            write_mesh(directory, new_mesh)
+            mesh = new_mesh
+        else:
+            mesh = load_mesh(directory, request)
+        launcher = Launcher(directory, mesh, speed)
+        _run_until_signal(
+            launcher.run(remote_access, lambda status: report_ready(status, bound_address))
+        )
+
+
+def host_share(directory: DataDirectory, share: int, address: Address, token: str) -> None:
+    """Run until the launcher stops the mesh, or until SIGINT, SIGTERM or SIGHUP."""
+    os.umask(PRIVATE_UMASK)
+    with lock_directory(directory):
+        _run_until_signal(RemoteAgent(directory, share).run(address, token))
+
+
+def _run_until_signal(main: Coroutine[None, None, None]) -> None:
+    """An exception in a callback ends `main` too, and is raised."""
+    errors: list[BaseException] = []
+
+    async def run_main() -> None:
+        loop = asyncio.get_running_loop()
+        task = asyncio.create_task(main)
+
+        def cancel_once() -> None:
+            if not task.cancelling():
+                task.cancel()
+
+        def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+            errors.append(context.get("exception") or RuntimeError(context["message"]))
+            cancel_once()
+
+        loop.set_exception_handler(handle_exception)
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if signal_number == signal.SIGINT or signal.getsignal(signal_number) != signal.SIG_IGN:
+                loop.add_signal_handler(signal_number, cancel_once)  # nohup ignores SIGHUP.
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    asyncio.run(run_main())
+    if errors:
+        raise errors[0]

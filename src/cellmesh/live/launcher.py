@@ -1,0 +1,190 @@
+"""The launcher: it keeps the channel and the local agents running, and serves drills."""
+
+import asyncio
+import itertools
+import logging
+import math
+import secrets
+import socket
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import msgspec
+
+from cellmesh.channel.medium import Medium
+from cellmesh.client.connection import UnavailableError
+from cellmesh.client.directory import DataDirectory
+from cellmesh.client.model import MeshStatus, NodeProcess
+from cellmesh.client.requests import ControlRequest, RunDrill
+from cellmesh.errors import InputError
+from cellmesh.live.agent import run_local_agent
+from cellmesh.live.api_server import ApiServer
+from cellmesh.live.channel_process import run_channel
+from cellmesh.live.clock import MeshClock
+from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint
+from cellmesh.live.messages import Assignment, Dismiss, Message
+from cellmesh.live.player import ScenarioPlayer, log_action_errors
+from cellmesh.live.processes import ChildProcess, describe_exit_status
+from cellmesh.live.remote_listener import RemoteListener
+from cellmesh.live.router import AgentSession, Router
+from cellmesh.scenario.model import Action
+
+# Agents wake their receivers in parallel. See journal/live-timing.md.
+MAX_NODE_COUNT_PER_AGENT = 128
+RESTART_DELAY_S = 0.5
+DISMISSAL_TIMEOUT_S = 5
+
+_DRILL_ACTIONS = {
+    "stop": Action.SHUTDOWN,
+    "kill": Action.CRASH,
+    "start": Action.START,
+    "partition": Action.PARTITION,
+    "heal": Action.HEAL,
+}
+
+_logger = logging.getLogger(__name__)
+
+
+class Launcher:
+    def __init__(self, directory: DataDirectory, mesh: StoredMesh, speed: float) -> None:
+        self._directory = directory
+        self._mesh = mesh
+        self._manifest = mesh.manifest
+        self._launch_id = secrets.token_hex(8)
+        self._medium = Medium(mesh.scenario)  # Each channel process forks an unused copy.
+        self._router = Router(
+            len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability
+        )
+        self._player = ScenarioPlayer(mesh.scenario, self._router, TimeCheckpoint(directory))
+        self._clock = MeshClock.start_at(self._player.start_us, speed)
+        self._channel_pid: int | None = None
+
+    async def run(
+        self,
+        remote_access: tuple[socket.socket, str] | None,
+        report_ready: Callable[[MeshStatus], None],
+    ) -> None:
+        """Run until cancelled. `remote_access` is the listener for other machines and its token."""
+        local_nodes = self._manifest.list_share_addresses(0)
+        agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
+        boot_events = [asyncio.Event() for _ in range(agent_count)]
+        timer = self._player.start_playing(self._clock)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._supervise_channel())
+                for index, booted in enumerate(boot_events):
+                    nodes = local_nodes[index::agent_count]
+                    tasks.create_task(self._supervise_agent(nodes, booted))
+                if remote_access:
+                    listener = RemoteListener(
+                        self._manifest, self._router, self._clock, self._create_assignment
+                    )
+                    tasks.create_task(listener.serve_agents(*remote_access))
+                for booted in boot_events:
+                    await booted.wait()
+                server = ApiServer(ControlRequest, self._handle_request)
+                await server.listen(self._directory.control_socket_path)
+                report_ready(self._get_status())
+        finally:
+            timer.set_deadline(None)
+            self._directory.control_socket_path.unlink(missing_ok=True)
+
+    def _create_assignment(self, share: int, nodes: Sequence[int]) -> Assignment:
+        return Assignment(
+            self._launch_id,
+            msgspec.structs.replace(self._manifest, share=share),
+            self._mesh.scenario.settings.seed,
+            self._clock.speed,
+            self._mesh.keys.select_nodes(nodes),
+        )
+
+    async def _supervise_channel(self) -> None:
+        while True:
+            process = ChildProcess(
+                "the channel",
+                partial(run_channel, self._medium, self._clock),
+                self._router.handle_channel_message,
+            )
+            self._channel_pid = process.pid
+            await process.open_link()
+            self._router.attach_channel(process.link)
+            exit_status = await process.wait_for_exit()
+            self._channel_pid = None
+            _logger.warning("the channel %s; restarting it", describe_exit_status(exit_status))
+            await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _supervise_agent(self, nodes: Sequence[int], booted: asyncio.Event) -> None:
+        while True:
+            exit_status = await self._run_agent(nodes, booted)
+            _logger.warning("an agent %s; restarting its nodes", describe_exit_status(exit_status))
+            await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _run_agent(self, nodes: Sequence[int], booted: asyncio.Event) -> int:
+        def handle_message(message: Message) -> None:
+            self._router.handle_agent_message(session, message)
+
+        assignment = self._create_assignment(0, nodes)
+        process = ChildProcess(
+            "an agent",
+            partial(run_local_agent, self._directory, assignment, self._clock),
+            handle_message,
+        )
+        session = AgentSession(process.link, nodes)
+        await process.open_link()
+        result = self._router.attach_agent(session)
+        result.add_done_callback(log_action_errors)
+        result.add_done_callback(lambda _: booted.set())
+        try:
+            await process.link.closed.wait()
+        finally:
+            process.link.send_message(Dismiss(None))  # The agent reaps its nodes, then exits.
+            exit_status = await process.wait_for_exit(DISMISSAL_TIMEOUT_S)
+            self._router.detach_agent(session)
+        return exit_status
+
+    async def _handle_request(self, request: ControlRequest) -> MeshStatus:
+        if isinstance(request, RunDrill):
+            await self._run_drill(request)
+        return self._get_status()
+
+    async def _run_drill(self, drill: RunDrill) -> None:
+        action = _DRILL_ACTIONS[drill.action]
+        nodes = sorted(set(map(self._manifest.get_address, drill.nodes)))
+        if not nodes and action is not Action.HEAL:
+            raise InputError(f"{drill.action} needs at least one node")
+        for node in nodes:
+            if action not in (Action.PARTITION, Action.HEAL) and not self._router.sessions[node]:
+                raise UnavailableError(
+                    f"the machine of node {self._manifest.node_names[node]!r} is not connected"
+                )
+        errors = list(itertools.chain(*await self._router.run_action(action, nodes)))
+        if errors:
+            raise UnavailableError("; ".join(errors))
+
+    def _get_status(self) -> MeshStatus:
+        router = self._router
+        nodes = [
+            NodeProcess(
+                name,
+                "running" if pid else "stopped" if session else "unreachable",
+                pid,
+                session.host if session else None,
+                group,
+            )
+            for name, pid, session, group in zip(
+                self._manifest.node_names,
+                router.pids,
+                router.sessions,
+                router.conditions.groups,
+                strict=True,
+            )
+        ]
+        return MeshStatus(
+            self._manifest.scenario,
+            self._manifest.protocol,
+            self._clock.speed,
+            self._clock.read_us() / 1e6,
+            self._channel_pid,
+            router.transmission_counts,
+            nodes,
+        )

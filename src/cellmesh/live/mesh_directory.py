@@ -1,0 +1,183 @@
+"""Creating, locking and resuming a data directory."""
+
+import contextlib
+import fcntl
+import os
+import random
+import secrets
+import shutil
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
+from cellmesh.errors import InputError
+from cellmesh.live.keys import MeshKeys
+from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory
+from cellmesh.protocol.interface import BootContext
+from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import Scenario
+from cellmesh.scenario.writing import write_scenario
+from cellmesh.simulation.provisioning import provision_scenario
+from cellmesh.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
+    create_private_directory,
+    sync_path,
+    write_private_file,
+)
+
+LOCK_NAME = "launcher.lock"
+KEYS_NAME = "keys.json"
+SCENARIO_NAME = "scenario"
+TIME_NAME = "mesh-time"
+
+
+@dataclass(frozen=True, slots=True)
+class MeshRequest:
+    """The arguments of `cellmesh up`. None selects the stored value, or else the default."""
+
+    scenario_source: str | None
+    protocol: str | None
+    options: Mapping[str, str]
+    share_count: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class StoredMesh:
+    manifest: Manifest
+    scenario: Scenario
+    keys: MeshKeys
+
+
+class TimeCheckpoint:
+    """The mesh time before which the scenario has been played.
+
+    It is overwritten in place, within one sector, and not synced: after a power loss it may be
+    as old as the operating system's write-back delay.
+    """
+
+    def __init__(self, directory: DataDirectory) -> None:
+        self._path = directory.path / TIME_NAME
+
+    @staticmethod
+    def encode_time(time_us: int) -> bytes:
+        return b"%020d\n" % time_us
+
+    def read_time_us(self) -> int:
+        try:
+            return int(self._path.read_bytes())
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot read {self._path}: {error}") from error
+
+    def write_time_us(self, time_us: int) -> None:
+        with self._path.open("r+b", buffering=0) as file:
+            file.write(self.encode_time(time_us))
+
+
+@contextlib.contextmanager
+def lock_directory(directory: DataDirectory) -> Iterator[None]:
+    """Claim a new, empty or earlier data directory. The lock ends with this process."""
+    lock_path = directory.path / LOCK_NAME
+    with contextlib.ExitStack() as stack:
+        try:
+            create_private_directory(directory.path)
+            is_claimed = lock_path.exists() or directory.manifest_path.exists()
+            if not is_claimed and any(directory.path.iterdir()):
+                raise InputError(f"{directory.path} is not empty and holds no mesh")
+            directory.path.chmod(PRIVATE_DIRECTORY_MODE)
+            lock_file = stack.enter_context(lock_path.open("a+"))
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError as error:
+                raise InputError(
+                    f"{directory.path} is in use by another cellmesh process "
+                    f"(pid {lock_path.read_text().strip() or 'unknown'})"
+                ) from error
+            lock_file.truncate(0)
+            print(os.getpid(), file=lock_file, flush=True)
+            create_private_directory(directory.socket_directory)
+        except OSError as error:
+            raise InputError(f"cannot use {directory.path}: {error.strerror}") from error
+        yield
+
+
+def create_mesh(request: MeshRequest) -> StoredMesh:
+    """Validate `request` and draw the keys. Nothing is written."""
+    scenario = load_scenario(request.scenario_source)
+    manifest = Manifest(
+        format_version=FORMAT_VERSION,
+        mesh_id=secrets.token_hex(16),
+        scenario=scenario.name,
+        protocol=request.protocol or DEFAULT_PROTOCOL,
+        options=dict(request.options),
+        share=0,
+        share_count=request.share_count or 1,
+        node_names=tuple(node.name for node in scenario.nodes),
+    )
+    if manifest.share_count > len(scenario.nodes):
+        raise InputError(
+            f"--machines {manifest.share_count} exceeds node_count={len(scenario.nodes)}"
+        )
+    keys = MeshKeys.from_provisionings(provision_scenario(scenario, random.SystemRandom()))
+    return _validate_options(StoredMesh(manifest, scenario, keys))
+
+
+def write_mesh(directory: DataDirectory, mesh: StoredMesh) -> None:
+    """The manifest is written last, so an interrupted creation starts again."""
+    if directory.get_store_directory(0).parent.exists():
+        raise InputError(f"{directory.manifest_path} is missing, but node databases exist")
+    scenario_directory = directory.path / SCENARIO_NAME
+    shutil.rmtree(scenario_directory, ignore_errors=True)
+    write_scenario(mesh.scenario, scenario_directory)
+    try:
+        for path in (*scenario_directory.iterdir(), scenario_directory):
+            sync_path(path)
+        write_private_file(directory.path / KEYS_NAME, msgspec.json.encode(mesh.keys))
+        write_private_file(directory.path / TIME_NAME, TimeCheckpoint.encode_time(0))
+        write_private_file(directory.manifest_path, msgspec.json.encode(mesh.manifest))
+    except OSError as error:
+        raise InputError(f"cannot write to {directory.path}: {error.strerror}") from error
+
+
+def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
+    """Refuse a request for a different mesh. Its options override the stored ones."""
+    manifest = directory.read_manifest()
+    if manifest.share != 0:
+        raise InputError(f"{directory.path} holds share {manifest.share}; use `cellmesh host`")
+    for flag, requested, stored in (
+        ("--protocol", request.protocol, manifest.protocol),
+        ("--machines", request.share_count, manifest.share_count),
+    ):
+        if requested not in (None, stored):
+            raise InputError(f"{directory.path} was created with {flag} {stored}, not {requested}")
+    scenario = replace(load_scenario(directory.path / SCENARIO_NAME), name=manifest.scenario)
+    source = request.scenario_source
+    if source is not None and replace(load_scenario(source), name=scenario.name) != scenario:
+        raise InputError(
+            f"{directory.path} holds a scenario that differs from {source}; "
+            "omit the scenario to resume, or choose another --data-directory"
+        )
+    if tuple(node.name for node in scenario.nodes) != manifest.node_names:
+        raise InputError(f"the nodes in {directory.path / SCENARIO_NAME} were edited")
+    manifest = msgspec.structs.replace(manifest, options={**manifest.options, **request.options})
+    return _validate_options(StoredMesh(manifest, scenario, _read_keys(directory.path / KEYS_NAME)))
+
+
+def _read_keys(path: Path) -> MeshKeys:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=MeshKeys)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def _validate_options(mesh: StoredMesh) -> StoredMesh:
+    """Construct one node. This also fills the protocol's caches before the nodes are forked."""
+    create_node = get_node_factory(mesh.manifest.protocol)
+    provisioning = mesh.keys.get_provisioning(0)
+    try:
+        create_node(BootContext(provisioning, {}, random.Random(), 0, mesh.manifest.options))
+    except ValueError as error:
+        raise InputError(f"--option: {error}") from error
+    return mesh

@@ -1,0 +1,143 @@
+"""The messages between the launcher, the channel process, the agents and the node processes."""
+
+import msgspec
+
+from cellmesh.client.directory import Manifest
+from cellmesh.client.model import TransmissionCounts
+from cellmesh.live.keys import MeshKeys
+from cellmesh.node.writes import Write
+from cellmesh.scenario.model import Action
+
+LIVE_MODE = b"live"  # The launcher's first record on a TCP connection.
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True):
+    pass
+
+
+class Transmit(_Message):
+    node: int
+    time_us: int
+    payload: bytes
+    tx_power_dbm: int
+
+
+class SenseCarrier(_Message):
+    node: int
+    time_us: int
+
+
+class CarrierSensed(_Message):
+    node: int
+    time_us: int
+    is_busy: bool
+
+
+class FrameEnded(_Message):
+    time_us: int
+    payload: bytes
+    rssi_dbm_by_receiver: dict[int, int]
+
+
+class FrameReceived(_Message):
+    time_us: int
+    payload: bytes
+    rssi_dbm: int
+
+
+class WorkloadWrite(_Message):
+    node: int
+    time_us: int
+    write: Write
+
+
+class SetListening(_Message):
+    nodes: list[int]
+    is_listening: bool
+
+
+class SetConditions(_Message):
+    groups: list[int]  # The partition of each node.
+    loss_probability: float
+
+
+class ChannelReport(_Message):
+    counts: TransmissionCounts
+
+
+class NodeStateChanged(_Message):
+    node: int
+    pid: int | None  # None once the process has exited.
+
+
+class BeginShutdown(_Message):
+    pass
+
+
+class RunAction(_Message):
+    command_id: int
+    action: Action
+    nodes: list[int]
+    value: float | None
+
+
+class ActionCompleted(_Message):
+    command_id: int
+    errors: list[str]
+
+
+class Join(_Message):
+    """The first message of an agent on another machine."""
+
+    program_version: str
+    share: int
+    agent_id: str  # Equal for the same data directory on the same machine.
+    mesh_id: str | None  # None for a new data directory.
+
+
+class Assignment(_Message):
+    """What an agent runs. `keys` has the private keys of its own nodes only."""
+
+    launch_id: str
+    manifest: Manifest
+    seed: int
+    speed: float
+    keys: MeshKeys
+
+
+class Dismiss(_Message):
+    """The agent stops its nodes and exits: with `error`, or because the mesh is stopping."""
+
+    error: str | None
+
+
+class Ping(_Message):
+    sent_at_s: float  # On the agent's monotonic clock.
+    is_synchronized: bool  # The agent knows the mesh time and takes actions.
+
+
+class Pong(_Message):
+    sent_at_s: float
+    time_us: int
+
+
+Message = (
+    Transmit
+    | SenseCarrier
+    | CarrierSensed
+    | FrameEnded
+    | FrameReceived
+    | WorkloadWrite
+    | SetListening
+    | SetConditions
+    | ChannelReport
+    | NodeStateChanged
+    | BeginShutdown
+    | RunAction
+    | ActionCompleted
+    | Join
+    | Assignment
+    | Dismiss
+    | Ping
+    | Pong
+)

@@ -1,0 +1,241 @@
+"""The node API: the requests that one node process serves. See docs/client-api.md."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, Callable, Sequence
+from typing import assert_never
+
+from cellmesh.analysis.history.recorder import NodeRecorder
+from cellmesh.analysis.history.schema import Copy, MessageKey
+from cellmesh.client import requests
+from cellmesh.client.connection import UnavailableError
+from cellmesh.client.directory import Manifest
+from cellmesh.client.model import (
+    API_VERSION,
+    CellWrite,
+    Change,
+    InboxItem,
+    MessageState,
+    NodeInfo,
+    NodeView,
+    SentMessage,
+)
+from cellmesh.errors import InputError
+from cellmesh.live import views
+from cellmesh.live.api_server import Stream
+from cellmesh.live.cell_states import CellStates
+from cellmesh.live.node_driver import NodeDriver
+from cellmesh.live.node_store import NodeStore
+from cellmesh.live.subscriptions import Subscriber
+from cellmesh.node import writes
+from cellmesh.node.host import NodeUnavailableError, WriteResult
+from cellmesh.protocol import effects as events
+from cellmesh.protocol.interface import MeshNode, WriteState
+from cellmesh.protocol.values import MessageId, WriteRefusedError
+
+# The cells that the scenario writes periodically, unless a client has set them.
+_PERIODIC_CELLS: dict[type, str] = {
+    writes.PositionWrite: "position",
+    writes.TelemetryWrite: "telemetry",
+}
+
+
+class SentMessageRecorder(NodeRecorder):
+    """Keeps no history. It adds each sent message to the transaction that stores its body."""
+
+    def __init__(self, store: NodeStore) -> None:
+        super().__init__(lambda chunk: None)
+        self._store = store
+
+    def record_send(self, time_us: int, message: MessageKey, recipient: str, text: str) -> None:
+        self._store.add_sent_message(
+            SentMessage(views.format_message_id(message), time.time(), recipient, text, "pending")
+        )
+
+    def _record_copies(self, time_us: int, copies: Sequence[Copy], is_shown: int) -> None:
+        pass
+
+
+class NodeApi:
+    def __init__(self, driver: NodeDriver, store: NodeStore, manifest: Manifest) -> None:
+        self._driver = driver
+        self._host = driver.host
+        self._store = store
+        self._manifest = manifest
+        self._member = driver.host.provisioning.member
+        self._cell_states = CellStates()
+        self._subscribers: set[Subscriber] = set()
+        self._host.effects_observer = self._observe_effects
+
+    def reconcile_message_states(self) -> None:
+        """Call after boot: the last boot may have ended between the ring's sync and the API's."""
+        node, _ = self._get_node()
+        for message_id in self._store.sent_messages:
+            state = node.get_message_state(views.parse_message_id(message_id))
+            if state in (WriteState.ACKNOWLEDGED, WriteState.DELIVERED):
+                self._store.advance_message_state(
+                    message_id, "delivered" if state is WriteState.DELIVERED else "acknowledged"
+                )
+        self._store.sync()
+
+    def submit_workload_write(self, write: writes.Write) -> None:
+        if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
+            self._submit_write(write, lambda result: None)
+
+    async def handle_request(self, request: requests.NodeRequest) -> object:
+        node, now_us = self._get_node()
+        match request:
+            case requests.GetInfo():
+                return self._get_info(node, now_us)
+            case requests.ListNodes():
+                return [views.convert_owner(owner) for owner in node.list_owners(now_us)]
+            case requests.GetNode(name):
+                if found := self._get_views([self._manifest.get_address(name)]):
+                    return found[0]
+                raise InputError(f"node {self._member.name!r} has not heard of {name!r}")
+            case requests.SetPosition(latitude, longitude):
+                return await self._write(writes.PositionWrite(latitude, longitude))
+            case requests.SetTelemetry(battery_percent, temperature_c):
+                return await self._write(writes.TelemetryWrite(battery_percent, temperature_c))
+            case requests.SetStatus(text):
+                return await self._write(writes.StatusWrite(text))
+            case requests.SetDisplayName(text):
+                return await self._write(writes.DisplayNameWrite(text))
+            case requests.SendMessage(recipient, text):
+                if not recipient.startswith("#"):
+                    recipient = self._manifest.node_names[self._manifest.get_address(recipient)]
+                return await self._write(writes.MessageSend(recipient, text))
+            case requests.ReleaseCell(cell):
+                self._set_cell_manual(cell, False)
+                return None
+            case requests.GetCellState(cell, version):
+                return self._cell_states.get_state(cell, version)
+            case requests.GetSentMessage(message_id):
+                if message_id not in self._store.sent_messages:
+                    raise InputError(f"{message_id=} is not among this node's sent messages")
+                return self._store.sent_messages[message_id]
+            case requests.ListSentMessages():
+                return list(self._store.sent_messages.values())
+            case requests.ReadInbox(after_cursor, limit):
+                return self._read_inbox(self._resolve_cursor(after_cursor), limit)
+            case requests.Subscribe(topics, after_cursor):
+                subscriber = Subscriber(topics, self._resolve_cursor(after_cursor))
+                return Stream(self._generate_changes(subscriber))
+            case _:
+                assert_never(request)
+
+    def _get_node(self) -> tuple[MeshNode, int]:
+        """Return the node and the reading of its monotonic clock."""
+        time_us = self._driver.advance_to_now()
+        assert self._host.node is not None  # The process exits when its node stops.
+        return self._host.node, self._host.clock.to_monotonic_us(time_us)
+
+    def _get_info(self, node: MeshNode, now_us: int) -> NodeInfo:
+        return NodeInfo(
+            api_version=API_VERSION,
+            address=self._member.address,
+            name=self._member.name,
+            kind=self._member.kind,
+            channels=self._member.channels,
+            protocol=self._manifest.protocol,
+            speed=self._driver.clock.speed,
+            uptime_s=now_us / 1e6,
+            inbox_id=self._store.settings.inbox_id,
+            inbox_cursor=self._store.get_inbox_size(),
+            rejected_frame_count=node.rejected_frame_count,
+            frame_lateness_counts=self._driver.frame_lateness_counts,
+        )
+
+    def _get_views(self, addresses: list[int]) -> list[NodeView]:
+        node, now_us = self._get_node()
+        owners = (node.get_owner(now_us, address) for address in addresses)
+        return [views.convert_owner(owner) for owner in owners if owner is not None]
+
+    def _resolve_cursor(self, after_cursor: int | None) -> int:
+        newest_cursor = self._store.get_inbox_size()
+        if after_cursor is not None and after_cursor > newest_cursor:
+            raise InputError(
+                f"{after_cursor=} exceeds {newest_cursor=}; "
+                "if the node's disk was replaced, read again from 0"
+            )
+        return newest_cursor if after_cursor is None else after_cursor
+
+    def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
+        return list(map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit)))
+
+    async def _write(self, write: writes.Write) -> CellWrite | SentMessage:
+        future: asyncio.Future[WriteResult] = asyncio.Future()
+        self._submit_write(write, future.set_result)
+        result = await future
+        if isinstance(result, WriteRefusedError):
+            raise InputError(str(result))
+        if isinstance(result, NodeUnavailableError):
+            raise UnavailableError(str(result))
+        if isinstance(result, MessageId):
+            return self._store.sent_messages[views.format_message_id(result)]
+        if cell := _PERIODIC_CELLS.get(type(write)):
+            self._set_cell_manual(cell, True)
+        return self._cell_states.describe_write(result)
+
+    def _submit_write(self, write: writes.Write, callback: Callable[[WriteResult], None]) -> None:
+        def handle_result(result: WriteResult) -> None:
+            if isinstance(result, MessageId):
+                self._notify_message(result)
+            callback(result)
+
+        self._host.write(self._driver.advance_to_now(), write, handle_result)
+        self._driver.update_timer()
+
+    def _set_cell_manual(self, cell: str, is_manual: bool) -> None:
+        self._store.set_cell_manual(cell, is_manual)
+        self._store.sync()
+
+    async def _generate_changes(self, subscriber: Subscriber) -> AsyncGenerator[list[Change], None]:
+        self._subscribers.add(subscriber)
+        try:
+            while True:
+                addresses, changed_writes = subscriber.take_changes()
+                items: list[InboxItem] = []
+                if "inbox" in subscriber.topics:
+                    items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)
+                    subscriber.inbox_cursor += len(items)
+                yield [*items, *changed_writes, *self._get_views(addresses)]
+                if len(items) < requests.MAX_INBOX_PAGE_SIZE:
+                    await subscriber.has_changes.wait()
+        finally:
+            self._subscribers.remove(subscriber)
+
+    def _observe_effects(self, time_us: int, effects: events.Effects) -> None:
+        addresses = [copy.owner for copy in effects.shown_copies] if self._subscribers else []
+        for event in effects.events:
+            match event:
+                case events.CellStored(copy):
+                    self._cell_states.record_store(event)
+                    addresses.append(copy.owner)
+                    self._notify_write(self._cell_states.describe_write(copy))
+                case events.CellAcknowledged(copy):
+                    self._cell_states.record_acknowledgement(copy)
+                    self._notify_write(self._cell_states.describe_write(copy))
+                case events.MessageAcknowledged(message_id):
+                    self._advance_message(message_id, "acknowledged")
+                case events.ReceiptReceived(message_id):
+                    self._advance_message(message_id, "delivered")
+                case events.OwnerGone(owner):
+                    addresses.append(owner)
+                case events.MessageDelivered() | events.GapNoticed():
+                    for subscriber in self._subscribers:
+                        subscriber.notify_inbox()
+        for subscriber in self._subscribers:
+            subscriber.notify_owners(addresses)
+
+    def _advance_message(self, message_id: MessageId, state: MessageState) -> None:
+        if self._store.advance_message_state(views.format_message_id(message_id), state):
+            self._notify_message(message_id)
+
+    def _notify_message(self, message_id: MessageId) -> None:
+        self._store.sync()
+        self._notify_write(self._store.sent_messages[views.format_message_id(message_id)])
+
+    def _notify_write(self, write: CellWrite | SentMessage) -> None:
+        for subscriber in self._subscribers:
+            subscriber.notify_write(write)

@@ -1,0 +1,71 @@
+"""One boot of one node: its host, its link to the agent, and its API socket."""
+
+import os
+import socket
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.client.requests import NodeRequest
+from cellmesh.live.api_server import ApiServer
+from cellmesh.live.clock import MeshClock
+from cellmesh.live.link import Link
+from cellmesh.live.messages import (
+    Assignment,
+    BeginShutdown,
+    CarrierSensed,
+    FrameReceived,
+    Message,
+    NodeStateChanged,
+    WorkloadWrite,
+)
+from cellmesh.live.node_api import NodeApi, SentMessageRecorder
+from cellmesh.live.node_driver import NodeDriver
+from cellmesh.live.node_store import NodeStore
+from cellmesh.node.clock import NodeClock
+from cellmesh.node.host import HostDriver, NodeHost
+from cellmesh.node.protocols import get_node_factory
+
+
+async def run_node(
+    directory: DataDirectory,
+    assignment: Assignment,
+    address: int,
+    mesh_clock: MeshClock,
+    node_clock: NodeClock,
+    agent_socket: socket.socket,
+) -> None:
+    """Return when the agent has gone. A completed shutdown or a disk error ends the process."""
+
+    def create_host(host_driver: HostDriver) -> NodeHost:
+        return NodeHost(
+            assignment.keys.get_provisioning(address),
+            get_node_factory(assignment.manifest.protocol),
+            assignment.manifest.options,
+            store,
+            SentMessageRecorder(store),
+            node_clock,
+            host_driver,
+            sync_duration_us=0,
+        )
+
+    def handle_message(message: Message) -> None:
+        match message:
+            case FrameReceived():
+                driver.receive_frame(message)
+            case CarrierSensed():
+                driver.complete_carrier_sense(message)
+            case WorkloadWrite() if not driver.is_stale(message.time_us):
+                api.submit_workload_write(message.write)
+            case BeginShutdown():
+                driver.host.begin_shutdown(driver.advance_to_now())
+                driver.update_timer()
+
+    store = NodeStore(directory.get_store_directory(address))
+    link = Link(handle_message)
+    await link.open(agent_socket)
+    driver = NodeDriver(create_host, mesh_clock, link)
+    api = NodeApi(driver, store, assignment.manifest)
+    driver.boot()
+    api.reconcile_message_states()
+    await ApiServer(NodeRequest, api.handle_request).listen(directory.get_node_socket_path(address))
+    link.send_message(NodeStateChanged(address, os.getpid()))
+    await link.closed.wait()

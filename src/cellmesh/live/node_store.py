@@ -1,0 +1,86 @@
+"""The store of a live node: the protocol's records, and beside them the state of the node API."""
+
+import secrets
+import time
+from collections.abc import Iterable
+from typing import get_args
+
+import msgspec
+
+from cellmesh.client.model import MessageState, SentMessage
+from cellmesh.protocol.effects import StoreRecord
+from cellmesh.storage.sqlite import SqliteStore
+from cellmesh.storage.store import InboxEvent
+
+MAX_SENT_MESSAGE_COUNT = 1000
+
+_API_PREFIX = "client-api/"  # The protocol is not given these records.
+_SETTINGS_KEY = f"{_API_PREFIX}settings"
+_SENT_PREFIX = f"{_API_PREFIX}sent/"
+_MESSAGE_STATES = get_args(MessageState)
+
+
+class _Settings(msgspec.Struct):
+    inbox_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+    manual_cells: set[str] = set()  # msgspec copies an empty default.
+
+
+class NodeStore(SqliteStore):
+    """Each change is buffered, and is durable after the next `sync`."""
+
+    settings: _Settings
+    sent_messages: dict[str, SentMessage]  # By message id, oldest first.
+    _sent_indexes: dict[str, int]
+
+    def open(self) -> dict[str, bytes]:
+        records = super().open()
+        self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
+        if _SETTINGS_KEY not in records:
+            self._write_value(_SETTINGS_KEY, self.settings)
+        self.sent_messages, self._sent_indexes = {}, {}
+        for key, value in records.items():
+            if key.startswith(_SENT_PREFIX):
+                message = msgspec.json.decode(value, type=SentMessage)
+                self.sent_messages[message.message_id] = message
+                self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
+        return {key: value for key, value in records.items() if not key.startswith(_API_PREFIX)}
+
+    def write(
+        self,
+        records: Iterable[StoreRecord],
+        inbox_events: Iterable[InboxEvent] = (),
+        wall_clock_s: float = 0.0,
+    ) -> None:
+        """Stamp inbox entries with the real time, since a node's own clock runs at mesh speed."""
+        super().write(records, inbox_events, time.time())
+
+    def set_cell_manual(self, cell: str, is_manual: bool) -> None:
+        if is_manual != (cell in self.settings.manual_cells):
+            self.settings.manual_cells ^= {cell}
+            self._write_value(_SETTINGS_KEY, self.settings)
+
+    def add_sent_message(self, message: SentMessage) -> None:
+        self._sent_indexes[message.message_id] = next(reversed(self._sent_indexes.values()), 0) + 1
+        self._write_sent_message(message)
+        if len(self.sent_messages) > MAX_SENT_MESSAGE_COUNT:
+            oldest_id = next(iter(self.sent_messages))
+            self.write([StoreRecord(self._get_sent_key(oldest_id), None)])
+            del self.sent_messages[oldest_id], self._sent_indexes[oldest_id]
+
+    def advance_message_state(self, message_id: str, state: MessageState) -> bool:
+        """Return whether the state changed. It never moves back."""
+        message = self.sent_messages.get(message_id)
+        if message is None or _MESSAGE_STATES.index(state) <= _MESSAGE_STATES.index(message.state):
+            return False
+        self._write_sent_message(msgspec.structs.replace(message, state=state))
+        return True
+
+    def _write_sent_message(self, message: SentMessage) -> None:
+        self.sent_messages[message.message_id] = message
+        self._write_value(self._get_sent_key(message.message_id), message)
+
+    def _get_sent_key(self, message_id: str) -> str:
+        return f"{_SENT_PREFIX}{self._sent_indexes[message_id]:012}"
+
+    def _write_value(self, key: str, value: msgspec.Struct) -> None:
+        self.write([StoreRecord(key, msgspec.json.encode(value))])

@@ -1,0 +1,70 @@
+"""Plays a scenario's writes and events on a live mesh, from where the last launch stopped."""
+
+import asyncio
+import logging
+from functools import partial
+
+from cellmesh.live.clock import MeshClock, MeshTimer
+from cellmesh.live.mesh_directory import TimeCheckpoint
+from cellmesh.live.messages import WorkloadWrite
+from cellmesh.live.router import Router
+from cellmesh.scenario.model import Action, Event, Scenario, to_microseconds
+from cellmesh.simulation.workload import ScheduledWrite, Workload
+
+# At a speed that the machine cannot sustain, the player yields and falls behind.
+MAX_ITEM_COUNT_PER_STEP = 200
+
+_logger = logging.getLogger(__name__)
+
+
+class ScenarioPlayer:
+    def __init__(self, scenario: Scenario, router: Router, checkpoint: TimeCheckpoint) -> None:
+        self.start_us = checkpoint.read_time_us()
+        self._workload = Workload(scenario, is_endless=True, start_us=self.start_us)
+        self._router = router
+        self._checkpoint = checkpoint
+        unstarted_nodes = set(scenario.initially_stopped_nodes)
+        for event in scenario.events:
+            if to_microseconds(event.time_s) >= self.start_us:
+                break
+            if event.action is Action.START:
+                unstarted_nodes.difference_update(event.nodes)
+            elif event.action is Action.LOSS:
+                router.conditions.loss_probability = float(event.value or 0)
+        router.enabled_nodes = set(range(len(scenario.nodes))) - unstarted_nodes
+
+    def start_playing(self, clock: MeshClock) -> MeshTimer:
+        def play_due_items() -> None:
+            for _ in range(MAX_ITEM_COUNT_PER_STEP):
+                if self._workload.next_time_us > clock.read_us():
+                    break
+                self._play_instant()
+            timer.set_deadline(self._workload.next_time_us)
+
+        self._router.handle_node_start = partial(self._write_boot_position, clock)
+        timer = MeshTimer(clock, play_due_items)
+        timer.set_deadline(self._workload.next_time_us)
+        return timer
+
+    def _play_instant(self) -> None:
+        time_us = self._workload.next_time_us
+        self._checkpoint.write_time_us(time_us + 1)  # First, so that nothing is played twice.
+        while self._workload.next_time_us == time_us:
+            for item in self._workload.pop_items():
+                if isinstance(item, ScheduledWrite):
+                    self._router.send_to_node(WorkloadWrite(item.node, time_us, item.write))
+                else:
+                    result = self._router.run_action(item.action, item.nodes, item.value)
+                    result.add_done_callback(log_action_errors)
+
+    def _write_boot_position(self, clock: MeshClock, node: int) -> None:
+        time_us = clock.read_us()
+        for item in self._workload.expand_event(time_us, Event(0, Action.START, (node,))):
+            if isinstance(item, ScheduledWrite):
+                self._router.send_to_node(WorkloadWrite(node, time_us, item.write))
+
+
+def log_action_errors(result: asyncio.Future[list[list[str]]]) -> None:
+    for errors in result.result():
+        for error in errors:
+            _logger.warning("%s", error)

@@ -1,0 +1,151 @@
+"""The launcher's view of the mesh, and the routing between the agents and the channel."""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from cellmesh.channel.medium import MAIN_GROUP
+from cellmesh.client.model import TransmissionCounts
+from cellmesh.live.link import Link
+from cellmesh.live.messages import (
+    ActionCompleted,
+    CarrierSensed,
+    ChannelReport,
+    FrameEnded,
+    Message,
+    NodeStateChanged,
+    RunAction,
+    SenseCarrier,
+    SetConditions,
+    SetListening,
+    Transmit,
+    WorkloadWrite,
+)
+from cellmesh.scenario.model import Action
+
+
+@dataclass(eq=False, slots=True)
+class AgentSession:
+    """One connection of one agent."""
+
+    link: Link
+    nodes: Sequence[int]
+    host: str | None = None
+    pending_commands: dict[int, asyncio.Future[list[str]]] = field(default_factory=dict)
+
+
+class Router:
+    def __init__(self, node_count: int, loss_probability: float) -> None:
+        self.sessions: list[AgentSession | None] = [None] * node_count  # By node.
+        self.pids: list[int | None] = [None] * node_count
+        self.conditions = SetConditions([MAIN_GROUP] * node_count, loss_probability)
+        self.transmission_counts = TransmissionCounts()
+        self.enabled_nodes: set[int] = set()  # Those that an agent starts when it connects.
+        self.handle_node_start: Callable[[int], None] = lambda node: None
+        self._channel_link: Link | None = None
+        self._command_ids = itertools.count()
+
+    def attach_channel(self, link: Link) -> None:
+        self._channel_link = link
+        link.send_message(self.conditions)
+        link.send_message(SetListening([node for node, pid in enumerate(self.pids) if pid], True))
+
+    def attach_agent(self, session: AgentSession) -> asyncio.Future[list[list[str]]]:
+        """Bring the agent's nodes to their intended state. The result lists the errors."""
+        for node in session.nodes:
+            self.sessions[node] = session
+        enabled_nodes = sorted(self.enabled_nodes.intersection(session.nodes))
+        disabled_nodes = sorted(set(session.nodes) - self.enabled_nodes)
+        return asyncio.gather(
+            *(
+                self._send_command(session, action, nodes)
+                for action, nodes in ((Action.CRASH, disabled_nodes), (Action.START, enabled_nodes))
+            )
+        )
+
+    def detach_agent(self, session: AgentSession) -> None:
+        nodes = [node for node in session.nodes if self.sessions[node] is session]
+        for node in nodes:
+            self.sessions[node] = self.pids[node] = None
+        self._send_to_channel(SetListening(nodes, False))
+        for future in session.pending_commands.values():
+            if not future.done():
+                future.set_result([f"the agent on {session.host or 'this machine'} disconnected"])
+
+    def run_action(
+        self, action: Action, nodes: Sequence[int], value: float | None = None
+    ) -> asyncio.Future[list[list[str]]]:
+        """Send the action at once. The result lists each agent's errors."""
+        if action in (Action.PARTITION, Action.HEAL, Action.LOSS):
+            self._change_conditions(action, nodes, value)
+            nodes = ()
+        elif action is Action.START:
+            self.enabled_nodes.update(nodes)
+        elif action in (Action.CRASH, Action.SHUTDOWN):
+            self.enabled_nodes.difference_update(nodes)
+        return asyncio.gather(
+            *(
+                self._send_command(session, action, session_nodes, value)
+                for session, session_nodes in self._group_by_session(nodes).items()
+            )
+        )
+
+    def send_to_node(self, message: CarrierSensed | WorkloadWrite) -> None:
+        if session := self.sessions[message.node]:
+            session.link.send_droppable_message(message)
+
+    def handle_channel_message(self, message: Message) -> None:
+        match message:
+            case FrameEnded(time_us, payload, rssi_dbm_by_receiver):
+                for session, nodes in self._group_by_session(rssi_dbm_by_receiver).items():
+                    receptions = {node: rssi_dbm_by_receiver[node] for node in nodes}
+                    session.link.send_droppable_message(FrameEnded(time_us, payload, receptions))
+            case CarrierSensed():
+                self.send_to_node(message)
+            case ChannelReport(counts):
+                self.transmission_counts = counts
+
+    def handle_agent_message(self, session: AgentSession, message: Message) -> None:
+        match message:
+            case Transmit() | SenseCarrier() if self._channel_link:
+                self._channel_link.send_droppable_message(message)
+            case NodeStateChanged(node, pid) if self.sessions[node] is session:
+                self.pids[node] = pid
+                self._send_to_channel(SetListening([node], pid is not None))
+                if pid is not None:
+                    self.handle_node_start(node)
+            case ActionCompleted(command_id, errors):
+                future = session.pending_commands.pop(command_id)
+                if not future.done():
+                    future.set_result(errors)
+
+    def _change_conditions(self, action: Action, nodes: Sequence[int], value: float | None) -> None:
+        groups = self.conditions.groups
+        if action is Action.LOSS:
+            self.conditions.loss_probability = value or 0
+        else:
+            group = max(groups) + 1 if action is Action.PARTITION else MAIN_GROUP
+            for node in nodes or range(len(groups)):
+                groups[node] = group
+        self._send_to_channel(self.conditions)
+
+    def _group_by_session(self, nodes: Iterable[int]) -> dict[AgentSession, list[int]]:
+        nodes_by_session = defaultdict(list)
+        for node in nodes:
+            if session := self.sessions[node]:
+                nodes_by_session[session].append(node)
+        return nodes_by_session
+
+    def _send_command(
+        self, session: AgentSession, action: Action, nodes: list[int], value: float | None = None
+    ) -> asyncio.Future[list[str]]:
+        command_id = next(self._command_ids)
+        session.pending_commands[command_id] = future = asyncio.Future[list[str]]()
+        session.link.send_message(RunAction(command_id, action, nodes, value))
+        return future
+
+    def _send_to_channel(self, message: Message) -> None:
+        if self._channel_link:
+            self._channel_link.send_message(message)

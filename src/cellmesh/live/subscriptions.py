@@ -1,0 +1,48 @@
+"""Changes that subscribers have yet to be sent, coalesced so that memory stays bounded."""
+
+import asyncio
+from collections.abc import Collection
+
+from cellmesh.client.model import CellWrite, SentMessage, Topic
+from cellmesh.live.node_store import MAX_SENT_MESSAGE_COUNT
+
+
+class Subscriber:
+    def __init__(self, topics: Collection[Topic], inbox_cursor: int) -> None:
+        self.topics = topics
+        self.inbox_cursor = inbox_cursor
+        self.changed_owners: set[int] = set()
+        self.changed_cells: dict[str, CellWrite] = {}
+        self.changed_messages: dict[str, SentMessage] = {}
+        self.has_changes = asyncio.Event()
+
+    def notify_owners(self, addresses: Collection[int]) -> None:
+        if addresses and "nodes" in self.topics:
+            self.changed_owners.update(addresses)
+            self.has_changes.set()
+
+    def notify_inbox(self) -> None:
+        if "inbox" in self.topics:
+            self.has_changes.set()
+
+    def notify_write(self, write: CellWrite | SentMessage) -> None:
+        if "writes" not in self.topics:
+            return
+        if isinstance(write, CellWrite):
+            self.changed_cells[write.cell] = write
+        else:
+            self.changed_messages[write.message_id] = write
+            if len(self.changed_messages) > MAX_SENT_MESSAGE_COUNT:
+                del self.changed_messages[next(iter(self.changed_messages))]
+        self.has_changes.set()
+
+    def take_changes(self) -> tuple[list[int], list[CellWrite | SentMessage]]:
+        """Return the changed owners and writes."""
+        addresses = sorted(self.changed_owners)
+        writes: list[CellWrite | SentMessage] = [
+            *self.changed_cells.values(),
+            *self.changed_messages.values(),
+        ]
+        self.changed_owners, self.changed_cells, self.changed_messages = set(), {}, {}
+        self.has_changes.clear()
+        return addresses, writes

@@ -1,0 +1,171 @@
+"""The parent of a set of node processes: it starts, signals and reaps them."""
+
+import asyncio
+import logging
+import os
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.live.clock import MeshClock
+from cellmesh.live.messages import Assignment, BeginShutdown, Message, NodeStateChanged
+from cellmesh.live.node_process import run_node
+from cellmesh.live.processes import ChildProcess, describe_exit_status
+from cellmesh.node.clock import NodeClock
+from cellmesh.node.host import SHUTDOWN_TIMEOUT_US
+from cellmesh.scenario.model import Action
+from cellmesh.simulation.provisioning import create_node_clock
+from cellmesh.storage.sqlite import SqliteStore
+from cellmesh.storage.store import StoreError
+
+MAX_CONCURRENT_BOOT_COUNT = 4  # Each fork delays the frames of the running nodes.
+BOOT_TIMEOUT_S = 60
+SHUTDOWN_GRACE_S = 2  # Real time beyond the protocol's limit, after which the process is killed.
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Boot:
+    process: ChildProcess
+    task: "asyncio.Task[None]" = field(init=False)  # Ends once the process is reaped.
+    settled: asyncio.Event = field(default_factory=asyncio.Event)  # Ready, or exited.
+    is_ready: bool = False
+    is_paused: bool = False
+    is_exit_expected: bool = False
+
+
+@dataclass(slots=True)
+class _Node:
+    name: str
+    clock: NodeClock
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # Keeps its actions in order.
+    boot: _Boot | None = None
+
+
+class NodeSupervisor:
+    """`forward_message` gets the nodes' radio requests and each change of a node's state."""
+
+    def __init__(
+        self,
+        directory: DataDirectory,
+        assignment: Assignment,
+        clock: MeshClock,
+        forward_message: Callable[[Message], None],
+    ) -> None:
+        self.clock = clock
+        self._directory = directory
+        self._assignment = assignment
+        self._forward_message = forward_message
+        self._boot_semaphore = asyncio.Semaphore(MAX_CONCURRENT_BOOT_COUNT)
+        self._nodes = {
+            address: _Node(keys.member.name, create_node_clock(assignment.seed, keys.member.name))
+            for address, keys in assignment.keys.nodes.items()
+        }
+
+    def report_states(self) -> None:
+        for address, node in self._nodes.items():
+            if node.boot and node.boot.is_ready:
+                self._forward_message(NodeStateChanged(address, node.boot.process.pid))
+
+    def send_to_node(self, address: int, message: Message) -> None:
+        boot = self._nodes[address].boot
+        if boot and boot.is_ready and not boot.is_paused:
+            boot.process.link.send_droppable_message(message)
+
+    async def kill_nodes(self) -> None:
+        boots = [node.boot for node in self._nodes.values() if node.boot]
+        await asyncio.gather(*map(_kill_process, boots))
+
+    async def run_action(self, address: int, action: Action, value: float | None) -> str | None:
+        """Return an error message on failure. An action that does not apply is ignored."""
+        node = self._nodes[address]
+        if action is Action.CRASH and node.boot and node.boot.is_exit_expected:
+            node.boot.process.send_signal(signal.SIGKILL)  # Its shutdown holds the lock.
+        async with node.lock:
+            try:
+                if action is Action.START and node.boot is None:
+                    return await self._start_node(address)
+                await self._apply_action(address, action, value)
+            except (StoreError, OSError) as error:
+                return f"{action} of node {node.name!r} failed: {error}"
+        return None
+
+    async def _apply_action(self, address: int, action: Action, value: float | None) -> None:
+        node = self._nodes[address]
+        boot = node.boot
+        store = SqliteStore(self._directory.get_store_directory(address))
+        match action:
+            case Action.CRASH if boot:
+                await _kill_process(boot)
+            case Action.SHUTDOWN if boot:
+                boot.is_exit_expected = True
+                boot.process.link.send_message(BeginShutdown())
+                timeout_s = self.clock.to_real_duration_s(SHUTDOWN_TIMEOUT_US) + SHUTDOWN_GRACE_S
+                await asyncio.wait([boot.task], timeout=timeout_s)
+                await _kill_process(boot)
+            case Action.PAUSE | Action.RESUME if boot:
+                boot.is_paused = action is Action.PAUSE
+                boot.process.send_signal(signal.SIGSTOP if boot.is_paused else signal.SIGCONT)
+            case Action.SNAPSHOT if boot and not boot.is_paused:
+                boot.process.send_signal(signal.SIGSTOP)
+                try:
+                    os.waitid(os.P_PID, boot.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                    store.snapshot()
+                finally:
+                    boot.process.send_signal(signal.SIGCONT)
+            case Action.SNAPSHOT:
+                store.snapshot()
+            case Action.WIPE if not boot:
+                store.wipe()
+            case Action.RESTORE if not boot:
+                store.restore()
+            case Action.CLOCK_STEP:
+                node.clock.wall_clock_step_s += value or 0
+            case Action.CLOCK_UNSET:
+                node.clock.is_unset_at_boot = True
+
+    async def _start_node(self, address: int) -> str | None:
+        node = self._nodes[address]
+        async with self._boot_semaphore:
+            node.clock.wall_clock_origin_s = time.time() - self.clock.read_us() / 1e6
+            process = ChildProcess(
+                f"node {node.name!r}",
+                partial(
+                    run_node, self._directory, self._assignment, address, self.clock, node.clock
+                ),
+                partial(self._handle_message, node),
+            )
+            node.boot = boot = _Boot(process)
+            boot.task = asyncio.create_task(self._watch_process(address, boot))
+            try:
+                await asyncio.wait_for(boot.settled.wait(), BOOT_TIMEOUT_S)
+            except TimeoutError:
+                await _kill_process(boot)
+        return None if boot.is_ready else f"node {node.name!r} failed to boot; see the mesh's log"
+
+    def _handle_message(self, node: _Node, message: Message) -> None:
+        if isinstance(message, NodeStateChanged) and node.boot:
+            node.boot.is_ready = True
+            node.boot.settled.set()
+        self._forward_message(message)
+
+    async def _watch_process(self, address: int, boot: _Boot) -> None:
+        node = self._nodes[address]
+        await boot.process.open_link()
+        exit_status = await boot.process.wait_for_exit()
+        if not boot.is_exit_expected:
+            _logger.warning("node %r %s", node.name, describe_exit_status(exit_status))
+        self._directory.get_node_socket_path(address).unlink(missing_ok=True)
+        node.boot = None
+        boot.settled.set()
+        self._forward_message(NodeStateChanged(address, None))
+
+
+async def _kill_process(boot: _Boot) -> None:
+    boot.is_exit_expected = True
+    boot.process.send_signal(signal.SIGKILL)
+    await asyncio.wait([boot.task])

@@ -1,0 +1,111 @@
+"""Conversion of the protocol's values to those of the node API."""
+
+from typing import Any
+
+import msgspec
+
+from cellmesh.client.model import (
+    Cell,
+    CellName,
+    CellState,
+    CellWrite,
+    InboxGap,
+    InboxItem,
+    InboxMessage,
+    NodeView,
+    Position,
+    Telemetry,
+    Version,
+)
+from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.interface import CellView, OwnerView
+from cellmesh.protocol.values import (
+    CellCopy,
+    CellKind,
+    MessageId,
+    unpack_position,
+    unpack_telemetry,
+)
+from cellmesh.storage.store import InboxEntry
+
+CELL_NAMES: dict[int, CellName] = {
+    CellKind.IDENTITY: "display_name",
+    CellKind.POSITION: "position",
+    CellKind.TELEMETRY: "telemetry",
+    CellKind.STATUS: "status",
+}
+
+
+def format_message_id(message_id: tuple[int, int, int]) -> str:
+    return "{}-{:08x}-{}".format(*message_id)
+
+
+def parse_message_id(text: str) -> MessageId:
+    sender, session_id, number = text.split("-")
+    return MessageId(int(sender), int(session_id, 16), int(number))
+
+
+def get_version(copy: CellCopy) -> Version:
+    return Version(copy.epoch, copy.session_id, copy.sequence)
+
+
+def convert_owner(owner: OwnerView) -> NodeView:
+    member = owner.member
+    return NodeView(
+        member.address,
+        member.name,
+        member.kind,
+        member.channels,
+        owner.state,
+        _convert_age(owner.last_heard_age_us),
+        _convert_cell(owner.cells.get(CellKind.IDENTITY)),
+        _convert_cell(owner.cells.get(CellKind.POSITION)),
+        _convert_cell(owner.cells.get(CellKind.TELEMETRY)),
+        _convert_cell(owner.cells.get(CellKind.STATUS)),
+    )
+
+
+def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:
+    value = msgspec.to_builtins(_convert_value(copy))
+    return CellWrite(CELL_NAMES[copy.kind], value, get_version(copy), state)
+
+
+def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
+    cursor, received_at, event = entry
+    if isinstance(event, MessageDelivered):
+        return InboxMessage(
+            cursor,
+            received_at,
+            format_message_id(event.message_id),
+            event.sender_name,
+            event.message_id.sender,
+            event.recipient,
+            event.text,
+        )
+    return InboxGap(
+        cursor,
+        received_at,
+        event.sender_name,
+        event.sender,
+        event.session_id,
+        event.first_number,
+        event.last_number,
+    )
+
+
+def _convert_cell(cell: CellView | None) -> Cell[Any] | None:
+    if cell is None:
+        return None
+    return Cell(_convert_value(cell.copy), get_version(cell.copy), _convert_age(cell.value_age_us))
+
+
+def _convert_value(copy: CellCopy) -> str | Position | Telemetry:
+    if isinstance(copy.value, str):
+        return copy.value
+    if copy.kind == CellKind.POSITION:
+        return Position(*unpack_position(copy.value))
+    return Telemetry(*unpack_telemetry(copy.value))
+
+
+def _convert_age(age_us: int | None) -> float | None:
+    return None if age_us is None else age_us / 1e6
