@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from pathlib import Path
 
 import click
 
@@ -13,8 +14,20 @@ CONNECT_TIMEOUT_S = 120
 
 @click.command("host")
 @click.argument("address_text", metavar="HOST:PORT")
+@click.option(
+    "--data-directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="For a live mesh: the directory that holds the state of this machine's nodes.",
+)
+@click.option(
+    "--share",
+    type=click.IntRange(min=1),
+    help="For a live mesh: this machine's number, from 1 to one less than --machines.",
+)
 @click.pass_context
-def host_command(context: click.Context, address_text: str) -> None:
+def host_command(
+    context: click.Context, address_text: str, data_directory: Path | None, share: int | None
+) -> None:
     """Run a share of the nodes for the machine that listens at HOST:PORT.
 
     Set CELLMESH_TOKEN to the same value on both machines.
@@ -24,6 +37,14 @@ def host_command(context: click.Context, address_text: str) -> None:
     from cellmesh.simulation.scheduler import SimulationError
 
     address, token = transport.parse_address(address_text), transport.read_token()
+    if data_directory and share:
+        from cellmesh.client.directory import DataDirectory
+        from cellmesh.live.entry_points import host_share
+
+        host_share(DataDirectory(data_directory), share, address, token)
+        return
+    if data_directory or share:
+        raise InputError("a live mesh needs both --data-directory and --share")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         connection = transport.connect(address, token, CONNECT_TIMEOUT_S)
@@ -33,7 +54,7 @@ def host_command(context: click.Context, address_text: str) -> None:
         with contextlib.closing(connection):
             mode = connection.receive_message()
             if mode != VIRTUAL_TIME_MODE:
-                raise InputError(f"{address} requests the unknown mode {mode!r}")
+                raise InputError(f"{address} is a live mesh; add --data-directory and --share")
             node_count = serve_virtual_time_run(connection)
     except (SimulationError, OSError) as error:
         click.echo(f"error: the run at {address} failed: {error}", err=True)

@@ -1,6 +1,5 @@
 """`cellmesh up`: run a mesh in wall-clock time."""
 
-import logging
 import math
 import shlex
 from pathlib import Path
@@ -56,7 +55,6 @@ def up_command(
 
     if math.isnan(speed):
         raise InputError("--speed is not a number")
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S", level=logging.INFO)
     directory = DataDirectory(data_directory)
 
     def report_ready(status: MeshStatus, address: Address | None) -> None:

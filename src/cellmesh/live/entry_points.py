@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 from collections.abc import Callable, Coroutine
@@ -32,7 +33,7 @@ def run_mesh(
     report_ready: Callable[[MeshStatus, Address | None], None],
 ) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `report_ready` gets the address that is listened on."""
-    os.umask(PRIVATE_UMASK)
+    _configure_process()
     new_mesh = None if directory.manifest_path.exists() else create_mesh(request)
     share_count = (new_mesh.manifest if new_mesh else directory.read_manifest()).share_count
     if (share_count > 1) != (listen_address is not None):
@@ -59,9 +60,14 @@ def run_mesh(
 
 def host_share(directory: DataDirectory, share: int, address: Address, token: str) -> None:
     """Run until the launcher stops the mesh, or until SIGINT, SIGTERM or SIGHUP."""
-    os.umask(PRIVATE_UMASK)
+    _configure_process()
     with lock_directory(directory):
         _run_until_signal(RemoteAgent(directory, share).run(address, token))
+
+
+def _configure_process() -> None:
+    os.umask(PRIVATE_UMASK)
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S", level=logging.INFO)
 
 
 def _run_until_signal(main: Coroutine[None, None, None]) -> None:
