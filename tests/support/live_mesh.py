@@ -95,8 +95,8 @@ class LiveMesh:
             self.banner += line
 
     def stop(self, signal_number=signal.SIGTERM):
-        with self.process.stdout:
-            return stop_process(self.process, signal_number)
+        self.process.stdout.close()
+        return stop_process(self.process, signal_number)
 
     def restart(self):
         assert self.stop() == 0

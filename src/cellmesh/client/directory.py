@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -27,17 +27,7 @@ class Manifest(msgspec.Struct, frozen=True):
         return range(share, len(self.node_names), self.share_count)
 
     def get_address(self, name: str) -> int:
-        """Letter case is ignored, as in a scenario's files."""
-        if name in self.node_names:
-            return self.node_names.index(name)
-        # Imported here, so that a command with an exact name starts faster.
-        from cellmesh.scenario.names import get_lookup_key
-        from cellmesh.scenario.source import format_suggestion, quote_value
-
-        with contextlib.suppress(ValueError):
-            return list(map(get_lookup_key, self.node_names)).index(get_lookup_key(name))
-        suggestion = format_suggestion(name, self.node_names)
-        raise InputError(f"unknown node {quote_value(name)}{suggestion}")
+        return self.node_names.index(resolve_name("node", name, self.node_names))
 
 
 class _VersionHeader(msgspec.Struct):
@@ -86,3 +76,18 @@ def shorten_socket_path(path: Path) -> Iterator[str]:
         yield f"/proc/self/fd/{descriptor}/{path.name}"
     finally:
         os.close(descriptor)
+
+
+def resolve_name(noun: str, name: str, known_names: Sequence[str]) -> str:
+    """Return the one of `known_names` that equals `name`, in any letter case."""
+    if name in known_names:
+        return name
+    # Imported here, so that a command with an exact name starts faster.
+    from cellmesh.scenario.names import get_lookup_key
+    from cellmesh.scenario.source import format_suggestion, quote_value
+
+    key = get_lookup_key(name)
+    for known_name in known_names:
+        if get_lookup_key(known_name) == key:
+            return known_name
+    raise InputError(f"unknown {noun} {quote_value(name)}{format_suggestion(name, known_names)}")

@@ -9,7 +9,7 @@ from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import Copy, MessageKey
 from cellmesh.client import requests
 from cellmesh.client.connection import UnavailableError
-from cellmesh.client.directory import Manifest
+from cellmesh.client.directory import Manifest, resolve_name
 from cellmesh.client.model import (
     API_VERSION,
     CellWrite,
@@ -102,8 +102,7 @@ class NodeApi:
             case requests.SetDisplayName(text):
                 return await self._write(writes.DisplayNameWrite(text))
             case requests.SendMessage(recipient, text):
-                if not recipient.startswith("#"):
-                    recipient = self._manifest.node_names[self._manifest.get_address(recipient)]
+                recipient = self._resolve_recipient(recipient)
                 return await self._write(writes.MessageSend(recipient, text))
             case requests.ReleaseCell(cell):
                 self._set_cell_manual(cell, False)
@@ -150,6 +149,16 @@ class NodeApi:
         node, now_us = self._get_node()
         owners = (node.get_owner(now_us, address) for address in addresses)
         return [views.convert_owner(owner) for owner in owners if owner is not None]
+
+    def _resolve_recipient(self, recipient: str) -> str:
+        """Return the provisioned spelling of a node's or a channel's name."""
+        if not recipient.startswith("#"):
+            return self._manifest.node_names[self._manifest.get_address(recipient)]
+        if recipient in self._member.channels:
+            return recipient
+        node, now_us = self._get_node()
+        channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
+        return resolve_name("channel", recipient, sorted(channels))
 
     def _resolve_cursor(self, after_cursor: int | None) -> int:
         newest_cursor = self._store.get_inbox_size()
