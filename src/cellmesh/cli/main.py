@@ -1,6 +1,7 @@
 """The entry point. Subcommands are imported on demand, so client commands start quickly."""
 
 import importlib
+import os
 from typing import Any
 
 import click
@@ -58,3 +59,5 @@ class LazyGroup(click.Group):
 @click.version_option(package_name="cellmesh")
 def main() -> None:
     """Simulate and operate a LoRa mesh of replicated cells."""
+    # Parallel work uses processes. OpenBLAS's idle threads cost 2.7 CPU seconds on 32 cores.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
