@@ -13,6 +13,7 @@ from cellmesh.node.protocols import get_protocol_entry
 from cellmesh.protocol.interface import NodeFactory
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.scenario.model import to_microseconds
+from cellmesh.simulation.forking import raise_open_file_limit
 from cellmesh.simulation.object_pool import ObjectPool
 from cellmesh.simulation.output import prepare_output_directory
 from cellmesh.simulation.process_pool import DEFAULT_NODE_TIMEOUT_S, ProcessPool
@@ -55,6 +56,8 @@ def run_scenario(
     """
     started_at = time.monotonic() if started_at is None else started_at
     settings, provisionings = prepare_nodes(setup, node_factory)
+    if process_mode is not None:
+        raise_open_file_limit(len(provisionings))
     prepare_output_directory(output_directory, setup.scenario)
     recorder = ChannelRecorder(create_part_sink(output_directory, None))
     node_process_count = 0 if process_mode is None else len(provisionings)

@@ -1,0 +1,68 @@
+"""The history does not depend on lookahead, step size, or where the nodes run."""
+
+import random
+
+import pytest
+
+from cellmesh.scenario.model import Action, Event, Message
+from cellmesh.simulation.runner import ProcessMode, run_scenario
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.probe_node import ChaoticNode, create_line_scenario
+
+NODE_COUNT = 10
+EVENTS = [
+    Event(61, Action.SNAPSHOT, (0, 4)),
+    Event(62, Action.STATUS, (1, 2), "on scene"),
+    Event(65, Action.CRASH, (0, 3, 4)),
+    Event(65, Action.RESTORE, (0, 4)),
+    Event(65, Action.CLOCK_UNSET, (0,)),
+    Event(65, Action.START, (0,)),
+    Event(66, Action.WIPE, (3,)),
+    Event(66, Action.CLOCK_STEP, (3,), -50.0),
+    Event(70, Action.START, (3, 4)),
+    Event(75, Action.PAUSE, (5, 9)),
+    Event(80, Action.PARTITION, (1, 2, 3)),
+    Event(85, Action.SHUTDOWN, (6, 7)),
+    Event(90, Action.RESUME, (5, 9)),
+    Event(95, Action.LOSS, (), 0.3),
+    Event(100, Action.QUIET),
+    Event(105, Action.HEAL),
+    Event(115, Action.START, (6,)),
+    Event(120, Action.ACTIVE),
+]
+MESSAGES = [Message(63, 1, "#all", "hello"), Message(80, 5, "n1", "skipped")]
+
+
+class NodeWithoutLookahead(ChaoticNode):
+    def __init__(self, context):
+        super().__init__(context)
+        self.reaction_delay_us = 0
+
+
+def create_setup(seed):
+    return RunSetup(create_line_scenario(NODE_COUNT, 700, EVENTS, MESSAGES, seed=seed))
+
+
+def compute_hash(seed, output_directory, node_factory=ChaoticNode, **arguments):
+    result = run_scenario(
+        create_setup(seed), output_directory, node_factory=node_factory, **arguments
+    )
+    return result.summary["history_sha256"]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_history_is_equal_in_every_mode(seed, tmp_path):
+    expected = compute_hash(seed, tmp_path / "objects")
+    assert compute_hash(seed, tmp_path / "processes", process_mode=ProcessMode()) == expected
+    assert compute_hash(seed, tmp_path / "no-lookahead", NodeWithoutLookahead) == expected
+
+    simulation = Simulation(create_setup(seed), tmp_path / "steps", ChaoticNode)
+    frames = simulation.capture_frames()
+    rng = random.Random(seed)
+    while simulation.now_us < 200_000_000:
+        simulation.advance(rng.choice([0.000001, 0.005, 0.1, 0.4]))
+        simulation.get_state(rng.randrange(NODE_COUNT))
+    assert simulation.finish().summary["history_sha256"] == expected
+    assert sum(len(frame.receivers) for frame in frames) > 1000
+    assert compute_hash(seed + 2, tmp_path / "other-seed") != expected
