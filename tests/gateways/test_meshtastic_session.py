@@ -1,0 +1,251 @@
+"""The gateway in front of a stub node, read frame by frame with the official protobuf classes."""
+
+import contextlib
+import socket
+import threading
+import time
+
+import pytest
+from meshtastic.protobuf import admin_pb2, mesh_pb2, telemetry_pb2
+from meshtastic.protobuf.portnums_pb2 import PortNum
+
+from cellmesh.client.model import Telemetry
+from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.meshtastic.framing import encode_frame, read_payloads
+from cellmesh.gateways.meshtastic.server import MeshtasticServer
+from tests.support.live_mesh import TIMEOUT_S, wait_until
+from tests.support.stub_node import create_view, remove_cells
+
+BASE, ANA, BEN, RIDGE = range(0xCE110000, 0xCE110004)
+BROADCAST = 0xFFFFFFFF
+Error = mesh_pb2.Routing.Error
+
+
+class Client:
+    def __init__(self, address):
+        self.socket = socket.create_connection(address, TIMEOUT_S)
+        self._stream = self.socket.makefile("rb")
+        self.messages = map(mesh_pb2.FromRadio.FromString, read_payloads(self._stream))
+
+    def close(self):
+        self._stream.close()
+        self.socket.close()
+
+    def send_message(self, **fields):
+        self.socket.sendall(encode_frame(mesh_pb2.ToRadio(**fields).SerializeToString()))
+
+    def send_packet(self, payload, to=BROADCAST, portnum=PortNum.TEXT_MESSAGE_APP, **fields):
+        decoded = {"portnum": portnum, "payload": payload}
+        self.send_message(packet={"to": to, "decoded": decoded, "id": 77} | fields)
+
+    def read_until(self, is_last):
+        messages = []
+        for message in self.messages:
+            messages.append(message)
+            if is_last(message):
+                return messages
+        raise AssertionError(f"the connection closed after messages={messages}")
+
+    def read_handshake(self, config_id=5):
+        self.send_message(want_config_id=config_id)
+        return self.read_until(lambda message: message.config_complete_id == config_id)
+
+    def read_packet(self, portnum):
+        return self.read_until(lambda message: message.packet.decoded.portnum == portnum)[-1].packet
+
+    def read_routing(self):
+        """Return (request ID, sender, error)."""
+        packet = self.read_packet(PortNum.ROUTING_APP)
+        routing = mesh_pb2.Routing.FromString(packet.decoded.payload)
+        assert routing.HasField("error_reason")
+        return packet.decoded.request_id, getattr(packet, "from"), routing.error_reason
+
+    def read_text(self):
+        return self.read_packet(PortNum.TEXT_MESSAGE_APP).decoded.payload.decode()
+
+
+@pytest.fixture
+def connect_client(stub_node):
+    locator = NodeLocator(stub_node.data_directory, stub_node.name)
+    with MeshtasticServer(locator, 0) as server, contextlib.ExitStack() as stack:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield lambda: stack.enter_context(contextlib.closing(Client(server.server_address)))
+        server.shutdown()
+
+
+@pytest.fixture
+def client(connect_client):
+    client = connect_client()
+    client.read_handshake()
+    return client
+
+
+def read_packets_before_marker(client, stub_node):
+    """Return the packets that precede a new inbox entry."""
+    stub_node.deliver_message(1, "#all", "marker")
+    messages = client.read_until(lambda message: message.packet.decoded.payload == b"marker")
+    return [message.packet for message in messages[:-1] if message.HasField("packet")]
+
+
+def test_handshake_lists_nodes_and_channels(connect_client, stub_node):
+    stub_node.set_view(create_view(1, "ana", display_name="Ana\x1b[2J", position=None))
+    start_time = time.time()
+    messages = connect_client().read_handshake()
+    assert messages[0].my_info.my_node_num == BASE
+    base, ana, ben, ridge = (m.node_info for m in messages if m.HasField("node_info"))
+    assert (base.user.id, base.user.long_name) == ("!ce110000", "base")
+    assert ana.user.long_name == "Ana\N{REPLACEMENT CHARACTER}[2J"
+    assert not ana.position.HasField("latitude_i")
+    assert (ben.position.latitude_i, ben.position.longitude_i) == (-339_000_000, 1_512_000_000)
+    assert start_time - 3001 <= ben.position.time <= time.time() - 3000
+    assert start_time - 6 <= ben.last_heard <= time.time() - 5
+    assert ridge.device_metrics.battery_level == 1
+    channels = [m.channel for m in messages if m.HasField("channel")]
+    assert [(c.index, c.role, c.settings.name) for c in channels] == [
+        (0, 1, "all"),
+        (1, 2, "command"),
+    ]
+
+
+def test_handshake_without_nodes_lists_only_local_node(client):
+    messages = client.read_handshake(69420)
+    assert [m.node_info.num for m in messages if m.HasField("node_info")] == [BASE]
+
+
+def test_direct_message_is_acknowledged_only_at_delivery(client, stub_node):
+    client.send_packet("héllo".encode(), to=BEN)
+    (message,) = wait_until(lambda: stub_node.sent_messages)
+    assert (message.recipient, message.text) == ("ben", "héllo")
+    stub_node.set_message_state(0, "acknowledged")
+    assert read_packets_before_marker(client, stub_node) == []
+    stub_node.set_message_state(0, "delivered")
+    assert client.read_routing() == (77, BEN, Error.NONE)
+    stub_node.set_message_state(0, "delivered")
+    assert read_packets_before_marker(client, stub_node) == []
+
+
+def test_channel_message_is_acknowledged_by_local_node(client, stub_node):
+    client.send_packet(b"hello", channel=1)
+    assert wait_until(lambda: stub_node.sent_messages)[0].recipient == "#command"
+    assert read_packets_before_marker(client, stub_node) == []
+    stub_node.set_message_state(0, "acknowledged")
+    assert client.read_routing() == (77, BASE, Error.NONE)
+
+
+def create_admin_packet(to=BASE, **fields):
+    payload = admin_pb2.AdminMessage(**fields).SerializeToString()
+    return {"payload": payload, "to": to, "portnum": PortNum.ADMIN_APP}
+
+
+@pytest.mark.parametrize(
+    ("packet", "expected_error", "expected_reason"),
+    [
+        ({"payload": b"x" * 201}, Error.TOO_LARGE, "201 bytes"),
+        ({"payload": b"\xff"}, Error.BAD_REQUEST, "utf-8"),
+        ({"payload": b"x", "channel": 2}, Error.NO_CHANNEL, "index=2"),
+        ({"payload": b"x", "to": 0x1234}, Error.NO_ROUTE, "!00001234"),
+        ({"payload": b"x", "portnum": PortNum.TRACEROUTE_APP}, Error.BAD_REQUEST, "portnum=70"),
+        (create_admin_packet() | {"payload": b"\xff"}, Error.BAD_REQUEST, "AdminMessage"),
+        (create_admin_packet(reboot_seconds=1), Error.BAD_REQUEST, "only supported"),
+        (create_admin_packet(set_owner={"short_name": "AB"}), Error.BAD_REQUEST, "long name"),
+        (create_admin_packet(BEN, set_owner={"long_name": "x"}), Error.NOT_AUTHORIZED, "itself"),
+        (
+            create_admin_packet(set_fixed_position={"latitude_i": 380_000_000}),
+            Error.BAD_REQUEST,
+            "no longitude_i",
+        ),
+        (
+            create_admin_packet(set_fixed_position={"latitude_i": 38, "longitude_i": -121}),
+            Error.BAD_REQUEST,
+            "pass 38.0",
+        ),
+    ],
+)
+def test_invalid_packet_is_refused(client, stub_node, packet, expected_error, expected_reason):
+    client.send_packet(**packet)
+    assert expected_reason in next(client.messages).clientNotification.message
+    assert client.read_routing() == (77, BASE, expected_error)
+    assert stub_node.sent_messages == []
+
+
+def test_only_new_inbox_entries_are_forwarded(connect_client, stub_node):
+    stub_node.deliver_message(1, "#all", "earlier")
+    client = connect_client()
+    client.read_handshake()
+    stub_node.deliver_message(1, "#command", "to the channel")
+    stub_node.deliver_message(2, "base", "to the node")
+    stub_node.deliver_gap(2, 4, 9)
+    packets = [client.read_packet(PortNum.TEXT_MESSAGE_APP) for _ in range(3)]
+    assert [(getattr(p, "from"), p.to, p.channel, p.decoded.payload) for p in packets] == [
+        (ANA, BROADCAST, 1, b"to the channel"),
+        (BEN, BASE, 0, b"to the node"),
+        (BEN, BASE, 0, b"[cellmesh] Missed up to 6 messages from ben (numbers 4 to 9)."),
+    ]
+    assert all(packet.rx_time for packet in packets)
+    assert next(client.messages).node_info.num == BEN  # Restores the sender's `last_heard`.
+
+
+def test_position_is_forwarded_once_and_never_regresses(client, stub_node):
+    older_view = stub_node.views[1]
+    stub_node.set_view(create_view(1, "ana", position=(39.5, -121.5), sequence=2))
+    position = mesh_pb2.Position.FromString(client.read_packet(PortNum.POSITION_APP).decoded.payload)
+    assert (position.latitude_i, position.longitude_i) == (395_000_000, -1_215_000_000)
+    stub_node.publish_change("nodes", older_view)
+    stub_node.publish_change("nodes", stub_node.views[1])
+    assert read_packets_before_marker(client, stub_node) == []
+
+
+def test_gone_node_loses_its_position_and_returns_with_telemetry(client, stub_node):
+    stub_node.set_view(remove_cells(stub_node.views[1], "gone", 900))
+    node_info = next(client.messages).node_info
+    assert node_info.num == ANA
+    assert node_info.HasField("position")
+    assert not node_info.position.ListFields()
+    stub_node.set_view(create_view(1, "ana", telemetry=Telemetry(55, -3)))
+    device, environment = (
+        telemetry_pb2.Telemetry.FromString(client.read_packet(PortNum.TELEMETRY_APP).decoded.payload)
+        for _ in range(2)
+    )
+    assert device.device_metrics.battery_level == 55
+    assert environment.environment_metrics.temperature == -3
+
+
+def test_connection_outlasts_node_restart(client, stub_node):
+    client.send_packet(b"before the restart", to=BEN, id=1)
+    wait_until(lambda: stub_node.sent_messages)
+    stub_node.deliver_message(1, "#all", "first")
+    assert client.read_text() == "first"
+    stub_node.stop()
+    client.send_packet(b"while the node is down", id=2)
+    assert client.read_routing() == (2, BASE, Error.NO_INTERFACE)
+    stub_node.set_message_state(0, "delivered")
+    stub_node.deliver_message(1, "#all", "second")
+    stub_node.start()
+    assert client.read_routing() == (1, BEN, Error.NONE)
+    assert client.read_text() == "second"
+
+
+def test_inbox_restarts_after_disk_wipe(client, stub_node):
+    stub_node.deliver_message(1, "#all", "first disk")
+    assert client.read_text() == "first disk"
+    stub_node.stop()
+    stub_node.inbox, stub_node.inbox_id = [], "second-disk"
+    stub_node.deliver_message(1, "#all", "second disk")
+    stub_node.start()
+    assert client.read_text() == "second disk"
+
+
+def test_packets_before_immediate_disconnection_are_sent(client, stub_node):
+    client.socket.sendall(encode_frame(b"\xff\xff malformed"))
+    for index in range(20):
+        client.send_packet(b"%d" % index)
+    client.close()
+    wait_until(lambda: len(stub_node.sent_messages) == 20)
+    assert [message.text for message in stub_node.sent_messages] == list(map(str, range(20)))
+
+
+def test_http_request_closes_connection(connect_client, stub_node):
+    client = connect_client()
+    request = mesh_pb2.ToRadio(want_config_id=1).SerializeToString()
+    client.socket.sendall(b"POST / HTTP/1.1\r\n\r\n" + encode_frame(request))
+    assert list(client.messages) == []

@@ -1,0 +1,190 @@
+"""The coordinator's page in a real browser."""
+
+import contextlib
+import functools
+import http.server
+import json
+import re
+import threading
+
+from playwright.sync_api import expect
+
+from cellmesh.client.model import Telemetry
+from tests.support.browser import open_page
+from tests.support.gateways import run_gateway
+from tests.support.live_mesh import LiveMesh
+from tests.support.stub_node import StubNode, create_view, remove_cells
+
+MARKUP = '<img src=x onerror="alert(1)"><b>bold</b>'
+
+
+@contextlib.contextmanager
+def open_node_page(browser, data_directory, node_name, *options):
+    with (
+        run_gateway("web", data_directory, node_name, *options) as gateway,
+        open_page(browser, gateway.address) as page,
+    ):
+        expect(page.locator("#node-name")).to_have_text(node_name)
+        yield page
+
+
+def send_message(page, recipient, text):
+    page.get_by_label("To", exact=True).fill(recipient)
+    page.get_by_label("Message", exact=True).fill(text)
+    page.get_by_role("button", name="Send").click()
+
+
+def get_listed_names(page):
+    return page.locator("#radio-list b")
+
+
+def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
+    stub_node.set_view(create_view(2, "ben", last_heard_s=400))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        expect(page.get_by_text("Nobody is overdue or gone.")).to_be_visible()
+        stub_node.set_view(remove_cells(stub_node.views[1], "gone", 960))
+        page.get_by_label("Overdue when not heard for").select_option("5 min")
+        expect(page.locator("#radio-list li")).to_have_text(
+            [
+                re.compile(r"anaGoneHeard 16 min agoLast seen at 39\.41000, -121\.02000"),
+                re.compile(r"benOverdueHeard 6 min ago"),
+            ]
+        )
+        page.get_by_role("button", name="low on battery").click()
+        expect(page.locator("#radio-list li")).to_have_text([re.compile(r"ridge0%.*-5 °C")])
+
+        stub_node.stop()
+        expect(page.get_by_role("alert")).to_contain_text("node 'base' is not running")
+        send_message(page, "#all", "draft")
+        expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+        expect(page.locator("#text")).to_have_value("draft")
+        stub_node.set_view(remove_cells(stub_node.views[1], "catching_up", None))
+        stub_node.start()
+        expect(page.locator("#connection-banner")).to_be_hidden()
+        page.get_by_role("tab", name="Roll call").click()
+        expect(page.locator("#radio-list li").first).to_contain_text("Last seen at 39.41000")
+
+
+def test_messages_show_their_state_and_stay_text(browser, stub_node):
+    stub_node.set_view(create_view(1, "ana", display_name=MARKUP, status=MARKUP))
+    token_options = ("--token", "a secret of 20 chars")
+    with open_node_page(browser, stub_node.data_directory, "base", *token_options) as page:
+        assert "token" not in page.url
+        stub_node.deliver_message(1, "#command", MARKUP)
+        stub_node.deliver_gap(2, 3, 3)
+        rows = page.locator("#message-list li")
+        expect(rows.locator("p")).to_have_text(
+            [MARKUP, "Missed up to 1 message from ben (numbers 3 to 3)."]
+        )
+        rows.first.get_by_role("button", name="ana").click()
+        expect(page.locator("#details-name")).to_have_text(f"ana · {MARKUP}")
+        expect(page.locator("#details-fields")).to_contain_text(MARKUP)
+        page.get_by_role("tab", name="Radios").click()
+        expect(get_listed_names(page).first).to_contain_text(MARKUP)
+        expect(page.locator("main img")).to_have_count(0)
+
+        page.get_by_role("button", name="Message this radio").click()
+        page.keyboard.insert_text("火" * 67)
+        expect(page.locator("#text-size")).to_have_text("Too long: 201 of 200 bytes")
+        expect(page.get_by_role("button", name="Send")).to_be_disabled()
+        page.keyboard.press("Backspace")
+        page.keyboard.press("Enter")
+        expect(rows.last).to_contain_text("Pending")
+        assert [(m.recipient, m.text) for m in stub_node.sent_messages] == [("ana", "火" * 66)]
+        stub_node.set_message_state(0, "acknowledged")
+        expect(rows.last).to_contain_text("Acknowledged, not delivered yet")
+        stub_node.set_message_state(0, "delivered")
+        expect(rows.last).to_contain_text("✓ Delivered")
+        expect(rows).to_have_count(3)
+        page.get_by_label("Show messages").select_option("Direct messages")
+        expect(rows).to_have_count(2)
+
+
+def test_search_map_and_export_with_1000_radios(browser, tmp_path):
+    views = [
+        create_view(
+            index,
+            f"radio-{index}",
+            position=(39 + index // 40 / 100, -121 + index % 40 / 100),
+            fix_age_s=index * 60 + 1,
+            channels=("#all", f"#crew-{index // 10:02}"),
+            telemetry=Telemetry(50, 20),
+        )
+        for index in range(1000)
+    ]
+    with StubNode(tmp_path, views) as node, open_node_page(browser, tmp_path, "radio-0") as page:
+        for index in range(150):
+            node.deliver_message(1, "#all", f"message {index}")
+        expect(page.locator("#message-list p").last).to_have_text("message 149")
+        page.get_by_role("button", name="Show earlier messages").click()
+        expect(page.locator("#message-list p").first).to_have_text("message 0")
+
+        page.get_by_role("button", name="1000in contact").click()
+        expect(get_listed_names(page)).to_have_count(1000)
+        page.get_by_role("searchbox").fill("Crew 04")
+        expect(get_listed_names(page)).to_have_text([f"radio-{index}" for index in range(40, 50)])
+
+        # Selecting a row centres its marker, which then follows a drag of the map.
+        page.get_by_role("button", name="radio-42").click()
+        page.get_by_role("button", name="Close").click()
+        box = page.locator("#map").bounding_box()
+        x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+        page.mouse.move(x, y)
+        page.mouse.down()
+        page.mouse.move(x + 90, y + 60, steps=3)
+        page.mouse.up()
+        page.evaluate("new Promise(requestAnimationFrame)")
+        expect(page.locator("#details")).to_be_hidden()
+        page.mouse.move(x + 91, y + 61)
+        expect(page.locator("#tooltip")).to_contain_text("radio-42\nFix 42 min ago")
+        page.mouse.click(x + 90, y + 60)
+        expect(page.locator("#details-fields")).to_contain_text("39.01000, -120.98000")
+
+        with page.expect_download() as download:
+            page.get_by_role("link", name="GeoJSON").click()
+        assert len(json.loads(download.value.path().read_text())["features"]) == 1000
+
+
+def test_page_of_other_origin_cannot_read_or_send(browser, stub_node, tmp_path):
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as other_server,
+        browser.new_page() as page,
+    ):
+        threading.Thread(target=other_server.serve_forever, args=(0.01,), daemon=True).start()
+        page.goto(f"http://127.0.0.1:{other_server.server_port}/")
+        outcomes = page.evaluate(
+            """async (url) => {
+                const body = JSON.stringify({ recipient: "#all", text: "from another origin" });
+                const headers = { "Content-Type": "application/json" };
+                const results = await Promise.allSettled([
+                    fetch(`${url}api/radios`),
+                    fetch(`${url}api/messages`, { method: "POST", body, headers }),
+                    fetch(`${url}api/messages`, { method: "POST", body, mode: "no-cors" }),
+                ]);
+                return results.map((result) => result.status);
+            }""",
+            gateway.address,
+        )
+        other_server.shutdown()
+    assert outcomes == ["rejected"] * 3
+    assert stub_node.sent_messages == []
+
+
+def test_page_follows_live_node_across_kill(browser, tmp_path):
+    with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
+        rows = page.locator("#message-list li")
+        send_message(page, "nobody", "refused")
+        expect(page.locator("#send-error")).to_contain_text(re.compile("Not sent: .*nobody"))
+        send_message(page, "ben", "before the kill")
+        expect(rows).to_have_text([re.compile("before the kill✓ Delivered")])
+
+        mesh.run_drill("kill", "ana")
+        expect(page.locator("#connection-banner")).to_be_visible()
+        mesh.run_drill("start", "ana")
+        expect(page.locator("#connection-banner")).to_be_hidden()
+        with mesh.connect("ben") as ben:
+            ben.send_message("ana", "after the kill")
+        expect(rows.locator("p")).to_have_text(["before the kill", "after the kill"])
+        expect(page.locator("#summary")).to_contain_text("4in contact")

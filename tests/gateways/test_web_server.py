@@ -1,0 +1,185 @@
+"""The page's HTTP interface: access rules, the log of sightings and the exports."""
+
+import contextlib
+import http.client
+import json
+import socket
+import sqlite3
+import subprocess
+import time
+
+import gpxpy
+import pytest
+
+from cellmesh.errors import InputError
+from cellmesh.gateways.web.access import AccessPolicy
+from cellmesh.gateways.web.sightings import SightingLog
+from tests.support.gateways import run_gateway
+from tests.support.live_mesh import TIMEOUT_S, start_cellmesh, wait_until
+from tests.support.stub_node import create_view, remove_cells
+
+TOKEN = "a secret of 20 chars"
+JSON_HEADERS = {"Content-Type": "application/json"}
+MESSAGE_BODY = json.dumps({"recipient": "#all", "text": "hello"})
+
+
+@pytest.fixture
+def gateway(stub_node):
+    with run_gateway("web", stub_node.data_directory, stub_node.name) as gateway:
+        yield gateway
+
+
+def send_request(gateway, path, headers=None, body=None):
+    """Return (status, body, headers). A request with a body is a POST."""
+    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=TIMEOUT_S)
+    with contextlib.closing(connection):
+        connection.request("GET" if body is None else "POST", path, body, headers or {})
+        response = connection.getresponse()
+        return response.status, response.read().decode(), response.headers
+
+
+def get_json(gateway, path):
+    status, body, _ = send_request(gateway, path)
+    assert status == 200, body
+    return json.loads(body)
+
+
+def test_other_origins_and_foreign_hosts_are_refused(gateway, stub_node):
+    for headers in (
+        {"Host": f"foreign.invalid:{gateway.port}"},
+        {"Host": "localhost.foreign.invalid"},
+        {"Host": "localhost:not-a-port"},
+        {"Origin": "http://foreign.invalid"},
+        {"Origin": "http://127.0.0.1:1"},
+        {"Origin": "null"},
+        {"Sec-Fetch-Site": "cross-site"},
+        {"Sec-Fetch-Site": "same-site"},
+    ):
+        for path in ("/", "/static/main.js", "/api/radios", "/api/messages", "/export.gpx"):
+            assert send_request(gateway, path, headers)[0] == 403, (path, headers)
+        status, _, _ = send_request(gateway, "/api/messages", JSON_HEADERS | headers, MESSAGE_BODY)
+        assert status == 403, headers
+    assert stub_node.sent_messages == []
+
+    host = f"localhost:{gateway.port}"
+    headers = JSON_HEADERS | {"Host": host, "Origin": f"http://{host}"}
+    status, _, response_headers = send_request(gateway, "/api/messages", headers, MESSAGE_BODY)
+    assert status == 200
+    assert "default-src 'none'" in response_headers["Content-Security-Policy"]
+    assert len(stub_node.sent_messages) == 1
+
+
+def test_invalid_requests_change_nothing(gateway, stub_node):
+    for headers, body, expected_status in (
+        ({"Content-Type": "text/plain"}, MESSAGE_BODY, 415),
+        (JSON_HEADERS, "{", 400),
+        (JSON_HEADERS, '{"recipient": "#all"}', 400),
+        (JSON_HEADERS, b'{"recipient": "#all", "text": "\xff"}', 400),
+        (JSON_HEADERS, '{"recipient": "#all", "text": "\\ud800"}', 400),
+        (JSON_HEADERS, " " * 20_000 + MESSAGE_BODY, 413),
+    ):
+        assert send_request(gateway, "/api/messages", headers, body)[0] == expected_status, body
+    assert send_request(gateway, "/api/messages?start_index=x")[0] == 400
+    assert stub_node.sent_messages == []
+
+
+def test_token_is_exchanged_for_cookie(stub_node):
+    with run_gateway("web", stub_node.data_directory, "base", "--token", TOKEN) as gateway:
+        for path in ("/", "/api/radios", "/?token=wrong", "/?token=%C3%A9"):
+            assert send_request(gateway, path)[0] == 403
+        status, _, headers = send_request(gateway, "/?" + gateway.address.partition("?")[2])
+        assert (status, headers["Location"]) == (303, "/")
+        assert "HttpOnly" in headers["Set-Cookie"]
+        assert "SameSite=Strict" in headers["Set-Cookie"]
+        cookie = headers["Set-Cookie"].partition(";")[0]
+        assert send_request(gateway, "/api/radios", {"Cookie": cookie})[0] == 200
+        assert send_request(gateway, "/api/radios", {"Cookie": cookie[:-1]})[0] == 403
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "::", "", "192.0.2.1", "laptop.invalid"])
+def test_policy_for_other_address_needs_token(host):
+    with pytest.raises(InputError, match="needs a token"):
+        AccessPolicy(host, None)
+    with pytest.raises(InputError, match="minimum is 16"):
+        AccessPolicy(host, "short")
+    assert AccessPolicy(host, TOKEN).token == TOKEN
+
+
+@pytest.mark.parametrize("kind", ["web", "meshtastic"])
+def test_unknown_node_and_occupied_port_are_input_errors(stub_node, kind):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        for node_name, expected_error in (("bsae", "did you mean 'base'"), ("base", "cannot listen")):
+            process = start_cellmesh(
+                *("gateway", kind, "--data-directory", stub_node.data_directory),
+                *("--node", node_name, "--port", listener.getsockname()[1]),
+                stderr=subprocess.PIPE,
+            )
+            assert expected_error in process.communicate(timeout=TIMEOUT_S)[1]
+            assert process.returncode == 2
+
+
+def test_gateway_serves_its_log_while_node_is_down(stub_node):
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        first_snapshot = get_json(gateway, "/api/radios")
+    stub_node.stop()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        snapshot = get_json(gateway, "/api/radios")
+        assert snapshot["connection_error"] == "node 'base' is not running"
+        assert snapshot["radios"][2]["latitude"] == first_snapshot["radios"][2]["latitude"] == -33.9
+        assert send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)[0] == 503
+        stub_node.deliver_message(1, "#all", "hello")
+        stub_node.start()
+        (entry,) = wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
+        assert entry["text"] == "hello"
+        assert get_json(gateway, "/api/radios")["connection_error"] is None
+        # An index of an earlier gateway process skips nothing.
+        assert get_json(gateway, "/api/messages?mirror_id=old&start_index=9")["entries"] == [entry]
+
+
+def test_exports_are_readable_and_keep_text(stub_node):
+    stub_node.set_view(create_view(1, "ana", display_name="</name>&\x01火", position=(1.5, -2.5)))
+    stub_node.set_view(create_view(3, "ridge", position=None))
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        features = get_json(gateway, "/export.geojson")["features"]
+        waypoints = gpxpy.parse(send_request(gateway, "/export.gpx")[1]).waypoints
+    assert features[1]["geometry"] == {"type": "Point", "coordinates": [-2.5, 1.5]}
+    assert features[1]["properties"]["display_name"] == "</name>&\x01火"
+    assert features[3]["geometry"] is None
+    assert [(w.name, w.latitude, w.longitude) for w in waypoints] == [
+        ("base", 39.4, -121.0),
+        ("</name>&\N{REPLACEMENT CHARACTER}火", 1.5, -2.5),
+        ("ben", -33.9, 151.2),
+    ]
+    assert round((waypoints[0].time - waypoints[2].time).total_seconds(), -2) == 3000
+
+
+def test_log_keeps_last_position_and_converts_ages(tmp_path):
+    path = tmp_path / "page.sqlite"
+    view = create_view(0, "ana", fix_age_s=1200, last_heard_s=None)
+    start_time = time.time()
+    SightingLog(path).record_views([view], speed=10)
+    SightingLog(path).record_views([remove_cells(view, "gone", 900)], speed=10)
+    log = SightingLog(path)
+    sighting = log.sightings[0]
+    assert (sighting.state, sighting.latitude, sighting.longitude) == ("gone", 39.4, -121.0)
+    assert start_time - 120 <= sighting.fix_at <= time.time() - 120
+    assert start_time - 90 <= sighting.heard_at <= time.time() - 90
+
+    log.record_views([create_view(0, "ana", fix_age_s=None)], speed=10)
+    assert log.sightings[0].fix_at == sighting.fix_at
+    log.record_views([create_view(0, "ana", position=(1, 2), fix_age_s=None)], speed=10)
+    assert log.sightings[0].fix_at is None
+    log.record_views([], speed=10)
+    assert (log.sightings[0].state, log.sightings[0].latitude) == ("catching_up", 1)
+
+
+def test_unreadable_log_is_reported_and_kept(tmp_path):
+    path = tmp_path / "page.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA user_version = 9")
+    with pytest.raises(InputError, match="format_version=9"):
+        SightingLog(path)
+    path.write_bytes(b"corrupt" * 100)
+    with pytest.raises(InputError, match="cannot read the page's log"):
+        SightingLog(path)
+    assert path.read_bytes() == b"corrupt" * 100
