@@ -7,8 +7,14 @@ from google.protobuf.descriptor_pb2 import FieldDescriptorProto
 from hypothesis import given
 from hypothesis import strategies as st
 from meshtastic import mesh_interface
-from meshtastic.protobuf import admin_pb2, channel_pb2, config_pb2, mesh_pb2
-from meshtastic.protobuf import portnums_pb2, telemetry_pb2
+from meshtastic.protobuf import (
+    admin_pb2,
+    channel_pb2,
+    config_pb2,
+    mesh_pb2,
+    portnums_pb2,
+    telemetry_pb2,
+)
 
 from cellmesh.gateways.meshtastic import schema
 from cellmesh.gateways.meshtastic.framing import FramingError, encode_frame, read_payloads

@@ -10,7 +10,7 @@ from meshtastic.protobuf import admin_pb2, mesh_pb2, telemetry_pb2
 from meshtastic.protobuf.portnums_pb2 import PortNum
 
 from cellmesh.client.model import Telemetry
-from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.meshtastic.framing import encode_frame, read_payloads
 from cellmesh.gateways.meshtastic.server import MeshtasticServer
 from tests.support.live_mesh import TIMEOUT_S, wait_until
@@ -66,7 +66,7 @@ class Client:
 
 @pytest.fixture
 def connect_client(stub_node):
-    locator = NodeLocator(stub_node.data_directory, stub_node.name)
+    locator = locate_node(stub_node.data_directory, stub_node.name)
     with MeshtasticServer(locator, 0) as server, contextlib.ExitStack() as stack:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield lambda: stack.enter_context(contextlib.closing(Client(server.server_address)))
@@ -188,7 +188,9 @@ def test_only_new_inbox_entries_are_forwarded(connect_client, stub_node):
 def test_position_is_forwarded_once_and_never_regresses(client, stub_node):
     older_view = stub_node.views[1]
     stub_node.set_view(create_view(1, "ana", position=(39.5, -121.5), sequence=2))
-    position = mesh_pb2.Position.FromString(client.read_packet(PortNum.POSITION_APP).decoded.payload)
+    position = mesh_pb2.Position.FromString(
+        client.read_packet(PortNum.POSITION_APP).decoded.payload
+    )
     assert (position.latitude_i, position.longitude_i) == (395_000_000, -1_215_000_000)
     stub_node.publish_change("nodes", older_view)
     stub_node.publish_change("nodes", stub_node.views[1])
@@ -203,7 +205,9 @@ def test_gone_node_loses_its_position_and_returns_with_telemetry(client, stub_no
     assert not node_info.position.ListFields()
     stub_node.set_view(create_view(1, "ana", telemetry=Telemetry(55, -3)))
     device, environment = (
-        telemetry_pb2.Telemetry.FromString(client.read_packet(PortNum.TELEMETRY_APP).decoded.payload)
+        telemetry_pb2.Telemetry.FromString(
+            client.read_packet(PortNum.TELEMETRY_APP).decoded.payload
+        )
         for _ in range(2)
     )
     assert device.device_metrics.battery_level == 55

@@ -21,7 +21,7 @@ MARKUP = '<img src=x onerror="alert(1)"><b>bold</b>'
 @contextlib.contextmanager
 def open_node_page(browser, data_directory, node_name, *options):
     with (
-        run_gateway("web", data_directory, node_name, *options) as gateway,
+        run_gateway("web", data_directory, node_name.upper(), *options) as gateway,
         open_page(browser, gateway.address) as page,
     ):
         expect(page.locator("#node-name")).to_have_text(node_name)

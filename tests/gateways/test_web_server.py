@@ -108,7 +108,10 @@ def test_policy_for_other_address_needs_token(host):
 @pytest.mark.parametrize("kind", ["web", "meshtastic"])
 def test_unknown_node_and_occupied_port_are_input_errors(stub_node, kind):
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        for node_name, expected_error in (("bsae", "did you mean 'base'"), ("base", "cannot listen")):
+        for node_name, expected_error in (
+            ("bsae", "did you mean 'base'"),
+            ("base", "cannot listen"),
+        ):
             process = start_cellmesh(
                 *("gateway", kind, "--data-directory", stub_node.data_directory),
                 *("--node", node_name, "--port", listener.getsockname()[1]),

@@ -62,7 +62,7 @@ class StubNode:
         directory = DataDirectory(data_directory)
         directory.socket_directory.mkdir(parents=True)
         names = tuple(view.name for view in views)
-        manifest = Manifest(FORMAT_VERSION, "stub", "stub", "cells", names)
+        manifest = Manifest(FORMAT_VERSION, "stub", "stub", "cells", {}, 0, 1, names)
         directory.manifest_path.write_bytes(msgspec.json.encode(manifest))
         self._socket_path = directory.get_node_socket_path(0)
 

@@ -7,16 +7,9 @@ from pathlib import Path
 
 import click
 
-from cellmesh.client.directory import DataDirectory
-from cellmesh.gateways.follower import NodeLocator
+from cellmesh.cli.live_options import data_directory_option, node_option
+from cellmesh.gateways.follower import locate_node
 
-data_directory_option = click.option(
-    "--data-directory",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    help="The directory of `cellmesh up`.",
-)
-node_option = click.option("--node", "node_name", required=True, help="The node's name.")
 PORT_RANGE = click.IntRange(0, 65535)
 PORT_HELP = "0 selects a free port."
 
@@ -36,9 +29,8 @@ def serve_meshtastic(data_directory: Path, node_name: str, port: int) -> None:
     """Make a node look like a Meshtastic TCP device, on loopback."""
     from cellmesh.gateways.meshtastic.server import LISTEN_ADDRESS, MeshtasticServer
 
-    DataDirectory(data_directory).read_manifest().get_address(node_name)
     with (
-        MeshtasticServer(NodeLocator(data_directory, node_name), port) as server,
+        MeshtasticServer(locate_node(data_directory, node_name), port) as server,
         contextlib.suppress(KeyboardInterrupt),
     ):
         click.echo(f"Connect with: meshtastic --host {LISTEN_ADDRESS}:{server.server_address[1]}")
@@ -73,8 +65,8 @@ def serve_web(
     from cellmesh.gateways.web.sightings import SightingLog
 
     policy = AccessPolicy(host, token)
-    address = DataDirectory(data_directory).read_manifest().get_address(node_name)
-    sighting_log = SightingLog(data_directory / "gateways" / f"page-{address}.sqlite")
-    mirror = NodeMirror(NodeLocator(data_directory, node_name), sighting_log)
+    locator = locate_node(data_directory, node_name)
+    sighting_log = SightingLog(data_directory / "gateways" / f"page-{locator.address}.sqlite")
+    mirror = NodeMirror(locator, sighting_log)
     with contextlib.suppress(KeyboardInterrupt):
         asyncio.run(serve_page(mirror, policy, port, lambda url: click.echo(f"Open {url}")))

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cellmesh.client import NodeClient
+from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import Change, InboxGap, InboxMessage, NodeInfo, Topic
 from cellmesh.errors import InputError
 
@@ -18,9 +19,17 @@ TIMER_INTERVAL_S = 2.0
 class NodeLocator:
     data_directory: Path
     node_name: str
+    address: int
 
     def connect(self) -> NodeClient:
         return NodeClient(self.data_directory, self.node_name)
+
+
+def locate_node(data_directory: Path, node_name: str) -> NodeLocator:
+    """Validate `node_name` and return it in its provisioned letter case. The node may be down."""
+    manifest = DataDirectory(data_directory).read_manifest()
+    address = manifest.get_address(node_name)
+    return NodeLocator(data_directory, manifest.node_names[address], address)
 
 
 class NodeFollower(ABC):
