@@ -119,7 +119,7 @@ def test_search_map_and_export_with_1000_radios(browser, tmp_path):
         page.get_by_role("button", name="Show earlier messages").click()
         expect(page.locator("#message-list p").first).to_have_text("message 0")
 
-        page.get_by_role("button", name="1000in contact").click()
+        page.get_by_role("button", name="1000 in contact").click()
         expect(get_listed_names(page)).to_have_count(1000)
         page.get_by_role("searchbox").fill("Crew 04")
         expect(get_listed_names(page)).to_have_text([f"radio-{index}" for index in range(40, 50)])
@@ -187,4 +187,4 @@ def test_page_follows_live_node_across_kill(browser, tmp_path):
         with mesh.connect("ben") as ben:
             ben.send_message("ana", "after the kill")
         expect(rows.locator("p")).to_have_text(["before the kill", "after the kill"])
-        expect(page.locator("#summary")).to_contain_text("4in contact")
+        expect(page.locator("#summary")).to_contain_text("4 in contact")

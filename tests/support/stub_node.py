@@ -149,7 +149,7 @@ class StubNode:
             case requests.GetInfo():
                 view = self.views[0]
                 identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
-                return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0)
+                return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
             case requests.ListNodes():
                 return self.views
             case requests.GetNode(name=name):

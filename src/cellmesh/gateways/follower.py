@@ -1,5 +1,6 @@
 """A subscription to one node that continues across the node's restarts."""
 
+import logging
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -13,6 +14,8 @@ from cellmesh.errors import InputError
 
 RECONNECT_INTERVAL_S = 0.25
 TIMER_INTERVAL_S = 2.0
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +73,7 @@ class NodeFollower(ABC):
     def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
         """Called every `TIMER_INTERVAL_S` while connected."""
 
-    def handle_disconnection(self, error: InputError) -> None:  # noqa: B027
+    def handle_disconnection(self, error: Exception) -> None:  # noqa: B027
         """Called when the connection ends, and after each failed attempt to connect."""
 
     def _follow_node(self) -> None:
@@ -78,7 +81,10 @@ class NodeFollower(ABC):
             try:
                 with self.locator.connect() as node:
                     self._follow_connection(node)
-            except InputError as error:
+            except Exception as error:
+                # If this thread ended, clients would take an old state for the current one.
+                if not isinstance(error, InputError):
+                    logger.exception("Reconnecting to node %r", self.locator.node_name)
                 self.handle_disconnection(error)
                 self._stop_event.wait(RECONNECT_INTERVAL_S)
 

@@ -16,7 +16,6 @@ from cellmesh.client.model import (
     NodeInfo,
     SentMessage,
 )
-from cellmesh.errors import InputError
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.presentation import describe_gap
 from cellmesh.gateways.web.sightings import Sighting, SightingLog
@@ -84,7 +83,7 @@ class NodeMirror(NodeFollower):
     def handle_timer(self, node: NodeClient) -> None:
         self._sighting_log.record_views(node.list_nodes(), self._speed)
 
-    def handle_disconnection(self, error: InputError) -> None:
+    def handle_disconnection(self, error: Exception) -> None:
         self._connection_error = str(error)
         self.first_attempt_event.set()
 

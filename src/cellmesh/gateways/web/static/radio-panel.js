@@ -87,7 +87,7 @@ export function renderRadioList(matches, { tabName, query, selectedName }) {
   renderList(getElement("radio-list"), models, createRadioRow);
   getElement("overdue-setting").hidden = tabName !== "rollCall";
   Object.assign(getElement("radio-list-empty"), {
-    hidden: models.length > 0,
+    hidden: models.length > 0 || (!query && matches.length === 0), // No data is not "nobody".
     textContent: query ? "Nothing in this list matches the search." : tab.emptyText,
   });
 }
@@ -111,7 +111,7 @@ export function renderSummary(radios) {
   });
   renderList(getElement("summary"), models, ({ key, count, severity, tabName }) => {
     const properties = { className: count ? severity : "", value: tabName };
-    const button = createElement("button", properties, createElement("b", {}, count), key);
+    const button = createElement("button", properties, createElement("b", {}, count), ` ${key}`);
     return createElement("li", {}, button);
   });
 }
