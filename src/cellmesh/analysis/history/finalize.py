@@ -175,6 +175,7 @@ def _write_copies(
         compression="zstd",
         use_dictionary=False,
         write_statistics=["reader"],
+        write_page_checksum=True,
         column_encoding=dict.fromkeys(("reader", "time_us", "version_id"), "DELTA_BINARY_PACKED"),
     ) as writer:
         for node, rows in zip(node_paths, results, strict=True):
@@ -254,7 +255,8 @@ def finalize_history(
         **_convert_channel_part(parts_directory / CHANNEL_PART_NAME, np.concatenate(accepted_keys)),
     }
     for table_name, table in tables.items():
-        pq.write_table(table, get_table_path(output_directory, table_name), compression="zstd")
+        path = get_table_path(output_directory, table_name)
+        pq.write_table(table, path, compression="zstd", write_page_checksum=True)
     manifest = Manifest(
         FORMAT_VERSION, protocol, end_us, node_process_count, promises_enforced, is_complete
     )

@@ -1,0 +1,153 @@
+"""Checks the promises and computes the metrics of a run, from its output directory alone."""
+
+import json
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from cellmesh.analysis.checks.messages import check_messages
+from cellmesh.analysis.checks.owners import check_owners
+from cellmesh.analysis.details import DetailWriter, NamedViolation
+from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
+from cellmesh.analysis.intervals import SECOND_US
+from cellmesh.analysis.metrics.airtime import measure_airtime
+from cellmesh.analysis.metrics.convergence import PeriodResult
+from cellmesh.analysis.metrics.delays import measure_messages, summarize_messages
+from cellmesh.analysis.metrics.percentiles import Figures, encode_figure
+from cellmesh.analysis.reader_pass import ReaderPass
+from cellmesh.analysis.truth.run import Run
+from cellmesh.analysis.violations import SEPARATELY_COUNTED_KINDS, ViolationKind, ViolationLog
+
+SUMMARY_FILE_NAME = "summary.json"
+SUMMARY_FORMAT_VERSION = 1
+PROMISE_KEYS = ("safety_violation_count", "false_gone_count", "late_gone_count")
+BROKEN_PROMISE_EXIT_STATUS = 1
+
+
+@dataclass(frozen=True, slots=True)
+class CheckResult:
+    summary: Figures
+    violations: list[NamedViolation]  # In time order, with false and late gone reports.
+
+    @property
+    def exit_status(self) -> int:
+        is_broken = any(self.summary[key] for key in PROMISE_KEYS)
+        return BROKEN_PROMISE_EXIT_STATUS if is_broken and self.summary["promises_enforced"] else 0
+
+
+def check_run(
+    output_directory: Path, job_count: int = 1, started_at: float | None = None
+) -> CheckResult:
+    """Write summary.json and details/ into `output_directory`.
+
+    `started_at` is `time.monotonic()` at the start of the command that ran the simulation. Without
+    it, `wall_time_s` keeps its value from an earlier summary of the same history.
+    """
+    history = History(output_directory)
+    run = Run(history)
+    log = ViolationLog()
+    readers = ReaderPass(run)
+    readers.process_readers(log, job_count)
+    check_owners(run, readers.first_held_us, log)
+    check_messages(run, log)
+    outcomes = measure_messages(run, readers.periods)
+    message_figures, excluded_shares = summarize_messages(outcomes)
+    staleness = readers.sampler.summarize()
+    periods = [period.summarize() for period in readers.periods]
+    record_counts = dict(zip(CELL_KIND_NAMES, readers.new_version_counts.tolist(), strict=True))
+    record_counts["message"] = sum(len(message.delivered_us) for message in run.ledger.messages)
+    airtime = measure_airtime(history, record_counts, log)
+    violations = _name_violations(run, log)
+
+    details = DetailWriter(run, output_directory)
+    details.write_violations(violations)
+    details.write_messages(outcomes)
+    details.write_nodes({**staleness.node_columns, "duty_cycle": airtime.duty_cycles})
+    details.write_columns("staleness_timeline", staleness.timeline_columns)
+    details.write_unconverged(periods)
+
+    summary = {
+        "format_version": SUMMARY_FORMAT_VERSION,
+        "protocol": history.manifest.protocol,
+        "promises_enforced": history.manifest.promises_enforced,
+        "seed": history.scenario.settings.seed,
+        **message_figures,
+        **staleness.figures,
+        **_summarize_convergence(periods),
+        **_count_violations(log),
+        **airtime.figures,
+        "excluded_share": {**excluded_shares, "staleness": staleness.excluded_share},
+        **_count_requests(history),
+        "node_count": history.node_count,
+        "node_process_count": history.manifest.node_process_count,
+        "history_sha256": history.compute_sha256(readers.copy_digests),
+        "simulated_time_s": history.end_us / SECOND_US,
+    }
+    summary_path = output_directory / SUMMARY_FILE_NAME
+    if started_at is None:
+        summary["wall_time_s"] = _read_wall_time_s(summary_path, summary["history_sha256"])
+    else:
+        summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
+    summary_path.write_text(json.dumps(summary, indent=2, allow_nan=False) + "\n")
+    broken_promises = [v for v in violations if v.kind != ViolationKind.LATE_AFTER_DISK_LOSS]
+    return CheckResult(summary, broken_promises)
+
+
+def _read_wall_time_s(summary_path: Path, history_sha256: str) -> float | None:
+    try:
+        previous = json.loads(summary_path.read_bytes())
+        is_same_run = previous["history_sha256"] == history_sha256
+        return float(previous["wall_time_s"]) if is_same_run else None
+    except (OSError, ValueError, LookupError, TypeError):
+        return None
+
+
+def _name_violations(run: Run, log: ViolationLog) -> list[NamedViolation]:
+    names = dict(enumerate(run.node_names))
+    return [
+        NamedViolation(
+            time_us / SECOND_US, kind.value, names[node], names.get(owner, str(owner)), detail
+        )
+        for time_us, kind, node, owner, detail in sorted(log.violations)
+    ]
+
+
+def _summarize_convergence(periods: list[PeriodResult]) -> Figures:
+    return {
+        "convergence_s": encode_figure(max((p.convergence_s for p in periods), default=0.0)),
+        "quiet_periods": [
+            {
+                "start_s": period.start_us / SECOND_US,
+                "end_s": period.end_us / SECOND_US,
+                "convergence_s": encode_figure(period.convergence_s),
+            }
+            for period in periods
+        ],
+    }
+
+
+def _count_violations(log: ViolationLog) -> Figures:
+    safety_counts = {
+        kind.value: count
+        for kind, count in sorted(log.counts.items())
+        if kind not in SEPARATELY_COUNTED_KINDS
+    }
+    return {
+        "safety_violation_count": sum(safety_counts.values()),
+        "safety_violation_counts": safety_counts,
+        **{f"{kind}_count": log.counts[kind] for kind in SEPARATELY_COUNTED_KINDS},
+    }
+
+
+def _count_requests(history: History) -> Figures:
+    return {
+        key: len(history.find_events(event_type))
+        for key, event_type in (
+            ("sent_message_count", EventType.MESSAGE_SENT),
+            ("refused_message_count", EventType.MESSAGE_REFUSED),
+            ("skipped_message_count", EventType.MESSAGE_SKIPPED),
+            ("refused_cell_write_count", EventType.CELL_WRITE_REFUSED),
+            ("skipped_status_count", EventType.CELL_WRITE_SKIPPED),
+        )
+    }

@@ -1,0 +1,179 @@
+"""Promise 5: an unheard owner is reported gone in time, and a heard one is not."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from cellmesh.analysis.history.schema import EventType
+from cellmesh.analysis.intervals import SECOND_US, Integers, IntervalSet, combine_keys
+from cellmesh.analysis.truth.connectivity import PairIntervals
+from cellmesh.analysis.truth.run import Run
+from cellmesh.analysis.truth.views import ReaderView
+from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
+
+EARLIEST_GONE_US = 870 * SECOND_US
+LATEST_GONE_US = 930 * SECOND_US
+SUFFICIENT_CONNECTION_US = 480 * SECOND_US
+SHUTDOWN_NOTICE_US = 120 * SECOND_US
+RESUME_GRACE_US = 50_000  # A resumed node first completes the disk syncs that it has queued.
+
+_CAUSES = (
+    ("no node received a frame from it since", LATEST_GONE_US),
+    ("it is in another partition since", LATEST_GONE_US),
+    ("it shut down at", SHUTDOWN_NOTICE_US),
+)
+_UNHEARD, _PARTITIONED, _SHUT_DOWN = range(len(_CAUSES))
+
+
+class _Shutdown(NamedTuple):
+    owner: int
+    time_us: int
+    next_boot_us: int
+    notice_holders: Integers
+
+
+class GoneChecker:
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        history = run.history
+        frames, receptions = history.frames, history.receptions
+        rows = history.find_events(EventType.OWNER_GONE)
+        rows = rows[history.events["owner"][rows] < history.node_count]
+        self._gone_readers, self._gone_owners, self._gone_times_us = (
+            history.events[name][rows].astype(np.int64) for name in ("node", "owner", "time_us")
+        )
+        frame_rows = frames["frame_id"].searchsorted(receptions["frame_id"])
+        is_genuine = frames["sender"] >= 0
+        is_received = is_genuine & (np.bincount(frame_rows, minlength=len(is_genuine)) > 0)
+        self._unheard = self._find_unheard_intervals(
+            frames["sender"][is_received], frames["end_us"][is_received]
+        )
+        # Only acceptances from an owner that some reader reports gone can matter.
+        is_relevant = is_genuine & np.isin(frames["sender"], self._gone_owners)
+        accepted = np.flatnonzero(receptions["is_accepted"] & is_relevant[frame_rows])
+        self._recently_accepted = self._build_sorted_set(
+            self._get_pairs(receptions["receiver"][accepted], frames["sender"][frame_rows[accepted]]),
+            frames["end_us"][frame_rows[accepted]],
+        )
+        self._shutdowns = [
+            _Shutdown(owner, time_us, next_boot_us, self._find_notice_holders(owner, time_us))
+            for owner, time_us, next_boot_us in run.lifecycle.shutdowns
+        ]
+        self._shutdowns_by_owner: defaultdict[int, list[_Shutdown]] = defaultdict(list)
+        for shutdown in self._shutdowns:
+            self._shutdowns_by_owner[shutdown.owner].append(shutdown)
+
+    def _get_pairs(self, readers: Integers | int, owners: Integers) -> Integers:
+        return np.asarray(readers, np.int64) * self._run.history.node_count + owners
+
+    @staticmethod
+    def _build_sorted_set(keys: Integers, times_us: Integers) -> IntervalSet:
+        order = combine_keys(keys, times_us).argsort()
+        return IntervalSet(keys[order], times_us[order], times_us[order] + EARLIEST_GONE_US + 1)
+
+    def _find_unheard_intervals(self, senders: Integers, times_us: Integers) -> IntervalSet:
+        heard = self._build_sorted_set(senders, times_us)
+        next_heard_us = np.full(len(senders), self._run.history.end_us)
+        has_next = np.flatnonzero(heard.keys[1:] == heard.keys[:-1])
+        next_heard_us[has_next] = heard.starts_us[has_next + 1]
+        return heard.replace_bounds(heard.starts_us + LATEST_GONE_US, next_heard_us)
+
+    def _find_notice_holders(self, owner: int, shutdown_us: int) -> Integers:
+        delays_us = self._gone_times_us - shutdown_us
+        is_notice = (delays_us >= 0) & (delays_us <= SHUTDOWN_NOTICE_US)
+        holders: Integers = self._gone_readers[is_notice & (self._gone_owners == owner)]
+        return holders
+
+    def check_reader(self, view: ReaderView, pairs: PairIntervals, log: ViolationLog) -> None:
+        self._check_false_reports(view, pairs.connected, log)
+        self._check_late_reports(view, pairs, log)
+
+    def _check_false_reports(
+        self, view: ReaderView, connected: IntervalSet, log: ViolationLog
+    ) -> None:
+        rows = slice(*self._gone_readers.searchsorted([view.reader, view.reader + 1]))
+        owners, times_us = self._gone_owners[rows], self._gone_times_us[rows]
+        if not len(owners):
+            return
+        sufficient = connected.replace_bounds(
+            connected.starts_us + SUFFICIENT_CONNECTION_US, connected.ends_us + 1
+        )
+        recently_connected = sufficient.replace_bounds(
+            sufficient.starts_us, sufficient.ends_us + EARLIEST_GONE_US - SUFFICIENT_CONNECTION_US
+        )
+        connected_us = recently_connected.find_starts(owners, times_us)
+        accepted_us = self._recently_accepted.find_starts(
+            self._get_pairs(view.reader, owners), times_us
+        )
+        for index in np.flatnonzero((connected_us >= 0) | (accepted_us >= 0)).tolist():
+            owner, time_us = int(owners[index]), int(times_us[index])
+            if self._is_after_shutdown(view, owner, time_us):
+                continue
+            if accepted_us[index] >= 0:
+                detail = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
+            else:
+                start_us = connected_us[index] - SUFFICIENT_CONNECTION_US
+                detail = f"it was connected for 8 minutes or more from {format_time(start_us)}"
+            log.add(time_us, ViolationKind.FALSE_GONE, view.reader, owner, detail)
+
+    def _is_after_shutdown(self, view: ReaderView, owner: int, time_us: int) -> bool:
+        """A notice may arrive after the owner's next boot, until the reader shows that boot."""
+        versions = self._run.versions
+        for shutdown in self._shutdowns_by_owner.get(owner, ()):
+            if shutdown.time_us <= time_us < shutdown.next_boot_us:
+                return True
+            if shutdown.time_us <= time_us <= shutdown.time_us + LATEST_GONE_US:
+                window = np.array([[owner], [shutdown.next_boot_us], [time_us]])
+                ranks = view.find_runs(*window).ranks
+                is_new = versions.stored_us[ranks] >= shutdown.next_boot_us
+                if not (is_new & ~versions.is_missing[ranks]).any():
+                    return True
+        return False
+
+    def _list_gone_windows(self, reader: int, pairs: PairIntervals) -> Integers:
+        """Return the rows (owner, start_us, end_us, cause) in which an owner must be gone."""
+        partitioned = self._run.connectivity.compute_partition_intervals(reader)
+        partitioned = partitioned.replace_bounds(
+            partitioned.starts_us + LATEST_GONE_US, partitioned.ends_us
+        )
+        windows = [
+            np.stack([spans.keys, spans.starts_us, spans.ends_us, np.full_like(spans.keys, cause)])
+            for spans, cause in ((self._unheard, _UNHEARD), (partitioned, _PARTITIONED))
+        ]
+        for owner, time_us, next_boot_us, holders in self._shutdowns:
+            deadline_us = time_us + SHUTDOWN_NOTICE_US
+            if (
+                pairs.settled.find_ends(owner, time_us - 1) >= 0
+                and (pairs.connected.find_ends(holders, time_us) >= deadline_us).any()
+            ):
+                windows.append(np.array([[owner], [deadline_us], [next_boot_us], [_SHUT_DOWN]]))
+        return np.concatenate(windows, axis=1)
+
+    def _check_late_reports(
+        self, view: ReaderView, pairs: PairIntervals, log: ViolationLog
+    ) -> None:
+        owners, starts_us, ends_us, causes = self._list_gone_windows(view.reader, pairs)
+        if not len(owners):
+            return
+        versions, active = self._run.versions, self._run.lifecycle.active
+        first_shown_us: dict[int, int] = {}  # By window.
+        for row in np.flatnonzero(active.keys == view.reader)[::-1]:
+            runs = view.find_runs(
+                owners,
+                np.maximum(starts_us, active.starts_us[row] + RESUME_GRACE_US),
+                np.minimum(ends_us, active.ends_us[row]),
+            )
+            shown = np.flatnonzero(~versions.is_missing[runs.ranks])
+            shown = shown[np.argsort(-runs.starts_us[shown])]
+            first_shown_us.update(
+                zip(runs.windows[shown].tolist(), runs.starts_us[shown].tolist(), strict=True)
+            )
+        reported_until_us: dict[int, int] = {}  # Overlapping causes count once.
+        for window, time_us in sorted(first_shown_us.items(), key=lambda item: item[::-1]):
+            owner = owners[window]
+            if time_us >= reported_until_us.get(owner, 0):
+                cause, delay_us = _CAUSES[causes[window]]
+                detail = f"still shown, although {cause} {format_time(starts_us[window] - delay_us)}"
+                log.add(time_us, ViolationKind.LATE_GONE, view.reader, owner, detail)
+            reported_until_us[owner] = max(reported_until_us.get(owner, 0), ends_us[window])

@@ -1,0 +1,162 @@
+"""Promises 2 and 3 for messages: acknowledgements, order, and no loss without a gap notice."""
+
+from itertools import groupby
+from operator import attrgetter
+
+import numpy as np
+
+from cellmesh.analysis.history.reading import Event
+from cellmesh.analysis.history.schema import EventType
+from cellmesh.analysis.intervals import NEVER_US
+from cellmesh.analysis.truth.components import INACTIVE
+from cellmesh.analysis.truth.connectivity import SETTLED_CONNECTION_US
+from cellmesh.analysis.truth.messages import Message
+from cellmesh.analysis.truth.run import Run
+from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
+
+
+def check_messages(run: Run, log: ViolationLog) -> None:
+    _check_reports(run, log)
+    _check_inbox_order(run, log)
+    for message in run.ledger.reused_keys:
+        _report_at_sender(log, message.sent_us, ViolationKind.VERSION_REUSED, message)
+    for message in run.ledger.messages:
+        _check_holders(message, log)
+        _check_gap_notices(run, message, log)
+    for _, messages in groupby(run.ledger.messages, attrgetter("sender")):
+        _check_skipped_messages(run, list(messages), log)
+
+
+def _report_at_sender(
+    log: ViolationLog, time_us: int, kind: ViolationKind, message: Message
+) -> None:
+    log.add(time_us, kind, message.sender, message.sender, message.describe())
+
+
+def _check_reports(run: Run, log: ViolationLog) -> None:
+    """Each delivery, acknowledgement and receipt concerns a message that was sent."""
+    for event in run.history.iterate_events(
+        EventType.MESSAGE_DELIVERED, EventType.MESSAGE_ACKNOWLEDGED, EventType.RECEIPT_RECEIVED
+    ):
+        message = run.ledger.find_message(event)
+        if message is None or event.time_us < message.sent_us:
+            detail = f"{event.type} names session_id={event.session_id} number={event.number}"
+            log.add(event.time_us, ViolationKind.MESSAGE_NOT_SENT, event.node, event.owner, detail)
+        elif kind := _find_report_violation(event, message):
+            log.add(event.time_us, kind, event.node, message.sender, message.describe())
+
+
+def _find_report_violation(event: Event, message: Message) -> ViolationKind | None:
+    if event.type is EventType.MESSAGE_DELIVERED:
+        if (event.recipient, event.text) != (message.recipient, message.text):
+            return ViolationKind.MESSAGE_NOT_SENT
+        if not message.is_addressed_to(event.node):
+            return ViolationKind.MESSAGE_MISDELIVERED
+    elif event.type is EventType.RECEIPT_RECEIVED and any(
+        message.delivered_us.get(reader, NEVER_US) > event.time_us
+        for reader in message.readers.tolist()
+    ):
+        return ViolationKind.RECEIPT_WITHOUT_DELIVERY
+    return None
+
+
+def _is_unknowable(message: Message, reader: int, later_messages: list[Message]) -> bool:
+    """Return whether neither the sender nor the reader knew of `message` when it was overtaken."""
+    overtaken_us = min(later.get_resolved_us(reader) for later in later_messages)
+    return message.get_first_held_us(reader) > overtaken_us and not any(
+        later.known_predecessors >> message.order & 1 for later in later_messages
+    )
+
+
+def _check_inbox_order(run: Run, log: ViolationLog) -> None:
+    for event, message in run.ledger.duplicates:
+        kind = ViolationKind.MESSAGE_DUPLICATED
+        log.add(event.time_us, kind, event.node, message.sender, message.describe())
+    for event, message, later_messages in run.ledger.overtakings:
+        is_unavoidable = (
+            run.lifecycle.has_lost_disk(message.sender, message.sent_us, later_messages[0].sent_us)
+        ) and _is_unknowable(message, event.node, later_messages)
+        log.add(
+            event.time_us,
+            ViolationKind.LATE_AFTER_DISK_LOSS
+            if is_unavoidable
+            else ViolationKind.MESSAGE_REORDERED,
+            event.node,
+            message.sender,
+            f"{message.describe()} is delivered after {later_messages[0].describe()}",
+        )
+
+
+def _check_holders(message: Message, log: ViolationLog) -> None:
+    sender, acknowledged_us = message.sender, message.acknowledged_us
+    if sender in message.holdings and sender not in message.lost_disks:
+        evicted_us = message.holdings[sender][0][1]
+        if evicted_us < acknowledged_us:
+            kind = ViolationKind.UNACKNOWLEDGED_MESSAGE_EVICTED
+            _report_at_sender(log, evicted_us, kind, message)
+    if acknowledged_us == NEVER_US:
+        return
+    if message.get_first_held_us(sender) > acknowledged_us:
+        _report_at_sender(log, acknowledged_us, ViolationKind.ACK_WITHOUT_OWNER_COPY, message)
+    elif not any(
+        node != sender and message.get_first_held_us(node) <= acknowledged_us
+        for node in message.holdings
+    ):
+        _report_at_sender(log, acknowledged_us, ViolationKind.ACK_WITHOUT_SECOND_HOLDER, message)
+    elif not message.lost_disks:
+        last_held_us = max(spans[-1][1] for spans in message.holdings.values())
+        if last_held_us < message.ring_exit_us:
+            _report_at_sender(log, last_held_us, ViolationKind.ACKNOWLEDGED_WRITE_LOST, message)
+
+
+def _check_gap_notices(run: Run, message: Message, log: ViolationLog) -> None:
+    if not message.gap_noticed_us:
+        return
+    holdings = message.list_holdings()
+    for reader, noticed_us in message.gap_noticed_us.items():
+        if min(message.ring_exit_us, message.delivered_us.get(reader, NEVER_US)) <= noticed_us:
+            continue
+        labels = run.connectivity.get_labels(noticed_us)
+        holders = holdings.keys[
+            (holdings.starts_us <= noticed_us)
+            & (noticed_us < holdings.ends_us)
+            & (labels[holdings.keys] == labels[reader])
+        ]
+        if len(holders) and labels[reader] != INACTIVE:
+            detail = f"{message.describe()} is held by {run.node_names[holders[0]]}"
+            log.add(noticed_us, ViolationKind.AVOIDABLE_GAP_NOTICE, reader, message.sender, detail)
+
+
+def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog) -> None:
+    """`messages` are those of one sender, in send order."""
+    later_by_reader: dict[int, list[Message]] = {}
+    for message in reversed(messages):
+        sender = message.sender
+        is_destroyed = sender in message.lost_disks and message.acknowledged_us == NEVER_US
+        for reader in message.readers.tolist():
+            if reader in message.delivered_us or reader in message.gap_noticed_us:
+                later_by_reader.setdefault(reader, []).append(message)
+                continue
+            later_messages = later_by_reader.get(reader)
+            if not later_messages or sender not in message.holdings or is_destroyed:
+                continue
+            if _is_unknowable(message, reader, later_messages) and not _has_met_holder(
+                run, message, reader
+            ):
+                continue  # It may still arrive late.
+            skipped_us = later_messages[-1].get_resolved_us(reader)
+            detail = (
+                f"{message.describe()} never arrives; {later_messages[-1].describe()} "
+                f"does at {format_time(skipped_us)}"
+            )
+            log.add(skipped_us, ViolationKind.LOSS_WITHOUT_GAP_NOTICE, reader, sender, detail)
+
+
+def _has_met_holder(run: Run, message: Message, reader: int) -> bool:
+    """Return whether the reader ends the run with 120 s of connection to a holder."""
+    end_us = run.history.end_us
+    start_us = end_us - SETTLED_CONNECTION_US
+    connections = run.connectivity.compute_holder_connections(
+        message.list_holdings(), np.array([reader]), start_us, end_us
+    )
+    return bool(connections.find_ends(reader, start_us) == end_us)

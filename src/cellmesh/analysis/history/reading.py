@@ -1,0 +1,195 @@
+"""Loads a finalized history. The copies, by far the largest table, are read reader by reader."""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from cellmesh.analysis.history.schema import (
+    FORMAT_VERSION,
+    HISTORY_DIRECTORY_NAME,
+    MANIFEST_FILE_NAME,
+    SCENARIO_DIRECTORY_NAME,
+    EventType,
+)
+from cellmesh.analysis.history.tables import TABLE_SCHEMAS, Manifest, get_table_path
+from cellmesh.errors import InputError
+from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import to_microseconds
+
+Columns = dict[str, NDArray[Any]]
+
+NULL = -1  # Stands for null in an integer column.
+EVENT_TYPES = tuple(EventType)
+EVENT_BATCH_ROW_COUNT = 16_384
+_EVENT_TYPE_CODES = {event_type: code for code, event_type in enumerate(EVENT_TYPES)}
+
+
+class Event(NamedTuple):
+    """A row of events.parquet. Only the fields in `EVENT_COLUMNS[type]` have a meaning."""
+
+    node: int
+    time_us: int
+    copy_row_count: int
+    type: EventType
+    version_id: int
+    origin_version_id: int
+    owner: int
+    kind: int
+    epoch: int
+    session_id: int
+    number: int
+    last_number: int
+    value: int
+    text: str
+    recipient: str
+    key: str
+
+
+class Action(NamedTuple):
+    time_us: int
+    action: str
+    nodes: list[int]
+    value: str
+
+
+def _convert_column(name: str, column: pa.ChunkedArray) -> NDArray[Any]:
+    if name == "type":
+        column = pc.index_in(column, pa.array(EVENT_TYPES, pa.string()))
+    if column.null_count and pa.types.is_integer(column.type):
+        column = column.fill_null(NULL)
+    array: NDArray[Any] = column.to_numpy()
+    return array
+
+
+def _convert_table(table: pa.Table) -> Columns:
+    return {name: _convert_column(name, table[name]) for name in table.column_names}
+
+
+def hash_columns(columns: Columns) -> bytes:
+    digest = hashlib.sha256()
+    for column in columns.values():
+        digest.update(len(column).to_bytes(8, "little"))
+        is_numeric = column.dtype != object
+        digest.update(column.data if is_numeric else msgspec.msgpack.encode(column.tolist()))
+    return digest.digest()
+
+
+def load_manifest(output_directory: Path) -> Manifest:
+    path = output_directory / HISTORY_DIRECTORY_NAME / MANIFEST_FILE_NAME
+    try:
+        fields = msgspec.json.decode(path.read_bytes(), type=dict)
+        if fields.get("format_version") != FORMAT_VERSION:
+            raise InputError(
+                f"{path}: format_version={fields.get('format_version')!r} is not supported; "
+                f"this program reads version {FORMAT_VERSION}"
+            )
+        return msgspec.convert(fields, Manifest)
+    except OSError as error:
+        raise InputError(
+            f"{path}: {error.strerror}; expected the output directory of a finished run"
+        ) from error
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+class History:
+    """Tables are NumPy columns. The `type` column of `events` indexes `EVENT_TYPES`."""
+
+    def __init__(self, output_directory: Path) -> None:
+        self._output_directory = output_directory
+        self.manifest = load_manifest(output_directory)
+        if not self.manifest.is_complete:
+            raise InputError(
+                f"{output_directory}: the run was interrupted at "
+                f"{self.manifest.end_us / 1e6:g} s, so its history has no valid metrics"
+            )
+        self.scenario = load_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
+        self.node_count = len(self.scenario.nodes)
+        self.end_us = self.manifest.end_us
+        self.warmup_us = to_microseconds(self.scenario.settings.warmup_s)
+        self.duration_us = to_microseconds(self.scenario.settings.duration_s)
+        self.versions = _convert_table(self._read_table("versions"))
+        self.events = _convert_table(self._read_table("events"))
+        self.frames = _convert_table(self._read_table("frames"))
+        self.receptions = _convert_table(self._read_table("receptions"))
+        self.actions = [Action(**row) for row in self._read_table("actions").to_pylist()]
+        self._copies_metadata = self._open_table("copies").metadata
+        self._row_groups_by_reader: list[list[int]] = [[] for _ in range(self.node_count)]
+        self._validate_indexes()
+        for index in range(self._copies_metadata.num_row_groups):
+            readers = self._copies_metadata.row_group(index).column(0).statistics
+            if readers is None or not 0 <= readers.min == readers.max < self.node_count:
+                raise self._create_error("copies", f"row group {index} is not of one known reader")
+            self._row_groups_by_reader[readers.min].append(index)
+
+    def _create_error(self, table_name: str, cause: object) -> InputError:
+        return InputError(f"{get_table_path(self._output_directory, table_name)}: {cause}")
+
+    def _open_table(self, table_name: str, metadata: Any = None) -> pq.ParquetFile:
+        try:
+            file = pq.ParquetFile(
+                get_table_path(self._output_directory, table_name),
+                metadata=metadata,
+                page_checksum_verification=True,
+            )
+        except (OSError, pa.ArrowException) as error:
+            raise self._create_error(table_name, error) from error
+        if metadata is None and not file.schema_arrow.equals(TABLE_SCHEMAS[table_name]):
+            raise self._create_error(
+                table_name, f"the columns are not those of format version {FORMAT_VERSION}"
+            )
+        return file
+
+    def _read_table(self, table_name: str, row_groups: list[int] | None = None) -> pa.Table:
+        metadata = None if row_groups is None else self._copies_metadata
+        with self._open_table(table_name, metadata) as file:
+            try:
+                if row_groups is None:
+                    return file.read(use_threads=False)
+                return file.read_row_groups(row_groups, use_threads=False)
+            except (OSError, pa.ArrowException) as error:
+                raise self._create_error(table_name, error) from error
+
+    def _validate_indexes(self) -> None:
+        for table_name, nodes in (
+            ("events", self.events["node"]),
+            ("frames", self.frames["sender"]),
+            ("receptions", self.receptions["receiver"]),
+        ):
+            if nodes.max(initial=0) >= self.node_count:
+                raise self._create_error(
+                    table_name,
+                    f"node index {nodes.max()} is not in the scenario, "
+                    f"whose node_count={self.node_count}",
+                )
+
+    def read_copies(self, reader: int) -> Columns:
+        return _convert_table(self._read_table("copies", self._row_groups_by_reader[reader]))
+
+    def find_events(self, *event_types: EventType) -> NDArray[np.intp]:
+        """Return the rows of `events` with one of the types, by node and then in order."""
+        is_selected = np.zeros(len(EVENT_TYPES), bool)
+        is_selected[[_EVENT_TYPE_CODES[event_type] for event_type in event_types]] = True
+        return np.flatnonzero(is_selected[self.events["type"]])
+
+    def iterate_events(self, *event_types: EventType) -> Iterator[Event]:
+        selected_rows = self.find_events(*event_types)
+        for start in range(0, len(selected_rows), EVENT_BATCH_ROW_COUNT):
+            rows = selected_rows[start : start + EVENT_BATCH_ROW_COUNT]
+            columns = {name: column[rows].tolist() for name, column in self.events.items()}
+            columns["type"] = map(EVENT_TYPES.__getitem__, columns["type"])
+            yield from map(Event._make, zip(*columns.values(), strict=True))
+
+    def compute_sha256(self, copy_digests: Iterable[bytes]) -> str:
+        """`copy_digests` holds `hash_columns(read_copies(reader))` for each reader in order."""
+        tables = (self.versions, self.events, self.frames, self.receptions)
+        parts = [*map(hash_columns, tables), *copy_digests, msgspec.msgpack.encode(self.actions)]
+        return hashlib.sha256(b"".join(parts)).hexdigest()

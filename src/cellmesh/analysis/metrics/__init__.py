@@ -1,0 +1,1 @@
+"""The timing and airtime metrics. docs/metrics.md defines them."""

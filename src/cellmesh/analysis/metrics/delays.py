@@ -1,0 +1,157 @@
+"""Message delay, completion, catch-up delay and acknowledgement delay."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from operator import attrgetter
+
+import numpy as np
+
+from cellmesh.analysis.intervals import (
+    NEVER_US,
+    SECOND_US,
+    Booleans,
+    Floats,
+    Integers,
+    IntervalSet,
+    merge_intervals,
+)
+from cellmesh.analysis.metrics.convergence import QuietPeriod
+from cellmesh.analysis.metrics.percentiles import (
+    Figures,
+    Samples,
+    compute_delays_s,
+    compute_share,
+)
+from cellmesh.analysis.truth.connectivity import PairIntervals
+from cellmesh.analysis.truth.messages import Message
+from cellmesh.analysis.truth.run import Run
+
+HOLD_US = 120 * SECOND_US  # How long a connection must last for a delay to be measured on it.
+DELAY_PERCENTILES = ("p50", "p99", "max")
+
+
+@dataclass(frozen=True, slots=True)
+class MessageOutcome:
+    """The arrays have an entry for each of `message.readers`."""
+
+    message: Message
+    is_timed: bool  # Sent after the warm-up.
+    is_ack_eligible: bool
+    is_eligible: Booleans
+    delays_s: Floats  # Infinite if undelivered or gap-noticed.
+    catch_up_delays_s: Floats  # NaN where it is not measured.
+
+    @property
+    def ack_delay_s(self) -> float:
+        acknowledged_us = np.array(self.message.acknowledged_us)
+        return float(compute_delays_s(self.message.sent_us, acknowledged_us))
+
+
+def measure_messages(run: Run, periods: Sequence[QuietPeriod]) -> list[MessageOutcome]:
+    """Return the outcomes in order of send time, and add the messages' lags to `periods`."""
+    outcomes = []
+    for sender, messages in groupby(run.ledger.messages, attrgetter("sender")):
+        pairs = run.connectivity.compute_pair_intervals(sender)
+        starts_us, ends_us = merge_intervals(pairs.connected.starts_us, pairs.connected.ends_us)
+        for message in messages:
+            is_connected = (starts_us <= message.sent_us) & (message.sent_us + HOLD_US <= ends_us)
+            outcomes.append(_measure_message(run, message, pairs, is_connected.any(), periods))
+    return sorted(outcomes, key=lambda outcome: outcome.message.sent_us)
+
+
+def _measure_message(
+    run: Run,
+    message: Message,
+    pairs: PairIntervals,
+    is_sender_connected: np.bool_,
+    periods: Sequence[QuietPeriod],
+) -> MessageOutcome:
+    readers, sent_us = message.readers, message.sent_us
+    delivered_us, noticed_us = (
+        np.array([times_us.get(reader, NEVER_US) for reader in readers.tolist()], np.int64)
+        for times_us in (message.delivered_us, message.gap_noticed_us)
+    )
+    resolved_us = np.minimum(delivered_us, noticed_us)
+    is_timed = sent_us >= run.history.warmup_us
+    is_eligible = is_timed & (pairs.settled.find_ends(readers, sent_us) >= sent_us + HOLD_US)
+    is_left_out = is_timed & ~is_eligible
+    periods = [period for period in periods if period.start_us >= sent_us]
+    first_period_us = min((period.start_us for period in periods), default=NEVER_US)
+    pending = np.flatnonzero(is_left_out | (resolved_us > first_period_us))
+    catch_up_delays_s = np.full(len(readers), math.nan)
+    if len(pending) and message.holdings:
+        connections = run.connectivity.compute_holder_connections(
+            message.list_holdings(),
+            readers[pending],
+            sent_us,
+            min(run.history.end_us, int(resolved_us[pending].max()) + HOLD_US),
+        )
+        for period in periods:
+            period.add_message_lags(message, readers[pending], resolved_us[pending], connections)
+        starts_us = _find_first_long_connections(connections, run.history.node_count)[readers]
+        measured = np.flatnonzero(is_left_out & (starts_us <= resolved_us) & (starts_us < NEVER_US))
+        catch_up_delays_s[measured] = compute_delays_s(starts_us[measured], resolved_us[measured])
+    delays_s = compute_delays_s(sent_us, np.where(noticed_us < delivered_us, NEVER_US, delivered_us))
+    is_ack_eligible = is_timed and bool(is_sender_connected)
+    return MessageOutcome(
+        message, is_timed, is_ack_eligible, is_eligible, delays_s, catch_up_delays_s
+    )
+
+
+def _find_first_long_connections(connections: IntervalSet, node_count: int) -> Integers:
+    is_long = connections.ends_us - connections.starts_us >= HOLD_US
+    starts_us = np.full(node_count, NEVER_US)
+    np.minimum.at(starts_us, connections.keys[is_long], connections.starts_us[is_long])
+    return starts_us
+
+
+def _concatenate(arrays: Sequence[Floats]) -> Floats:
+    return np.concatenate([np.empty(0), *arrays])
+
+
+def collect_delays(outcomes: Sequence[MessageOutcome]) -> tuple[Samples, Integers]:
+    """Return the eligible pairs' delays, with weight 1 for each message, and their send times."""
+    delays_s = [outcome.delays_s[outcome.is_eligible] for outcome in outcomes]
+    counts = np.array([len(delays) for delays in delays_s], np.int64)
+    sent_us = np.array([outcome.message.sent_us for outcome in outcomes], np.int64)
+    return Samples(_concatenate(delays_s), 1 / counts.repeat(counts)), sent_us.repeat(counts)
+
+
+def summarize_messages(outcomes: Sequence[MessageOutcome]) -> tuple[Figures, Figures]:
+    """Return the figures, and the share of the candidates that each one's rule excludes."""
+    timed = [outcome for outcome in outcomes if outcome.is_timed]
+    completions_s: dict[str, list[float]] = {"direct": [], "channel": []}
+    delivered_count = 0
+    for outcome in timed:
+        message = outcome.message
+        if outcome.is_eligible.any():
+            audience = "channel" if message.recipient.startswith("#") else "direct"
+            completions_s[audience].append(outcome.delays_s[outcome.is_eligible].max())
+            readers = message.readers[outcome.is_eligible].tolist()
+            delivered_count += len(message.delivered_us.keys() & readers)
+    delay_figures = collect_delays(timed)[0].summarize(DELAY_PERCENTILES)
+    eligible_count = delay_figures["sample_count"]
+    catch_up_delays_s = _concatenate([outcome.catch_up_delays_s for outcome in timed])
+    pair_count = len(catch_up_delays_s)
+    catch_up_delays_s = catch_up_delays_s[~np.isnan(catch_up_delays_s)]
+    ack_delays_s = [outcome.ack_delay_s for outcome in timed if outcome.is_ack_eligible]
+    figures = {
+        "message_delay_s": delay_figures,
+        "message_completion_s": {
+            audience: Samples(np.array(delays_s)).summarize(DELAY_PERCENTILES)
+            for audience, delays_s in completions_s.items()
+        },
+        "message_delivery_ratio": delivered_count / eligible_count if eligible_count else 1.0,
+        "catch_up_delay_s": Samples(catch_up_delays_s).summarize(DELAY_PERCENTILES),
+        "gap_notice_count": sum(len(outcome.message.gap_noticed_us) for outcome in outcomes),
+        "ack_delay_s": Samples(np.array(ack_delays_s)).summarize(("p50", "p99")),
+    }
+    left_out_count = pair_count - eligible_count
+    excluded_shares = {
+        "message_delay": compute_share(left_out_count, pair_count),
+        "catch_up_delay": compute_share(left_out_count - len(catch_up_delays_s), left_out_count),
+        "ack_delay": compute_share(len(timed) - len(ack_delays_s), len(timed)),
+    }
+    return figures, excluded_shares

@@ -1,0 +1,1 @@
+"""What happened in a run, reconstructed from its history and the channel model."""

@@ -1,0 +1,71 @@
+"""When each node was running, paused, shut down or without its disk."""
+
+from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.history.schema import EventType
+from cellmesh.analysis.intervals import NEVER_US, IntervalSet
+
+_END_TYPES = (EventType.CRASH, EventType.SHUTDOWN, EventType.STOP)
+
+
+class _IntervalBuilder:
+    def __init__(self, end_us: int) -> None:
+        self._end_us = end_us
+        self._rows: list[tuple[int, int, int]] = []
+        self._open_node = -1
+
+    def open_interval(self, node: int, time_us: int) -> None:
+        if self._rows and self._rows[-1][0] == node:
+            time_us = max(time_us, self._rows[-1][2] + 1)  # An instant restart is still a break.
+        self._rows.append((node, time_us, self._end_us))
+        self._open_node = node
+
+    def close_interval(self, node: int, time_us: int) -> None:
+        if self._open_node == node:
+            self._rows[-1] = (node, self._rows[-1][1], time_us)
+            self._open_node = -1
+
+    def build_set(self) -> IntervalSet:
+        return IntervalSet.from_rows([row for row in self._rows if row[1] < row[2]])
+
+
+class Lifecycle:
+    """A node runs from its boot to its crash or shutdown request. It is active unless paused."""
+
+    def __init__(self, history: History) -> None:
+        running, active = _IntervalBuilder(history.end_us), _IntervalBuilder(history.end_us)
+        self.shutdowns: list[tuple[int, int, int]] = []  # (node, request time, next boot time)
+        self.disk_loss_times_us: list[list[int]] = [[] for _ in range(history.node_count)]
+        running_node = -1
+        for event in history.iterate_events(
+            EventType.BOOT,
+            EventType.PAUSE,
+            EventType.RESUME,
+            EventType.WIPE,
+            EventType.RESTORE,
+            *_END_TYPES,
+        ):
+            node, time_us = event.node, event.time_us
+            if event.type is EventType.BOOT:
+                running_node = node
+                running.open_interval(node, time_us)
+                active.open_interval(node, time_us)
+                if self.shutdowns and self.shutdowns[-1][::2] == (node, NEVER_US):
+                    self.shutdowns[-1] = (node, self.shutdowns[-1][1], time_us)
+            elif event.type in _END_TYPES:
+                running_node = -1
+                running.close_interval(node, time_us)
+                active.close_interval(node, time_us)
+                if event.type is EventType.SHUTDOWN:
+                    self.shutdowns.append((node, time_us, NEVER_US))
+            elif event.type is EventType.PAUSE:
+                active.close_interval(node, time_us)
+            elif event.type is EventType.RESUME:
+                if running_node == node:
+                    active.open_interval(node, time_us)
+            else:
+                self.disk_loss_times_us[node].append(time_us)
+        self.running = running.build_set()
+        self.active = active.build_set()
+
+    def has_lost_disk(self, node: int, start_us: int, end_us: int) -> bool:
+        return any(start_us <= time_us <= end_us for time_us in self.disk_loss_times_us[node])

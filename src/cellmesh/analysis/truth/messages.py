@@ -1,0 +1,242 @@
+"""Every message of a run: who sent it, which disks held it, and which inboxes showed it."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from itertools import groupby
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from cellmesh.analysis.history.reading import NULL, Event, History
+from cellmesh.analysis.history.schema import EventType, MessageKey
+from cellmesh.analysis.intervals import NEVER_US, Integers, IntervalSet
+
+RING_SIZE = 128
+
+
+@dataclass(eq=False, slots=True)
+class Message:
+    sender: int
+    session_id: int  # `NULL` if the send was refused.
+    number: int
+    sent_us: int
+    recipient: str
+    text: str
+    readers: Integers  # The nodes that it is addressed to, sorted.
+    order: int  # Its index among its sender's sends.
+    # Bit `order` is set for each earlier message that the sender's disk knew of at this send.
+    known_predecessors: int = 0
+    ring_exit_us: int = NEVER_US  # When a whole ring of later messages had been sent.
+    acknowledged_us: int = NEVER_US
+    holdings: dict[int, list[list[int]]] = field(default_factory=dict)  # [start_us, end_us]
+    lost_disks: set[int] = field(default_factory=set)  # Nodes that lost it to a wipe or restore.
+    delivered_us: dict[int, int] = field(default_factory=dict)  # The first, by reader.
+    gap_noticed_us: dict[int, int] = field(default_factory=dict)
+
+    @property
+    def is_refused(self) -> bool:
+        return self.session_id == NULL
+
+    def get_first_held_us(self, node: int) -> int:
+        return self.holdings[node][0][0] if node in self.holdings else NEVER_US
+
+    def get_resolved_us(self, reader: int) -> int:
+        return min(
+            self.delivered_us.get(reader, NEVER_US), self.gap_noticed_us.get(reader, NEVER_US)
+        )
+
+    def is_addressed_to(self, node: int) -> bool:
+        index = bisect_left(self.readers, node)
+        return index < len(self.readers) and self.readers[index] == node
+
+    def list_holdings(self) -> IntervalSet:
+        return IntervalSet.from_rows(
+            [(node, start, end) for node, spans in self.holdings.items() for start, end in spans]
+        )
+
+    def describe(self) -> str:
+        return (
+            f"message(session_id={self.session_id} number={self.number} "
+            f"to={self.recipient} sent_s={self.sent_us / 1e6:.3f})"
+        )
+
+
+class Overtaking(NamedTuple):
+    """A delivery to an inbox that already had later messages of the same sender."""
+
+    event: Event
+    message: Message
+    later_messages: list[Message]
+
+
+@dataclass(slots=True)
+class _Disk:
+    records: dict[str, Message] = field(default_factory=dict)
+    inbox: dict[Message, None] = field(default_factory=dict)
+    newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
+    known_own_messages: int = 0
+
+    def copy(self) -> "_Disk":
+        return _Disk(
+            dict(self.records), dict(self.inbox), dict(self.newest_orders), self.known_own_messages
+        )
+
+
+class MessageLedger:
+    """A node holds a message while it is in a record of its store or in its inbox."""
+
+    def __init__(self, history: History) -> None:
+        self.messages: list[Message] = []  # By sender, then in send order.
+        self.by_key: dict[MessageKey, Message] = {}
+        self.reused_keys: list[Message] = []
+        self.duplicates: list[tuple[Event, Message]] = []
+        self.overtakings: list[Overtaking] = []
+        self._by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
+        self._read_sends(history)
+        disk_events = history.iterate_events(
+            EventType.MESSAGE_SENT,
+            EventType.MESSAGE_SYNCED,
+            EventType.MESSAGE_EVICTED,
+            EventType.MESSAGE_DELIVERED,
+            EventType.GAP_NOTICED,
+            EventType.WIPE,
+            EventType.SNAPSHOT,
+            EventType.RESTORE,
+        )
+        for node, events in groupby(disk_events, attrgetter("node")):
+            replay = _DiskReplay(self, node)
+            for event in events:
+                replay.apply_event(event)
+        for event in history.iterate_events(
+            EventType.MESSAGE_ACKNOWLEDGED, EventType.RECEIPT_RECEIVED
+        ):
+            if (message := self.find_message(event)) and message.sender == event.node:
+                message.acknowledged_us = min(message.acknowledged_us, event.time_us)
+        for sender, messages in groupby(self.messages, attrgetter("sender")):
+            stored = [message for message in messages if sender in message.holdings]
+            for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
+                message.ring_exit_us = successor.sent_us
+
+    def find_message(self, event: Event) -> Message | None:
+        return self.by_key.get((event.owner, event.session_id, event.number))
+
+    def list_noticed_messages(self, notice: Event) -> list[Message]:
+        """Return the messages in a gap notice's range that are addressed to its reader."""
+        messages = self._by_session.get((notice.owner, notice.session_id), [])
+        get_number = attrgetter("number")
+        first_index = bisect_left(messages, notice.number, key=get_number)
+        end_index = bisect_right(messages, notice.last_number, key=get_number)
+        return [
+            message
+            for message in messages[first_index:end_index]
+            if message.is_addressed_to(notice.node) and message.sent_us <= notice.time_us
+        ]
+
+    def _read_sends(self, history: History) -> None:
+        members: defaultdict[str, list[int]] = defaultdict(list)
+        for index, node in enumerate(history.scenario.nodes):
+            for recipient in {node.name, *node.channels}:
+                members[recipient].append(index)
+        send_counts: Counter[int] = Counter()
+        for event in history.iterate_events(EventType.MESSAGE_SENT, EventType.MESSAGE_REFUSED):
+            readers = np.array(members[event.recipient], np.int64)
+            message = Message(
+                event.node,
+                event.session_id,
+                event.number,
+                event.time_us,
+                event.recipient,
+                event.text,
+                readers[readers != event.node],
+                send_counts[event.node],
+            )
+            send_counts[event.node] += 1
+            self.messages.append(message)
+            if not message.is_refused:
+                key = (event.node, event.session_id, event.number)
+                if self.by_key.setdefault(key, message) is not message:
+                    self.reused_keys.append(message)
+                self._by_session[key[:2]].append(message)
+        for messages in self._by_session.values():
+            messages.sort(key=attrgetter("number"))
+
+
+class _DiskReplay:
+    """Follows one node's disk through its events, and writes the outcome into the ledger."""
+
+    def __init__(self, ledger: MessageLedger, node: int) -> None:
+        self._ledger = ledger
+        self._node = node
+        self._disk = _Disk()
+        self._snapshot = _Disk()
+        self._reference_counts: dict[Message, int] = {}
+
+    def apply_event(self, event: Event) -> None:
+        message = self._ledger.find_message(event)
+        match event.type:
+            case EventType.MESSAGE_SYNCED | EventType.MESSAGE_EVICTED:
+                if replaced := self._disk.records.pop(event.key, None):
+                    self._release_message(replaced, event.time_us)
+                if message and event.type is EventType.MESSAGE_SYNCED:
+                    self._disk.records[event.key] = message
+                    self._hold_message(message, event.time_us)
+                    if message.sender == self._node:
+                        known = message.known_predecessors | 1 << message.order
+                        self._disk.known_own_messages |= known
+            case EventType.MESSAGE_DELIVERED if message:
+                self._deliver_message(message, event)
+            case EventType.MESSAGE_SENT if message:
+                message.known_predecessors = self._disk.known_own_messages
+            case EventType.GAP_NOTICED:
+                for missed in self._ledger.list_noticed_messages(event):
+                    if missed not in self._disk.inbox:
+                        missed.gap_noticed_us.setdefault(self._node, event.time_us)
+            case EventType.SNAPSHOT:
+                self._snapshot = self._disk.copy()
+            case EventType.WIPE:
+                self._replace_disk(_Disk(), event.time_us)
+            case EventType.RESTORE:
+                self._replace_disk(self._snapshot.copy(), event.time_us)
+
+    def _deliver_message(self, message: Message, event: Event) -> None:
+        disk = self._disk
+        if message in disk.inbox:
+            self._ledger.duplicates.append((event, message))
+            return
+        if message.order < disk.newest_orders.get(message.sender, 0):
+            later_messages = [
+                other
+                for other in disk.inbox
+                if other.sender == message.sender and other.order > message.order
+            ]
+            self._ledger.overtakings.append(Overtaking(event, message, later_messages))
+        else:
+            disk.newest_orders[message.sender] = message.order
+        disk.inbox[message] = None
+        message.delivered_us.setdefault(self._node, event.time_us)
+        self._hold_message(message, event.time_us)
+
+    def _hold_message(self, message: Message, time_us: int) -> None:
+        self._reference_counts[message] = self._reference_counts.get(message, 0) + 1
+        spans = message.holdings.setdefault(self._node, [])
+        if spans and spans[-1][1] >= time_us:
+            spans[-1][1] = NEVER_US
+        else:
+            spans.append([time_us, NEVER_US])
+
+    def _release_message(self, message: Message, time_us: int) -> None:
+        self._reference_counts[message] -= 1
+        if not self._reference_counts[message]:
+            del self._reference_counts[message]
+            message.holdings[self._node][-1][1] = time_us
+
+    def _replace_disk(self, disk: _Disk, time_us: int) -> None:
+        previous_messages, self._reference_counts = self._reference_counts, {}
+        self._disk = disk
+        for message in (*disk.records.values(), *disk.inbox):
+            self._hold_message(message, time_us)
+        for message in previous_messages.keys() - self._reference_counts.keys():
+            message.holdings[self._node][-1][1] = time_us
+            message.lost_disks.add(self._node)

@@ -1,0 +1,19 @@
+"""The reconstructed run, which all checks and metrics share."""
+
+from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.truth.connectivity import Connectivity
+from cellmesh.analysis.truth.lifecycle import Lifecycle
+from cellmesh.analysis.truth.messages import MessageLedger
+from cellmesh.analysis.truth.versions import VersionIndex
+from cellmesh.channel.propagation import Propagation
+
+
+class Run:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.node_names = [node.name for node in history.scenario.nodes]
+        self.propagation = Propagation(history.scenario)
+        self.lifecycle = Lifecycle(history)
+        self.connectivity = Connectivity(history, self.lifecycle, self.propagation)
+        self.versions = VersionIndex(history)
+        self.ledger = MessageLedger(history)

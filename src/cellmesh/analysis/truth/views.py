@@ -1,0 +1,115 @@
+"""What one reader showed for each cell over time."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellmesh.analysis.history.reading import NULL, Columns, History
+from cellmesh.analysis.history.schema import EventType
+from cellmesh.analysis.intervals import (
+    NEVER_US,
+    Booleans,
+    Integers,
+    combine_keys,
+    expand_ranges,
+)
+from cellmesh.analysis.truth.versions import KIND_COUNT, VersionIndex, get_cells
+
+ALL_KINDS = np.arange(KIND_COUNT)
+
+
+class Runs(NamedTuple):
+    """Non-empty periods with one shown rank, each inside the queried window `windows[i]`."""
+
+    windows: Integers
+    ranks: Integers
+    starts_us: Integers
+    ends_us: Integers
+
+
+class ResetIndex:
+    """The events after which a reader shows nothing of one owner, or of any."""
+
+    def __init__(self, history: History) -> None:
+        self._events = history.events
+        self._node_count = history.node_count
+        self._rows = history.find_events(EventType.CRASH, EventType.STOP, EventType.OWNER_GONE)
+        self._rows = self._rows[self._events["owner"][self._rows] < history.node_count]
+        self._first_indexes = self._events["node"][self._rows].searchsorted(
+            np.arange(history.node_count + 1)
+        )
+
+    def list_resets(self, reader: int) -> tuple[Integers, Integers, Integers, Booleans]:
+        """Return (cell, time_us, copy_row_count, is_restart) columns. The first rows are at 0."""
+        rows = self._rows[self._first_indexes[reader] : self._first_indexes[reader + 1]]
+        owners, times_us, copy_row_counts = (
+            np.append(first_value, self._events[name][rows])
+            for name, first_value in (("owner", NULL), ("time_us", 0), ("copy_row_count", 0))
+        )
+        is_restart = owners == NULL
+        counts = np.where(is_restart, self._node_count, 1) * KIND_COUNT
+        return (
+            expand_ranges(get_cells(owners.clip(0), 0), counts),
+            times_us.repeat(counts),
+            copy_row_counts.repeat(counts),
+            is_restart.repeat(counts),
+        )
+
+
+class ReaderView:
+    """Each change of a shown cell, sorted by cell and then in order. Every cell has a row at 0.
+
+    Copies that their owner had not stored are left out.
+    """
+
+    def __init__(
+        self, reader: int, copies: Columns, versions: VersionIndex, resets: ResetIndex
+    ) -> None:
+        self.reader = reader
+        ranks = versions.ranks[copies["version_id"]]
+        cells = versions.cells[ranks]
+        self.is_stored_copy: Booleans = (ranks != NULL) & (
+            versions.stored_us[ranks] <= copies["time_us"]
+        )
+        is_foreign = self.is_stored_copy & (cells // KIND_COUNT != reader)
+        self.held_ranks: Integers = ranks[is_foreign]
+        self.held_times_us: Integers = copies["time_us"][is_foreign]
+        shown_rows = np.flatnonzero(is_foreign & copies["is_shown"])
+        reset_cells, reset_times_us, copy_row_counts, is_restart = resets.list_resets(reader)
+        # `sources` indexes the concatenation of the shown rows and the resets.
+        sources = np.insert(
+            np.arange(len(shown_rows)),
+            shown_rows.searchsorted(copy_row_counts),
+            len(shown_rows) + np.arange(len(reset_cells)),
+        )
+        cells = np.append(cells[shown_rows], reset_cells).astype(np.int16)
+        sources = sources[cells[sources].argsort(kind="stable")]
+        self.cells = cells[sources]
+        self.ranks: Integers = np.append(ranks[shown_rows], versions.missing_ranks[reset_cells])[
+            sources
+        ]
+        self.times_us: Integers = np.append(copies["time_us"][shown_rows], reset_times_us)[sources]
+        self.is_restart: Booleans = np.append(np.zeros(len(shown_rows), bool), is_restart)[sources]
+        self._sort_keys = combine_keys(self.cells, self.times_us)
+        self._ends_us = np.append(self.times_us[1:], NEVER_US)
+        self._ends_us[:-1][self.cells[1:] != self.cells[:-1]] = NEVER_US
+
+    def find_rows(self, cells: Integers, times_us: Integers) -> Integers:
+        """Return the row that is in effect for each cell after all changes at each time."""
+        return self._sort_keys.searchsorted(combine_keys(cells, times_us), "right") - 1
+
+    def find_runs(
+        self, owners: Integers, starts_us: Integers, ends_us: Integers, kinds: Integers = ALL_KINDS
+    ) -> Runs:
+        """Return what the reader showed for the cells `kinds` of each owner within each window."""
+        windows = np.flatnonzero(starts_us < ends_us)
+        cells = get_cells(owners[windows, None], kinds).ravel()
+        windows = windows.repeat(len(kinds))
+        first_rows = self.find_rows(cells, starts_us[windows])
+        counts = self.find_rows(cells, ends_us[windows] - 1) + 1 - first_rows
+        rows = expand_ranges(first_rows, counts)
+        windows = windows.repeat(counts)
+        run_starts_us = np.maximum(self.times_us[rows], starts_us[windows])
+        run_ends_us = np.minimum(self._ends_us[rows], ends_us[windows])
+        kept = np.flatnonzero(run_starts_us < run_ends_us)
+        return Runs(windows[kept], self.ranks[rows[kept]], run_starts_us[kept], run_ends_us[kept])

@@ -1,0 +1,36 @@
+"""`cellmesh check`: repeat the check of a finished run."""
+
+import os
+from pathlib import Path
+
+import click
+
+from cellmesh.errors import InputError
+
+
+@click.command("check")
+@click.argument("output_directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option(
+    "--jobs",
+    "job_count",
+    type=click.IntRange(min=1),
+    default=os.cpu_count() or 1,
+    show_default="all cores",
+    help="The most threads to use.",
+)
+@click.pass_context
+def check_command(context: click.Context, output_directory: Path, job_count: int) -> None:
+    """Check the promises and recompute the metrics of the run in OUTPUT_DIRECTORY.
+
+    Rewrites summary.json and details/. Exits with 0 if no promise is broken, 1 if one is, and 2
+    for bad input.
+    """
+    from cellmesh.analysis.checker import check_run
+    from cellmesh.analysis.summary_table import print_result
+
+    try:
+        result = check_run(output_directory, job_count)
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from error
+    print_result(result)
+    context.exit(result.exit_status)
