@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
-from cellmesh.analysis.details import DetailWriter, NamedViolation
+from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
 from cellmesh.analysis.intervals import SECOND_US
@@ -29,6 +29,7 @@ BROKEN_PROMISE_EXIT_STATUS = 1
 class CheckResult:
     summary: Figures
     violations: list[NamedViolation]  # In time order, with false and late gone reports.
+    lags: list[NamedLag]  # What converged last in each quiet period, latest first.
 
     @property
     def exit_status(self) -> int:
@@ -59,16 +60,18 @@ def check_run(
     record_counts["message"] = sum(len(message.delivered_us) for message in run.ledger.messages)
     airtime = measure_airtime(history, record_counts, log)
     violations = _name_violations(run, log)
+    lags = name_lags(run, periods)
 
     details = DetailWriter(run, output_directory)
     details.write_violations(violations)
     details.write_messages(outcomes)
-    details.write_nodes({**staleness.node_columns, "duty_cycle": airtime.duty_cycles})
-    details.write_columns("staleness_timeline", staleness.timeline_columns)
-    details.write_unconverged(periods)
+    details.write_nodes({"duty_cycle": airtime.duty_cycles, **staleness.node_columns}, outcomes)
+    details.write_columns("timeline", staleness.timeline_columns)
+    details.write_unconverged(lags)
 
     summary = {
         "format_version": SUMMARY_FORMAT_VERSION,
+        "scenario": history.manifest.scenario_name,
         "protocol": history.manifest.protocol,
         "promises_enforced": history.manifest.promises_enforced,
         "seed": history.scenario.settings.seed,
@@ -91,7 +94,7 @@ def check_run(
         summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
     summary_path.write_text(json.dumps(summary, indent=2, allow_nan=False) + "\n")
     broken_promises = [v for v in violations if v.kind != ViolationKind.LATE_AFTER_DISK_LOSS]
-    return CheckResult(summary, broken_promises)
+    return CheckResult(summary, broken_promises, lags)
 
 
 def _read_wall_time_s(summary_path: Path, history_sha256: str) -> float | None:
@@ -106,9 +109,7 @@ def _read_wall_time_s(summary_path: Path, history_sha256: str) -> float | None:
 def _name_violations(run: Run, log: ViolationLog) -> list[NamedViolation]:
     names = dict(enumerate(run.node_names))
     return [
-        NamedViolation(
-            time_us / SECOND_US, kind.value, names[node], names.get(owner, str(owner)), detail
-        )
+        NamedViolation(time_us, kind.value, names[node], names.get(owner, str(owner)), detail)
         for time_us, kind, node, owner, detail in sorted(log.violations)
     ]
 

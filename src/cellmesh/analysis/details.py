@@ -10,8 +10,9 @@ import numpy as np
 
 from cellmesh.analysis.intervals import SECOND_US, Floats
 from cellmesh.analysis.metrics.convergence import PeriodResult
-from cellmesh.analysis.metrics.delays import DELAY_PERCENTILES, MessageOutcome, collect_delays
+from cellmesh.analysis.metrics.delays import DELAY_PERCENTILES, EligiblePairs, MessageOutcome
 from cellmesh.analysis.truth.run import Run
+from cellmesh.analysis.violations import format_time
 from cellmesh.scenario.table import escape_formula
 
 DETAILS_DIRECTORY_NAME = "details"
@@ -20,14 +21,45 @@ MAX_LISTED_READER_COUNT = 20
 
 
 class NamedViolation(NamedTuple):
-    time_s: float
+    time_us: int
     kind: str
     node: str
     owner: str
     detail: str
 
     def __str__(self) -> str:
-        return f"{self.time_s:.3f} s {self.kind} at {self.node}, owner {self.owner}: {self.detail}"
+        location = f"{format_time(self.time_us)} {self.kind} at {self.node}, owner {self.owner}"
+        return f"{location}: {self.detail}"
+
+
+class NamedLag(NamedTuple):
+    period_start_s: float
+    lag_s: float  # Infinite if the period ended first.
+    reader: str
+    owner: str
+    expected: str
+    shown: str
+
+    def __str__(self) -> str:
+        return (
+            f"{self.reader} lacks {self.expected} of {self.owner} for {self.lag_s:.1f} s from "
+            f"{self.period_start_s:g} s and shows {self.shown}"
+        )
+
+
+def name_lags(run: Run, periods: Sequence[PeriodResult]) -> list[NamedLag]:
+    return [
+        NamedLag(
+            period.start_us / SECOND_US,
+            (lag.end_us - period.start_us) / SECOND_US if lag.end_us < period.end_us else math.inf,
+            run.node_names[lag.reader],
+            run.node_names[lag.owner],
+            lag.message_description or run.versions.describe_rank(lag.expected_rank),
+            "nothing" if lag.message_description else run.versions.describe_rank(lag.shown_rank),
+        )
+        for period in periods
+        for lag in period.last_lags
+    ]
 
 
 class _MessageRow(NamedTuple):
@@ -72,19 +104,33 @@ class DetailWriter:
         self._write_rows(name, columns, zip(*columns.values(), strict=True))
 
     def write_violations(self, violations: Sequence[NamedViolation]) -> None:
-        self._write_rows("violations", NamedViolation._fields, violations)
+        rows = ((time_us / SECOND_US, *fields) for time_us, *fields in violations)
+        self._write_rows("violations", ("time_s", *NamedViolation._fields[1:]), rows)
 
-    def write_nodes(self, columns: Mapping[str, Floats]) -> None:
+    def write_nodes(self, columns: Mapping[str, Any], outcomes: Sequence[MessageOutcome]) -> None:
+        pairs, node_count = EligiblePairs(outcomes), self._run.history.node_count
+        columns = dict(columns)
+        for role, nodes in (("sender", pairs.senders), ("recipient", pairs.readers)):
+            for name in ("p99", "max"):
+                columns[f"message_delay_as_{role}_{name}_s"] = (
+                    pairs.delays.compute_group_percentiles(nodes, node_count, name)
+                )
+            undelivered_nodes = nodes[~pairs.is_delivered]
+            columns[f"undelivered_as_{role}_count"] = np.bincount(
+                undelivered_nodes, None, node_count
+            )
         kinds = [node.kind for node in self._run.history.scenario.nodes]
         self.write_columns("nodes", {"name": self._run.node_names, "kind": kinds, **columns})
 
     def write_messages(self, outcomes: Sequence[MessageOutcome]) -> None:
         self._write_rows("messages", _MessageRow._fields, map(self._build_message_row, outcomes))
-        delays, sent_us = collect_delays(outcomes)
+        pairs = EligiblePairs(outcomes)
         starts_us = np.arange(0, self._run.history.duration_us + 1, DELAY_BIN_US)
-        bins = sent_us // DELAY_BIN_US
+        bins = pairs.sent_us // DELAY_BIN_US
         columns = {
-            f"message_delay_{name}_s": delays.compute_group_percentiles(bins, len(starts_us), name)
+            f"message_delay_{name}_s": pairs.delays.compute_group_percentiles(
+                bins, len(starts_us), name
+            )
             for name in DELAY_PERCENTILES
         }
         self.write_columns("delay_timeline", {"time_s": starts_us / SECOND_US, **columns})
@@ -100,9 +146,7 @@ class DetailWriter:
         eligible_delays_s = np.sort(outcome.delays_s[outcome.is_eligible])
         eligible_count = len(eligible_delays_s)
         undelivered = [
-            names[reader]
-            for reader in message.readers[outcome.is_eligible].tolist()
-            if reader not in message.delivered_us
+            names[r] for r in message.readers[outcome.is_eligible & ~outcome.is_delivered]
         ]
         return _MessageRow(
             message.sent_us / SECOND_US,
@@ -122,23 +166,5 @@ class DetailWriter:
             *self._find_slowest(outcome, outcome.catch_up_delays_s),
         )
 
-    def write_unconverged(self, periods: Sequence[PeriodResult]) -> None:
-        names, describe_rank = self._run.node_names, self._run.versions.describe_rank
-        self._write_rows(
-            "unconverged",
-            ("period_start_s", "lag_s", "reader", "owner", "expected", "shown"),
-            (
-                (
-                    period.start_us / SECOND_US,
-                    (lag.end_us - period.start_us) / SECOND_US
-                    if lag.end_us < period.end_us
-                    else math.inf,
-                    names[lag.reader],
-                    names[lag.owner],
-                    lag.message_description or describe_rank(lag.expected_rank),
-                    "" if lag.message_description else describe_rank(lag.shown_rank),
-                )
-                for period in periods
-                for lag in period.last_lags
-            ),
-        )
+    def write_unconverged(self, lags: Sequence[NamedLag]) -> None:
+        self._write_rows("unconverged", NamedLag._fields, lags)

@@ -69,7 +69,8 @@ class IntervalSet:
             return np.full(queries.shape, -1)
         indexes = self._sort_keys.searchsorted(queries, "right") - 1
         is_inside = (indexes >= 0) & (self.keys[indexes] == keys)
-        return np.where(is_inside & (self.ends_us[indexes] > times_us), bounds_us[indexes], -1)
+        is_inside &= self.ends_us[indexes] > np.asarray(times_us)
+        return np.where(is_inside, bounds_us[indexes], -1)
 
     def find_starts(self, keys: ArrayLike, times_us: ArrayLike) -> Integers:
         """Return the start of the interval of each key that contains each time, or -1."""

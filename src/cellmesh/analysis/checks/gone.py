@@ -53,7 +53,9 @@ class GoneChecker:
         is_relevant = is_genuine & np.isin(frames["sender"], self._gone_owners)
         accepted = np.flatnonzero(receptions["is_accepted"] & is_relevant[frame_rows])
         self._recently_accepted = self._build_sorted_set(
-            self._get_pairs(receptions["receiver"][accepted], frames["sender"][frame_rows[accepted]]),
+            self._get_pairs(
+                receptions["receiver"][accepted], frames["sender"][frame_rows[accepted]]
+            ),
             frames["end_us"][frame_rows[accepted]],
         )
         self._shutdowns = [
@@ -174,6 +176,8 @@ class GoneChecker:
             owner = owners[window]
             if time_us >= reported_until_us.get(owner, 0):
                 cause, delay_us = _CAUSES[causes[window]]
-                detail = f"still shown, although {cause} {format_time(starts_us[window] - delay_us)}"
+                detail = (
+                    f"still shown, although {cause} {format_time(starts_us[window] - delay_us)}"
+                )
                 log.add(time_us, ViolationKind.LATE_GONE, view.reader, owner, detail)
             reported_until_us[owner] = max(reported_until_us.get(owner, 0), ends_us[window])

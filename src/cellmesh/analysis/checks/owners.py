@@ -47,14 +47,16 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
 
     has_predecessor = ~versions.is_missing[1:] & ~versions.is_missing[:-1]
     is_reused = (np.diff(versions.session_orders) == 0) & (np.diff(versions.sequences) == 0)
-    for rank in np.flatnonzero(has_predecessor & is_reused):
+    for rank in np.flatnonzero(has_predecessor & is_reused).tolist():
         report_rank(ViolationKind.VERSION_REUSED, rank + 1, "which names two values")
-    for rank in np.flatnonzero(has_predecessor & ~is_reused & (np.diff(versions.stored_us) < 0)):
+    for rank in np.flatnonzero(
+        has_predecessor & ~is_reused & (np.diff(versions.stored_us) < 0)
+    ).tolist():
         cause = f"after {versions.describe_rank(rank + 1)}"
         report_rank(ViolationKind.VERSION_REGRESSION, rank, cause)
 
     is_republished = versions.origin_version_ids != NULL
-    for rank in np.flatnonzero(is_republished):
+    for rank in np.flatnonzero(is_republished).tolist():
         origin_id = versions.origin_version_ids[rank]
         is_equal = versions.get_value(origin_id) == versions.get_value(versions.version_ids[rank])
         if versions.write_ranks[rank] == rank or not is_equal:
@@ -66,8 +68,13 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
     # A node writes its first identity without a client.
     is_explained = versions.is_missing | is_republished | (versions.cells % KIND_COUNT == IDENTITY)
     written_ids = history.events["version_id"][history.find_events(EventType.CELL_WRITTEN)]
-    for rank in np.flatnonzero(~is_explained & ~np.isin(versions.version_ids, written_ids)):
-        report_rank(ViolationKind.UNWRITTEN_VALUE, rank, "which no client wrote")
+    for rank in np.flatnonzero(
+        ~is_explained & ~np.isin(versions.version_ids, written_ids)
+    ).tolist():
+        # A node that raises its epoch stores its current value again, without an origin.
+        previous_id, version_id = versions.version_ids[rank - 1 : rank + 1]
+        if previous_id == NULL or versions.get_value(previous_id) != versions.get_value(version_id):
+            report_rank(ViolationKind.UNWRITTEN_VALUE, rank, "which no client wrote")
 
 
 def _check_writes(run: Run, log: ViolationLog) -> None:
@@ -86,12 +93,12 @@ def _check_writes(run: Run, log: ViolationLog) -> None:
     is_current = (versions.stored_us[ranks] <= times_us) & (
         times_us <= versions.superseded_us[ranks]
     )
-    for index in np.flatnonzero((ranks == NULL) | ~is_current):
+    for index in np.flatnonzero((ranks == NULL) | ~is_current).tolist():
         report_write(ViolationKind.WRITE_NOT_STORED, index, "which is not the stored version")
     stored_values = history.versions["value"][version_ids]
     is_position = history.versions["kind"][version_ids] == POSITION
     is_changed = (stored_values != values) | (history.versions["text"][version_ids] != texts)
-    for index in np.flatnonzero(is_changed & ~is_position):
+    for index in np.flatnonzero(is_changed & ~is_position).tolist():
         report_write(ViolationKind.WRITE_NOT_STORED, index, "which holds another value")
 
     tolerance_m = history.scenario.settings.workload.position_tolerance_m
@@ -191,7 +198,9 @@ class _DiskChecker:
                 self._cells[other] == cell and self._write_ranks[other] >= self._write_ranks[rank]
                 for other in disk.records.values()
             ):
-                self._report_loss(disk, node, time_us, rank, "is not on the disk, nor a later write")
+                self._report_loss(
+                    disk, node, time_us, rank, "is not on the disk, nor a later write"
+                )
 
     def _report_loss(self, disk: _Disk, node: int, time_us: int, rank: int, cause: str) -> None:
         del disk.acknowledged[self._cells[rank]]

@@ -227,6 +227,7 @@ def finalize_history(
     end_us: int,
     node_process_count: int,
     promises_enforced: bool,
+    scenario_name: str = "",
     is_complete: bool = True,
     job_count: int = 1,
 ) -> None:
@@ -258,7 +259,13 @@ def finalize_history(
         path = get_table_path(output_directory, table_name)
         pq.write_table(table, path, compression="zstd", write_page_checksum=True)
     manifest = Manifest(
-        FORMAT_VERSION, protocol, end_us, node_process_count, promises_enforced, is_complete
+        FORMAT_VERSION,
+        scenario_name,
+        protocol,
+        end_us,
+        node_process_count,
+        promises_enforced,
+        is_complete,
     )
     (history_directory / MANIFEST_FILE_NAME).write_bytes(
         msgspec.json.format(msgspec.json.encode(manifest))

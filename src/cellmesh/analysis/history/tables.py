@@ -10,6 +10,7 @@ from cellmesh.analysis.history.schema import HISTORY_DIRECTORY_NAME, PURPOSES
 
 class Manifest(msgspec.Struct, frozen=True):
     format_version: int
+    scenario_name: str
     protocol: str
     end_us: int
     node_process_count: int

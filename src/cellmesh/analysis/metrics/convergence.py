@@ -109,7 +109,13 @@ class QuietPeriod:
         is_behind = runs.ranks < expected_ranks
 
         def list_lags(indexes: Integers) -> list[Lag]:
-            columns = (runs.ends_us, runs.starts_us, cells // KIND_COUNT, runs.ranks, expected_ranks)
+            columns = (
+                runs.ends_us,
+                runs.starts_us,
+                cells // KIND_COUNT,
+                runs.ranks,
+                expected_ranks,
+            )
             return [
                 Lag(end_us, start_us, view.reader, *fields)
                 for end_us, start_us, *fields in zip(
@@ -121,7 +127,9 @@ class QuietPeriod:
         is_shown_orphan = is_orphan & (runs.ranks == expected_ranks)
         return ReaderLags(
             *merge_intervals(runs.starts_us[lags], runs.ends_us[lags]),
-            list_lags(lags[runs.ends_us[lags].argsort(kind="stable")[-MAX_LISTED_COUNT_PER_READER:]]),
+            list_lags(
+                lags[runs.ends_us[lags].argsort(kind="stable")[-MAX_LISTED_COUNT_PER_READER:]]
+            ),
             list_lags(np.flatnonzero(is_behind & is_orphan)),
             runs.ranks[is_shown_orphan & (runs.starts_us == self.start_us)].tolist(),
         )

@@ -5,8 +5,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from operator import attrgetter
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellmesh.analysis.intervals import (
     NEVER_US,
@@ -29,6 +31,7 @@ from cellmesh.analysis.truth.messages import Message
 from cellmesh.analysis.truth.run import Run
 
 HOLD_US = 120 * SECOND_US  # How long a connection must last for a delay to be measured on it.
+ON_TIME_S = 60
 DELAY_PERCENTILES = ("p50", "p99", "max")
 
 
@@ -40,6 +43,7 @@ class MessageOutcome:
     is_timed: bool  # Sent after the warm-up.
     is_ack_eligible: bool
     is_eligible: Booleans
+    is_delivered: Booleans
     delays_s: Floats  # Infinite if undelivered or gap-noticed.
     catch_up_delays_s: Floats  # NaN where it is not measured.
 
@@ -93,10 +97,18 @@ def _measure_message(
         starts_us = _find_first_long_connections(connections, run.history.node_count)[readers]
         measured = np.flatnonzero(is_left_out & (starts_us <= resolved_us) & (starts_us < NEVER_US))
         catch_up_delays_s[measured] = compute_delays_s(starts_us[measured], resolved_us[measured])
-    delays_s = compute_delays_s(sent_us, np.where(noticed_us < delivered_us, NEVER_US, delivered_us))
+    delays_s = compute_delays_s(
+        sent_us, np.where(noticed_us < delivered_us, NEVER_US, delivered_us)
+    )
     is_ack_eligible = is_timed and bool(is_sender_connected)
     return MessageOutcome(
-        message, is_timed, is_ack_eligible, is_eligible, delays_s, catch_up_delays_s
+        message,
+        is_timed,
+        is_ack_eligible,
+        is_eligible,
+        delivered_us < NEVER_US,
+        delays_s,
+        catch_up_delays_s,
     )
 
 
@@ -107,43 +119,47 @@ def _find_first_long_connections(connections: IntervalSet, node_count: int) -> I
     return starts_us
 
 
-def _concatenate(arrays: Sequence[Floats]) -> Floats:
-    return np.concatenate([np.empty(0), *arrays])
+class EligiblePairs:
+    """The (message, recipient) pairs of `message_delay_s`. Each message has a total weight of 1."""
 
+    def __init__(self, outcomes: Sequence[MessageOutcome]) -> None:
+        def select_pairs(attribute: str, dtype: type) -> NDArray[Any]:
+            arrays = (attrgetter(attribute)(outcome)[outcome.is_eligible] for outcome in outcomes)
+            return np.concatenate([np.empty(0, dtype), *arrays])
 
-def collect_delays(outcomes: Sequence[MessageOutcome]) -> tuple[Samples, Integers]:
-    """Return the eligible pairs' delays, with weight 1 for each message, and their send times."""
-    delays_s = [outcome.delays_s[outcome.is_eligible] for outcome in outcomes]
-    counts = np.array([len(delays) for delays in delays_s], np.int64)
-    sent_us = np.array([outcome.message.sent_us for outcome in outcomes], np.int64)
-    return Samples(_concatenate(delays_s), 1 / counts.repeat(counts)), sent_us.repeat(counts)
+        counts = np.array([outcome.is_eligible.sum() for outcome in outcomes], np.int64)
+        self.sent_us = np.array([o.message.sent_us for o in outcomes], np.int64).repeat(counts)
+        self.senders = np.array([o.message.sender for o in outcomes], np.int64).repeat(counts)
+        self.readers = select_pairs("message.readers", np.int64)
+        self.is_delivered = select_pairs("is_delivered", bool)
+        delays_s, weights = select_pairs("delays_s", float), 1 / counts.repeat(counts)
+        self.delays = Samples(delays_s, weights)
+        self.late_share = compute_share(weights[delays_s > ON_TIME_S].sum(), weights.sum())
 
 
 def summarize_messages(outcomes: Sequence[MessageOutcome]) -> tuple[Figures, Figures]:
     """Return the figures, and the share of the candidates that each one's rule excludes."""
     timed = [outcome for outcome in outcomes if outcome.is_timed]
     completions_s: dict[str, list[float]] = {"direct": [], "channel": []}
-    delivered_count = 0
     for outcome in timed:
         message = outcome.message
         if outcome.is_eligible.any():
             audience = "channel" if message.recipient.startswith("#") else "direct"
             completions_s[audience].append(outcome.delays_s[outcome.is_eligible].max())
-            readers = message.readers[outcome.is_eligible].tolist()
-            delivered_count += len(message.delivered_us.keys() & readers)
-    delay_figures = collect_delays(timed)[0].summarize(DELAY_PERCENTILES)
-    eligible_count = delay_figures["sample_count"]
-    catch_up_delays_s = _concatenate([outcome.catch_up_delays_s for outcome in timed])
+    pairs = EligiblePairs(timed)
+    eligible_count = len(pairs.readers)
+    catch_up_delays_s = np.concatenate([[], *(outcome.catch_up_delays_s for outcome in timed)])
     pair_count = len(catch_up_delays_s)
     catch_up_delays_s = catch_up_delays_s[~np.isnan(catch_up_delays_s)]
     ack_delays_s = [outcome.ack_delay_s for outcome in timed if outcome.is_ack_eligible]
     figures = {
-        "message_delay_s": delay_figures,
+        "message_delay_s": pairs.delays.summarize(DELAY_PERCENTILES),
         "message_completion_s": {
             audience: Samples(np.array(delays_s)).summarize(DELAY_PERCENTILES)
             for audience, delays_s in completions_s.items()
         },
-        "message_delivery_ratio": delivered_count / eligible_count if eligible_count else 1.0,
+        "message_delivery_ratio": 1 - compute_share((~pairs.is_delivered).sum(), eligible_count),
+        "message_on_time_ratio": round(1 - pairs.late_share, 9),
         "catch_up_delay_s": Samples(catch_up_delays_s).summarize(DELAY_PERCENTILES),
         "gap_notice_count": sum(len(outcome.message.gap_noticed_us) for outcome in outcomes),
         "ack_delay_s": Samples(np.array(ack_delays_s)).summarize(("p50", "p99")),
