@@ -1,0 +1,141 @@
+"""Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellmesh.channel.propagation import Propagation
+from cellmesh.scenario.model import NodeKind, Scenario, to_microseconds
+
+MIN_SAMPLE_PERIOD_S = 60
+MAX_SAMPLE_COUNT = 91
+
+NodeSet = int  # Bit i stands for the node with index i.
+
+
+@dataclass(frozen=True, slots=True)
+class RadioCoverage:
+    """Each share is of the sampled times."""
+
+    name: str
+    no_repeater_share: float
+    one_repeater_share: float
+    disconnected_share: float  # Outside the largest component, even through other radios.
+    median_repeater_count: int
+    sole_repeater: str | None  # The repeater that is most often its only one.
+
+
+@dataclass(frozen=True, slots=True)
+class RepeaterCoverage:
+    """A radio is cut off if the repeater's loss parts it from the largest remaining group."""
+
+    name: str
+    mean_radio_count: float  # Radios with a link to it.
+    mean_sole_radio_count: float  # Radios with a link to no other repeater.
+    mean_cut_off_count: float
+    max_cut_off_count: int
+    cut_off_radios: tuple[str, ...]  # At any sampled time.
+    disconnected_share: float
+
+
+@dataclass(frozen=True, slots=True)
+class Coverage:
+    sample_count: int
+    radios: list[RadioCoverage]  # The least covered first.
+    repeaters: list[RepeaterCoverage]  # The one whose loss cuts off the most first.
+
+
+def _pack_nodes(is_member: NDArray[np.bool_]) -> NodeSet:
+    return int.from_bytes(np.packbits(is_member, bitorder="little").tobytes(), "little")
+
+
+def _unpack_nodes(nodes: NodeSet, node_count: int) -> NDArray[np.bool_]:
+    packed = np.frombuffer(nodes.to_bytes(node_count // 8 + 1, "little"), np.uint8)
+    return np.unpackbits(packed, count=node_count, bitorder="little").view(bool)
+
+
+def _iterate_components(neighbours: list[NodeSet], nodes: NodeSet) -> Iterator[NodeSet]:
+    """Yield the connected components of the subgraph of `nodes`."""
+    while nodes:
+        frontier = nodes & -nodes
+        unreached = nodes ^ frontier
+        while frontier and unreached:
+            node = frontier.bit_length() - 1
+            reached = neighbours[node] & unreached
+            unreached ^= reached
+            frontier ^= reached | 1 << node
+        yield nodes ^ unreached
+        nodes = unreached
+
+
+def _analyse_graph(
+    links: NDArray[np.bool_], is_repeater: NDArray[np.bool_]
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which nodes are disconnected, and by [repeater, node] which a loss cuts off."""
+    node_count = len(links)
+    neighbours = [_pack_nodes(row) for row in links]
+    radios = _pack_nodes(~is_repeater)
+
+    def compute_size(nodes: NodeSet) -> tuple[int, int]:
+        return (nodes & radios).bit_count(), nodes.bit_count()
+
+    components = list(_iterate_components(neighbours, (1 << node_count) - 1))
+    is_cut_off = np.zeros((is_repeater.sum(), node_count), bool)
+    for row, repeater in enumerate(np.flatnonzero(is_repeater).tolist()):
+        others = next(nodes for nodes in components if nodes >> repeater & 1) ^ 1 << repeater
+        largest = max(_iterate_components(neighbours, others), key=compute_size, default=0)
+        is_cut_off[row] = _unpack_nodes((others ^ largest) & radios, node_count)
+    return ~_unpack_nodes(max(components, key=compute_size), node_count), is_cut_off
+
+
+def list_sample_times_s(scenario: Scenario) -> list[float]:
+    """Return evenly spaced times from 0 to `duration_s`; only 0 if no node has a track."""
+    if not any(node.track for node in scenario.nodes):
+        return [0]
+    duration_s = scenario.settings.duration_s
+    count = min(MAX_SAMPLE_COUNT, int(duration_s // MIN_SAMPLE_PERIOD_S) + 2)
+    return [duration_s * index / (count - 1) for index in range(count)]
+
+
+def compute_coverage(scenario: Scenario) -> Coverage:
+    propagation = Propagation(scenario)
+    names = [node.name for node in scenario.nodes]
+    is_repeater = np.array([node.kind is NodeKind.REPEATER for node in scenario.nodes])
+    repeaters = np.flatnonzero(is_repeater)
+    samples = []
+    for time_s in list_sample_times_s(scenario):
+        links = propagation.compute_links(to_microseconds(time_s))
+        samples.append((links[repeaters] & ~is_repeater, *_analyse_graph(links, is_repeater)))
+    # The axes are [sample, repeater, node], or [sample, node].
+    is_served, is_disconnected, is_cut_off = map(np.array, zip(*samples, strict=True))
+    repeater_counts = is_served.sum(axis=1)
+    sole_shares = (is_served & (repeater_counts == 1)[:, None]).mean(axis=0)
+    cut_off_counts = is_cut_off.sum(axis=2)
+    radio_rows = [
+        RadioCoverage(
+            names[node],
+            float(np.mean(repeater_counts[:, node] == 0)),
+            float(np.mean(repeater_counts[:, node] == 1)),
+            float(is_disconnected[:, node].mean()),
+            int(np.median(repeater_counts[:, node])),
+            names[repeaters[sole_shares[:, node].argmax()]] if sole_shares[:, node].any() else None,
+        )
+        for node in np.flatnonzero(~is_repeater)
+    ]
+    repeater_rows = [
+        RepeaterCoverage(
+            names[node],
+            float(is_served[:, row].sum(axis=1).mean()),
+            float(sole_shares[row].sum()),
+            float(cut_off_counts[:, row].mean()),
+            int(cut_off_counts[:, row].max()),
+            tuple(names[radio] for radio in np.flatnonzero(is_cut_off[:, row].any(axis=0))),
+            float(is_disconnected[:, node].mean()),
+        )
+        for row, node in enumerate(repeaters)
+    ]
+    radio_rows.sort(key=lambda r: (-r.no_repeater_share, -r.one_repeater_share, r.name))
+    repeater_rows.sort(key=lambda r: (-r.mean_cut_off_count, -r.mean_sole_radio_count, r.name))
+    return Coverage(len(samples), radio_rows, repeater_rows)

@@ -1,0 +1,50 @@
+"""The options with which commands edit a scenario before they use it."""
+
+from dataclasses import replace
+from typing import TYPE_CHECKING
+
+import click
+
+from cellmesh.errors import InputError
+
+if TYPE_CHECKING:
+    from cellmesh.scenario.model import Scenario
+
+seed_option = click.option(
+    "--seed", type=click.IntRange(min=0), help="Replace the scenario's seed."
+)
+without_option = click.option(
+    "--without", "name_lists", multiple=True, metavar="NAME[,NAME]", help="Remove these nodes."
+)
+
+
+def load_edited_scenario(
+    source: str | None,
+    seed: int | None,
+    name_lists: tuple[str, ...],
+    duration_s: float | None = None,
+) -> "Scenario":
+    from cellmesh.scenario.editing import remove_nodes, truncate_scenario
+    from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
+    from cellmesh.scenario.loading import load_scenario
+
+    scenario = load_scenario(source)
+    if seed is not None:
+        if seed > MAX_SEED:
+            raise InputError(f"--seed {seed} exceeds {MAX_SEED}")
+        scenario = scenario.replace_seed(seed)
+    if name_lists:
+        names = [
+            name.strip()
+            for text in name_lists
+            for name in ([text] if text in scenario.node_index_by_name else text.split(","))
+        ]
+        scenario = remove_nodes(scenario, names)
+    if duration_s is not None:
+        if not 0 < duration_s <= MAX_DURATION_S:
+            raise InputError(f"--duration {duration_s:g} is outside 0 to {MAX_DURATION_S} s")
+        if scenario.settings.warmup_s >= duration_s:
+            settings = replace(scenario.settings, warmup_s=duration_s / 2)
+            scenario = replace(scenario, settings=settings)
+        scenario = truncate_scenario(scenario, duration_s)
+    return scenario
