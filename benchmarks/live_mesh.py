@@ -77,7 +77,7 @@ def print_duration(name: str, run: Callable[[], object], repeat_count: int) -> N
 def measure_calls(directory: Path) -> None:
     """Time calls on the mesh's last running node. This writes to the node and restarts it."""
     names = [node.name for node in MeshClient(directory).get_status().nodes if node.pid]
-    name, recipient = names[-1], names[-2]
+    name, recipient = names[-1], names[0]
     numbers = iter(range(10**9))
     print(f"{len(names)} nodes{'median ms':>29} {'max ms':>9}")
     with NodeClient(directory, name) as client:
