@@ -35,3 +35,7 @@ $(VENV)/dev-installed: pyproject.toml | $(BIN)/python
 text-model: $(VENV)/runtime-installed
 	$(BIN)/pip install -q --no-deps chatterbot-corpus==1.3.3 Django==5.2.20 PyYAML
 	$(BIN)/python -m tools.text_model.train
+
+.PHONY: soak
+soak: $(VENV)/runtime-installed
+	$(BIN)/cellmesh soak --seeds 10000

@@ -1,0 +1,134 @@
+"""`cellmesh soak`: the seeded fault search."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.limits import MAX_SEED
+
+if TYPE_CHECKING:
+    from cellmesh.soak.search import CaseOutcome
+
+DEFAULT_SEED_COUNT = 200
+FAILURE_EXIT_STATUS = 1
+
+
+def parse_fault_numbers(text: str, fault_count: int) -> tuple[int, ...]:
+    fields = [] if text == "none" else text.split(",")
+    valid_fields = [str(number) for number in range(1, fault_count + 1)]
+    if not set(fields) <= set(valid_fields):
+        raise InputError(f"--faults {text!r} is not 'none' or a list of 1 to {fault_count}")
+    return tuple(map(int, fields))
+
+
+def format_failure(outcome: "CaseOutcome") -> str:
+    lines = [f"FAILED seed {outcome.key.seed} ({outcome.description})"]
+    for kind, count in Counter(finding.kind for finding in outcome.findings).items():
+        first = next(finding for finding in outcome.findings if finding.kind == kind)
+        lines.append(f"  {count} x {kind}: {first.description}")
+    return "\n".join([*lines, f"  replay: {outcome.key.format_replay_command()}"])
+
+
+def report_outcomes(
+    outcomes: Iterable["CaseOutcome"], seed_count: int, max_failure_count: int
+) -> int:
+    """Print each failure and a summary, and return the number of failed seeds."""
+    from rich.console import Console
+    from rich.progress import track
+
+    console = Console(stderr=True)
+    run_count = failure_count = 0
+    cpu_time_s = 0.0
+    kind_counts: Counter[str] = Counter()
+    for outcome in track(
+        outcomes,
+        "Seeds",
+        seed_count,
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
+    ):
+        run_count += 1
+        cpu_time_s += outcome.cpu_time_s
+        if outcome.findings:
+            click.echo(format_failure(outcome))
+            kind_counts.update({finding.kind for finding in outcome.findings})
+            failure_count += 1
+            if failure_count == max_failure_count:
+                break
+    for kind, count in kind_counts.most_common():
+        click.echo(f"{kind}: {count} of {run_count} seeds")
+    click.echo(f"Seeds run: {run_count}, failed: {failure_count}, CPU time: {cpu_time_s:.0f} s")
+    return failure_count
+
+
+@click.command()
+@click.option("--seed", type=click.IntRange(0, MAX_SEED // 2), help="The first seed.  [default: 1]")
+@click.option(
+    "--seeds",
+    "seed_count",
+    type=click.IntRange(1, MAX_SEED // 2),
+    help=f"How many seeds to run.  [default: {DEFAULT_SEED_COUNT}, or 1 with --seed]",
+)
+@click.option("--protocol", help="[default: cells for even seeds, cells-contention for odd ones]")
+@click.option("--jobs", "job_count", type=click.IntRange(1), help="[default: all cores]")
+@click.option(
+    "--max-failures",
+    "max_failure_count",
+    type=click.IntRange(0),
+    default=20,
+    show_default=True,
+    help="Stop after this many failed seeds; 0 for no limit.",
+)
+@click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")
+@click.option("--faults", metavar="N,N|none", help="For one seed: apply only these faults.")
+@click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(path_type=Path),
+    help="For one seed: keep its history and the log of its faults here.",
+)
+def soak_command(
+    seed: int | None,
+    seed_count: int | None,
+    protocol: str | None,
+    job_count: int | None,
+    max_failure_count: int,
+    should_reduce: bool,
+    faults: str | None,
+    output_directory: Path | None,
+) -> None:
+    """Search for broken promises on random small meshes under random faults.
+
+    The exit status is 1 if a seed fails.
+    """
+    from cellmesh.node.protocols import get_protocol_entry
+    from cellmesh.simulation.runner import count_usable_cores
+    from cellmesh.soak.search import CaseKey, evaluate_case, search_cases
+
+    if protocol is not None:
+        get_protocol_entry(protocol)
+    seed_count = seed_count or (DEFAULT_SEED_COUNT if seed is None else 1)
+    first_seed = 1 if seed is None else seed
+    if seed_count > 1 and (faults is not None or output_directory is not None):
+        raise InputError("--faults and --output need a single --seed")
+    fault_numbers = None
+    if faults is not None:
+        fault_numbers = parse_fault_numbers(faults, len(CaseKey(first_seed).create_case().faults))
+    keys = (CaseKey(first_seed + offset, protocol, fault_numbers) for offset in range(seed_count))
+    job_count = min(job_count or count_usable_cores(), seed_count)
+    if output_directory is not None and not should_reduce:
+        outcomes = (evaluate_case(key, output_directory) for key in keys)
+    elif output_directory is not None:
+        outcomes = (evaluate_case(o.key, output_directory) for o in search_cases(keys, 1, True))
+    else:
+        outcomes = search_cases(keys, job_count, should_reduce)
+    with contextlib.closing(outcomes):
+        failure_count = report_outcomes(outcomes, seed_count, max_failure_count)
+    if failure_count:
+        raise SystemExit(FAILURE_EXIT_STATUS)

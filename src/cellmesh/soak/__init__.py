@@ -1,0 +1,1 @@
+"""The seeded fault search: random small meshes under random faults, checked in process."""

@@ -1,0 +1,96 @@
+"""Runs one case and judges it."""
+
+import heapq
+import traceback
+from collections.abc import Iterator
+from pathlib import Path
+
+from cellmesh.analysis.checker import CheckResult
+from cellmesh.analysis.history.reading import History
+from cellmesh.protocol.interface import NodeFactory
+from cellmesh.scenario.model import Action, to_microseconds
+from cellmesh.simulation.provisioning import create_rng
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.case import FAULT_SCRIPTS, SoakCase
+from cellmesh.soak.context import FaultContext
+from cellmesh.soak.findings import Finding
+from cellmesh.soak.injection_check import check_injected_frames
+
+MAX_CONVERGENCE_S = 120  # Promise 5.
+LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
+TRACE_FILE_NAME = "faults.log"
+ERROR_FILE_NAME = "error.log"
+
+
+def play_faults(case: SoakCase, context: FaultContext) -> None:
+    """Interleave the scripts in time order. Those unfinished at `fault_end_s` are abandoned."""
+    simulation = context.simulation
+    scripts = {
+        fault: FAULT_SCRIPTS[fault.name](context, create_rng(case.seed, "fault", fault.number))
+        for fault in case.faults
+    }
+    steps = sorted((to_microseconds(fault.start_s), fault) for fault in case.faults)
+    end_us = to_microseconds(case.fault_end_s)
+    while steps and steps[0][0] < end_us:
+        time_us, fault = heapq.heappop(steps)
+        simulation.advance_to(time_us)
+        context.step_label = f"{fault.number}:{fault.name}"
+        delay_s = next(scripts[fault], None)
+        if delay_s is not None:
+            heapq.heappush(steps, (simulation.now_us + to_microseconds(max(0, delay_s)), fault))
+    simulation.advance_to(end_us)
+
+
+def play_recovery(case: SoakCase, context: FaultContext) -> None:
+    context.step_label = "recovery"
+    context.end_faults()
+    if case.is_recovery_quiet:
+        context.apply_action(Action.QUIET)
+    if case.late_partition:
+        context.simulation.advance(LATE_PARTITION_DELAY_S)
+        context.apply_action(Action.PARTITION, *case.late_partition)
+        context.simulation.advance_to(to_microseconds(case.scenario.settings.duration_s))
+        context.apply_action(Action.HEAL)
+
+
+def check_convergence(result: CheckResult) -> Iterator[Finding]:
+    """Judge the final quiet only. Earlier quiet periods overlap faults."""
+    period = result.summary["quiet_periods"][-1]
+    convergence_s = period["convergence_s"]
+    if convergence_s is not None and convergence_s <= MAX_CONVERGENCE_S:
+        return
+    lag = next(lag for lag in result.lags if lag.period_start_s == period["start_s"])
+    yield Finding("no_convergence" if convergence_s is None else "slow_convergence", str(lag))
+
+
+def describe_exception(error: BaseException) -> Finding:
+    while error.__cause__ is not None:
+        error = error.__cause__
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    return Finding(
+        f"{type(error).__name__} in {frame.name}",
+        f"{Path(frame.filename).name}:{frame.lineno}: {error}",
+    )
+
+
+def run_case(
+    case: SoakCase, output_directory: Path, node_factory: NodeFactory | None = None
+) -> list[Finding]:
+    """Return the failed checks. The history and the trace of faults stay in `output_directory`."""
+    simulation = Simulation(RunSetup(case.scenario, case.protocol), output_directory, node_factory)
+    context = FaultContext(simulation, case.fault_end_s)
+    findings = context.findings
+    try:
+        play_faults(case, context)
+        play_recovery(case, context)
+        result = simulation.finish()
+        findings += (Finding(violation.kind, str(violation)) for violation in result.violations)
+        if context.has_injected_frames:
+            findings += check_injected_frames(History(output_directory))
+        findings += check_convergence(result)
+    except Exception as error:
+        findings.append(describe_exception(error))
+        (output_directory / ERROR_FILE_NAME).write_text(traceback.format_exc(), encoding="utf-8")
+    (output_directory / TRACE_FILE_NAME).write_text("\n".join(context.trace) + "\n", "utf-8")
+    return findings

@@ -1,0 +1,69 @@
+"""Forged, altered, truncated and replayed frames, given to one simulated node at a time."""
+
+import random
+
+from cellmesh.soak.context import FaultContext, Script, draw_log_uniform
+from cellmesh.soak.findings import Finding
+
+MAX_PAYLOAD_SIZE_BYTES = 255
+
+
+def corrupt_payload(rng: random.Random, payload: bytes, other_payload: bytes) -> bytes:
+    index = rng.randrange(len(payload))
+    flipped = bytes([payload[index] ^ 1 << rng.randrange(8)])
+    candidates = (
+        rng.randbytes(rng.randint(1, MAX_PAYLOAD_SIZE_BYTES)),
+        payload[:index] + rng.randbytes(len(payload) - index),
+        payload[:index] + flipped + payload[index + 1 :],
+        payload[: max(1, index)],
+        payload + rng.randbytes(rng.randint(1, 8)),
+        payload[:index] + other_payload[index:],
+    )
+    return rng.choice(candidates)[:MAX_PAYLOAD_SIZE_BYTES]
+
+
+def inject_corrupt_frames(context: FaultContext, rng: random.Random) -> Script:
+    """Require that each frame leaves the receiver's copies and ages unchanged."""
+    simulation = context.simulation
+    for _ in range(rng.randint(5, 40)):
+        yield draw_log_uniform(rng, 0.01, 20)
+        receiver = context.draw_node(rng)
+        if not context.frames or not context.is_running(receiver):
+            continue
+        payloads = [frame.payload for frame in rng.choices(context.frames[-20:], k=2)]
+        payload = corrupt_payload(rng, *payloads)
+        if payload in payloads:
+            continue
+        owners = simulation.list_owners(receiver)
+        context.inject_frame(receiver, payload, f"corrupt frame {payload.hex()}")
+        if simulation.list_owners(receiver) != owners:
+            context.findings.append(Finding("corrupt_frame_effect", context.trace[-1]))
+
+
+def replay_frames(context: FaultContext, rng: random.Random) -> Script:
+    """Replay to a node frames that it received, or that precede one of the same sender that it did.
+
+    Only receptions since the node's last boot count.
+    """
+    for _ in range(rng.randint(5, 40)):
+        yield draw_log_uniform(rng, 0.01, 60)
+        receiver = context.draw_node(rng)
+        boot_us = context.simulation.get_host(receiver).clock.boot_us
+        received = [
+            frame
+            for frame in context.frames[-1000:]
+            if frame.start_us > boot_us and receiver in frame.receivers
+        ]
+        if not received or not context.is_running(receiver):
+            continue
+        frame = latest = rng.choice(received)
+        if rng.random() < 0.5:
+            frame = rng.choice(
+                [
+                    earlier
+                    for earlier in context.frames
+                    if earlier.sender == latest.sender and earlier.frame_id <= latest.frame_id
+                ]
+            )
+        description = f"replay of frame_id={frame.frame_id} from sender={frame.sender}"
+        context.inject_frame(receiver, frame.payload, description)

@@ -1,0 +1,108 @@
+"""The search itself, on the flooding baseline: it has no authentication and no repair."""
+
+import json
+import shlex
+
+from click.testing import CliRunner
+
+from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.history.schema import EventType
+from cellmesh.cli.main import main
+from cellmesh.node.protocols import get_node_factory
+from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
+from cellmesh.scenario.model import Action
+from cellmesh.soak import search
+from cellmesh.soak.case import FAULT_SCRIPTS, PROTOCOLS, Fault, SoakCase, create_case
+from cellmesh.soak.execution import run_case
+from cellmesh.soak.findings import Finding
+
+
+def create_flood_case(*fault_names):
+    parameters = GeneratorSettings(4, messages_per_hour=200, warmup_s=0, duration_s=1500)
+    faults = tuple(Fault(n, name, 60 + 10 * n) for n, name in enumerate(fault_names, 1))
+    return SoakCase(1, "flood", "tiny", generate_scenario(parameters), faults, False, ())
+
+
+def find_kinds(case, output_directory, node_factory=None):
+    return {finding.kind for finding in run_case(case, output_directory, node_factory)}
+
+
+def test_seeds_cover_every_fault_protocol_shape_and_size():
+    cases = [create_case(seed) for seed in range(1, 121)]
+    assert {fault.name for case in cases for fault in case.faults} == set(FAULT_SCRIPTS)
+    assert {case.protocol for case in cases} == set(PROTOCOLS)
+    assert {case.size_class for case in cases} == {"tiny", "medium", "long"}
+    assert len({case.scenario.name.rpartition("-")[0] for case in cases}) == 4
+    assert create_case(1) == cases[0]
+
+
+def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
+    names = [name for name in FAULT_SCRIPTS if "frames" not in name and name != "destroy_node"]
+    run_case(create_flood_case(*names, "shut_down_node", "pause_node"), tmp_path)
+    trace = (tmp_path / "faults.log").read_text(encoding="utf-8")
+    expected_steps = {*Action, "block link", "disk full", "crash at disk"} - {Action.STATUS}
+    assert [step for step in expected_steps if f"] {step}" not in trace] == []
+    assert "] StatusWrite" in trace
+    lifecycle = (EventType.BOOT, EventType.RESUME, EventType.CRASH, EventType.STOP, EventType.PAUSE)
+    last_types = {event.node: event.type for event in History(tmp_path).iterate_events(*lifecycle)}
+    assert set(last_types.values()) <= {EventType.BOOT, EventType.RESUME}
+
+
+def test_accepted_corrupt_frames_are_found(tmp_path):
+    class AcceptAllNode:
+        def __init__(self, context):
+            self._node = get_node_factory("flood")(context)
+
+        def __getattr__(self, name):
+            return getattr(self._node, name)
+
+        def receive_frame(self, arrival_us, payload, rssi_dbm):
+            return True
+
+    case = create_flood_case("inject_corrupt_frames")
+    assert "corrupt_frame_accepted" in find_kinds(case, tmp_path, AcceptAllNode)
+
+
+def test_accepted_replays_and_missing_repair_are_found(tmp_path):
+    kinds = find_kinds(create_flood_case("replay_frames", "wipe_disk"), tmp_path)
+    assert {"replay_accepted", "no_convergence"} <= kinds
+
+
+def test_exception_in_a_node_is_a_finding(tmp_path):
+    def create_node(context):
+        if context.stored_records:
+            raise KeyError("epoch")
+        return get_node_factory("flood")(context)
+
+    kinds = find_kinds(create_flood_case("crash_node"), tmp_path, create_node)
+    assert kinds == {"KeyError in create_node"}
+    assert "KeyError: 'epoch'" in (tmp_path / "error.log").read_text(encoding="utf-8")
+
+
+def test_reduction_keeps_only_the_faults_that_the_failure_needs(monkeypatch):
+    def fail_with_two_faults(case, output_directory):
+        return [Finding("kind", "")] if {2, 5} <= {fault.number for fault in case.faults} else []
+
+    monkeypatch.setattr(search, "create_case", lambda seed: create_flood_case(*FAULT_SCRIPTS))
+    monkeypatch.setattr(search, "run_case", fail_with_two_faults)
+    (outcome,) = search.search_cases([search.CaseKey(7)], job_count=1, should_reduce=True)
+    assert outcome.key.format_replay_command() == "cellmesh soak --seed 7 --faults 2,5"
+
+
+def test_printed_replay_command_reproduces_the_failure(tmp_path):
+    result = CliRunner().invoke(main, shlex.split("soak --seeds 2 --jobs 2 --protocol flood"))
+    assert result.exit_code == 1
+    assert "Seeds run: 2, failed: 2" in result.output
+    failure, _, remainder = result.output.partition("replay: cellmesh ")
+    hashes = set()
+    for name in ("first", "second"):
+        arguments = [*shlex.split(remainder.splitlines()[0]), "--output", str(tmp_path / name)]
+        assert CliRunner().invoke(main, arguments).output.startswith(failure)
+        hashes.add(json.loads((tmp_path / name / "summary.json").read_text())["history_sha256"])
+    assert len(hashes) == 1
+
+
+def test_invalid_fault_list_is_refused():
+    result = CliRunner().invoke(main, ["soak", "--seed", "1", "--faults", "1,99"])
+    assert result.exit_code == 2
+    assert "--faults '1,99'" in result.output
