@@ -4,12 +4,12 @@ import contextlib
 import signal
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
+from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, PROTOCOLS, parse_options
 
@@ -31,16 +31,14 @@ INTERRUPTED_EXIT_STATUS = 130
     help="A new or empty directory.  [default: a new one under out/]",
 )
 @click.option("--in-process", is_flag=True, help="Run the nodes as objects, on one core.")
-@click.option("--seed", type=click.IntRange(min=0), help="Replace the scenario's seed.")
+@seed_option
 @click.option(
     "--protocol", type=click.Choice(list(PROTOCOLS)), default=DEFAULT_PROTOCOL, show_default=True
 )
 @click.option(
     "--option", "assignments", multiple=True, metavar="KEY=VALUE", help="Set a protocol option."
 )
-@click.option(
-    "--without", "name_lists", multiple=True, metavar="NAME[,NAME]", help="Remove these nodes."
-)
+@without_option
 @click.option(
     "--duration",
     "duration_s",
@@ -98,7 +96,7 @@ def run_command(
         raise InputError("--listen and --hosts must be given together")
     if in_process and host_count:
         raise InputError("--in-process cannot be combined with --hosts")
-    scenario = _load_edited_scenario(scenario_source, seed, name_lists, duration_s)
+    scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
     setup = RunSetup(scenario, protocol, parse_options(assignments))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
@@ -130,35 +128,6 @@ def run_command(
     print_result(result)
     click.echo(f"Summary and history: {output_directory}")
     context.exit(result.exit_status)
-
-
-def _load_edited_scenario(
-    source: str | None, seed: int | None, name_lists: tuple[str, ...], duration_s: float | None
-) -> "Scenario":
-    from cellmesh.scenario.editing import remove_nodes, truncate_scenario
-    from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
-    from cellmesh.scenario.loading import load_scenario
-
-    scenario = load_scenario(source)
-    if seed is not None:
-        if seed > MAX_SEED:
-            raise InputError(f"--seed {seed} exceeds {MAX_SEED}")
-        scenario = scenario.replace_seed(seed)
-    if name_lists:
-        names = [
-            name.strip()
-            for text in name_lists
-            for name in ([text] if text in scenario.node_index_by_name else text.split(","))
-        ]
-        scenario = remove_nodes(scenario, names)
-    if duration_s is not None:
-        if not 0 < duration_s <= MAX_DURATION_S:
-            raise InputError(f"--duration {duration_s:g} is outside 0 to {MAX_DURATION_S} s")
-        if scenario.settings.warmup_s >= duration_s:
-            settings = replace(scenario.settings, warmup_s=duration_s / 2)
-            scenario = replace(scenario, settings=settings)
-        scenario = truncate_scenario(scenario, duration_s)
-    return scenario
 
 
 @contextlib.contextmanager

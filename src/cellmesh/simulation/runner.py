@@ -122,6 +122,7 @@ def write_history(
     recorder.flush()
     finalize_history(
         output_directory,
+        scenario_name=setup.scenario.name,
         protocol=setup.protocol,
         end_us=end_us,
         node_process_count=node_process_count,
