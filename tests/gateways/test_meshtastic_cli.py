@@ -37,7 +37,9 @@ def test_settings_are_written_and_listed(mesh, gateway):
     arguments = ("--set-owner", "Ana Núñez", "--setlat", "39.375", "--setlon", "-121.025")
     run_meshtastic_cli(gateway, *arguments)
     with mesh.connect("ana") as node:
-        wait_until(lambda: node.get_node("ana").display_name.value == "Ana Núñez")
+        wait_until(
+            lambda: (cell := node.get_node("ana").display_name) and cell.value == "Ana Núñez"
+        )
         position = node.get_node("ana").position.value
         assert (position.latitude, position.longitude) == pytest.approx(
             (39.375, -121.025), abs=2e-4

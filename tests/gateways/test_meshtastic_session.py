@@ -11,6 +11,7 @@ from meshtastic.protobuf.portnums_pb2 import PortNum
 
 from cellmesh.client.model import Telemetry
 from cellmesh.gateways.follower import locate_node
+from cellmesh.gateways.meshtastic import session
 from cellmesh.gateways.meshtastic.framing import encode_frame, read_payloads
 from cellmesh.gateways.meshtastic.server import MeshtasticServer
 from tests.support.live_mesh import TIMEOUT_S, wait_until
@@ -168,10 +169,39 @@ def test_invalid_packet_is_refused(client, stub_node, packet, expected_error, ex
     assert stub_node.sent_messages == []
 
 
-def test_only_new_inbox_entries_are_forwarded(connect_client, stub_node):
-    stub_node.deliver_message(1, "#all", "earlier")
+def read_first_text_and_disconnect(client):
+    client.read_handshake()
+    packet = client.read_packet(PortNum.TEXT_MESSAGE_APP)
+    client.socket.shutdown(socket.SHUT_WR)
+    list(client.messages)  # Ends when the gateway has closed the session.
+    return packet
+
+
+def test_backlog_is_forwarded_until_long_connection_reads_it(stub_node, request, monkeypatch):
+    stub_node.deliver_message(1, "#all", "before the gateway started")
+    connect_client = request.getfixturevalue("connect_client")
+    stub_node.deliver_message(1, "#all", "while no client was connected")
+    monkeypatch.setattr(session, "MIN_READER_DURATION_S", TIMEOUT_S)
+    packet = read_first_text_and_disconnect(connect_client())
+    assert packet.decoded.payload == b"while no client was connected"
+
+    monkeypatch.setattr(session, "MIN_READER_DURATION_S", 0)
+    waiting_client = connect_client()
+    waiting_client.send_packet(b"never acknowledged")
+    assert read_first_text_and_disconnect(waiting_client) == packet
+
     client = connect_client()
     client.read_handshake()
+    assert client.read_packet(PortNum.TEXT_MESSAGE_APP) == packet
+    stub_node.set_view(create_view(1, "ana", sequence=2))
+    client.read_packet(PortNum.POSITION_APP)  # Handled after the entry is marked as read.
+    client.socket.shutdown(socket.SHUT_WR)
+    list(client.messages)
+    stub_node.deliver_message(1, "#all", "later")
+    assert read_first_text_and_disconnect(connect_client()).decoded.payload == b"later"
+
+
+def test_inbox_entries_are_forwarded(client, stub_node):
     stub_node.deliver_message(1, "#command", "to the channel")
     stub_node.deliver_message(2, "base", "to the node")
     stub_node.deliver_gap(2, 4, 9)

@@ -1,6 +1,5 @@
 """The coordinator's page in a real browser."""
 
-import contextlib
 import functools
 import http.server
 import json
@@ -10,22 +9,11 @@ import threading
 from playwright.sync_api import expect
 
 from cellmesh.client.model import Telemetry
-from tests.support.browser import open_page
-from tests.support.gateways import run_gateway
+from tests.support.gateways import open_node_page, run_gateway
 from tests.support.live_mesh import LiveMesh
 from tests.support.stub_node import StubNode, create_view, remove_cells
 
 MARKUP = '<img src=x onerror="alert(1)"><b>bold</b>'
-
-
-@contextlib.contextmanager
-def open_node_page(browser, data_directory, node_name, *options):
-    with (
-        run_gateway("web", data_directory, node_name.upper(), *options) as gateway,
-        open_page(browser, gateway.address) as page,
-    ):
-        expect(page.locator("#node-name")).to_have_text(node_name)
-        yield page
 
 
 def send_message(page, recipient, text):
@@ -68,7 +56,7 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
 def test_messages_show_their_state_and_stay_text(browser, stub_node):
     stub_node.set_view(create_view(1, "ana", display_name=MARKUP, status=MARKUP))
     token_options = ("--token", "a secret of 20 chars")
-    with open_node_page(browser, stub_node.data_directory, "base", *token_options) as page:
+    with open_node_page(browser, stub_node.data_directory, "BASE", *token_options) as page:
         assert "token" not in page.url
         stub_node.deliver_message(1, "#command", MARKUP)
         stub_node.deliver_gap(2, 3, 3)

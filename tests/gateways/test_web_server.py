@@ -158,18 +158,19 @@ def test_exports_are_readable_and_keep_text(stub_node):
 
 def test_log_keeps_last_position_and_converts_ages(tmp_path):
     path = tmp_path / "page.sqlite"
-    view = create_view(0, "ana", fix_age_s=1200, last_heard_s=None)
+    view = create_view(0, "ana", fix_age_s=1200, last_heard_s=None, status="resting")
     start_time = time.time()
     SightingLog(path).record_views([view], speed=10)
     SightingLog(path).record_views([remove_cells(view, "gone", 900)], speed=10)
     log = SightingLog(path)
     sighting = log.sightings[0]
     assert (sighting.state, sighting.latitude, sighting.longitude) == ("gone", 39.4, -121.0)
+    assert sighting.status == "resting"
     assert start_time - 120 <= sighting.fix_at <= time.time() - 120
     assert start_time - 90 <= sighting.heard_at <= time.time() - 90
 
     log.record_views([create_view(0, "ana", fix_age_s=None)], speed=10)
-    assert log.sightings[0].fix_at == sighting.fix_at
+    assert (log.sightings[0].fix_at, log.sightings[0].status) == (sighting.fix_at, None)
     log.record_views([create_view(0, "ana", position=(1, 2), fix_age_s=None)], speed=10)
     assert log.sightings[0].fix_at is None
     log.record_views([], speed=10)

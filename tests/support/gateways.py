@@ -11,6 +11,10 @@ import threading
 from dataclasses import dataclass
 from pathlib import Path
 
+from playwright.sync_api import expect
+
+from tests.support.browser import open_page
+
 CLIENT_TIMEOUT_S = 180
 
 
@@ -42,6 +46,16 @@ def run_gateway(kind, data_directory, node_name, *options):
             process.send_signal(signal.SIGTERM)
         assert process.wait(CLIENT_TIMEOUT_S) == 0, log_path.read_text()
         assert "Traceback" not in log_path.read_text(), log_path.read_text()
+
+
+@contextlib.contextmanager
+def open_node_page(browser, data_directory, node_name, *options):
+    with (
+        run_gateway("web", data_directory, node_name, *options) as gateway,
+        open_page(browser, gateway.address) as page,
+    ):
+        expect(page.locator("#node-name")).to_have_text(node_name.lower())
+        yield page
 
 
 @contextlib.contextmanager

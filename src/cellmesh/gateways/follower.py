@@ -6,6 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from cellmesh.client import NodeClient
 from cellmesh.client.directory import DataDirectory
@@ -35,6 +36,11 @@ def locate_node(data_directory: Path, node_name: str) -> NodeLocator:
     return NodeLocator(data_directory, manifest.node_names[address], address)
 
 
+class InboxPosition(NamedTuple):
+    inbox_id: str
+    cursor: int
+
+
 class NodeFollower(ABC):
     """Calls its `handle_*` methods from one thread, between `start` and `stop`.
 
@@ -45,15 +51,11 @@ class NodeFollower(ABC):
     def __init__(self, locator: NodeLocator, topics: tuple[Topic, ...]) -> None:
         self.locator = locator
         self._topics = topics
-        self._inbox_id: str | None = None
-        self._inbox_cursor = 0
+        self.inbox_position = InboxPosition("", 0)  # Of the last handled entry.
         self._stop_event = threading.Event()
         self._thread = threading.Thread(target=self._follow_node, daemon=True)
 
-    def start(self, after: NodeInfo | None = None) -> None:
-        """Follow the inbox from its end in `after`, or from its first entry."""
-        if after is not None:
-            self._inbox_id, self._inbox_cursor = after.inbox_id, after.inbox_cursor
+    def start(self) -> None:
         self._thread.start()
 
     def stop(self) -> None:
@@ -70,7 +72,8 @@ class NodeFollower(ABC):
     @abstractmethod
     def handle_change(self, node: NodeClient, change: Change) -> None: ...
 
-    def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
+    @abstractmethod
+    def handle_timer(self, node: NodeClient) -> None:
         """Called every `TIMER_INTERVAL_S` while connected."""
 
     def handle_disconnection(self, error: Exception) -> None:  # noqa: B027
@@ -90,18 +93,21 @@ class NodeFollower(ABC):
 
     def _follow_connection(self, node: NodeClient) -> None:
         info = node.get_info()
-        if info.inbox_id != self._inbox_id:
-            self._inbox_id, self._inbox_cursor = info.inbox_id, 0
-        self._inbox_cursor = min(self._inbox_cursor, info.inbox_cursor)  # After a disk restore.
-        with node.subscribe(self._topics, self._inbox_cursor) as subscription:
+        inbox_id, cursor = self.inbox_position
+        # A wiped disk has a new inbox, and a restored disk has a shorter one.
+        cursor = min(cursor, info.inbox_cursor) if inbox_id == info.inbox_id else 0
+        self.inbox_position = InboxPosition(info.inbox_id, cursor)
+        with node.subscribe(self._topics, cursor) as subscription:
             self.handle_connection(node, info)
             deadline_s = time.monotonic() + TIMER_INTERVAL_S
-            while not self._stop_event.is_set():
+            while True:
                 change = subscription.read_change(max(0.0, deadline_s - time.monotonic()))
+                if self._stop_event.is_set():
+                    return
                 if change is not None:
                     self.handle_change(node, change)
                     if isinstance(change, InboxMessage | InboxGap):
-                        self._inbox_cursor = change.cursor
+                        self.inbox_position = InboxPosition(info.inbox_id, change.cursor)
                 if time.monotonic() >= deadline_s:
                     self.handle_timer(node)
                     deadline_s = time.monotonic() + TIMER_INTERVAL_S

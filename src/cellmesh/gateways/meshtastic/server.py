@@ -6,10 +6,11 @@ import socketserver
 
 from google.protobuf.message import DecodeError
 
+from cellmesh.client import UnavailableError
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.meshtastic.framing import FramingError, encode_frame, read_payloads
-from cellmesh.gateways.meshtastic.session import Session
+from cellmesh.gateways.meshtastic.session import Backlog, Session
 
 # The Meshtastic protocol cannot carry a token, so no other address is offered.
 LISTEN_ADDRESS = "127.0.0.1"
@@ -24,6 +25,9 @@ class MeshtasticServer(socketserver.ThreadingTCPServer):
 
     def __init__(self, locator: NodeLocator, port: int) -> None:
         self.locator = locator
+        self.backlog = Backlog()
+        with contextlib.suppress(UnavailableError), locator.connect() as node:
+            self.backlog.initialize_position(node.get_info())
         try:
             super().__init__((LISTEN_ADDRESS, port), ConnectionHandler)
         except OSError as error:
@@ -37,7 +41,9 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         # If the node is down during the handshake, closing makes the official client retry.
         try:
-            self._run_session(Session(self.server.locator, self._send_payloads))
+            self._run_session(
+                Session(self.server.locator, self.server.backlog, self._send_payloads)
+            )
         except (InputError, FramingError) as error:
             logger.warning("Closed a connection: %s", error)
         except ConnectionError:

@@ -1,7 +1,9 @@
 """The state of one client connection."""
 
 import logging
+import math
 import threading
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -10,7 +12,7 @@ import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.model import CellWrite, Change, NodeInfo, NodeView, SentMessage
-from cellmesh.gateways.follower import NodeFollower, NodeLocator
+from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
 from cellmesh.gateways.meshtastic.commands import PacketRefusedError, Write, execute_packet
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
@@ -18,6 +20,10 @@ from cellmesh.gateways.meshtastic.schema import (
     decode_message,
 )
 from cellmesh.gateways.meshtastic.translation import Translator
+
+# The backlog advances only for a client that stays this long after its handshake and its last
+# acknowledgement, because `meshtastic --info` and `--sendtext --ack` print no received messages.
+MIN_READER_DURATION_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -29,11 +35,27 @@ class UnacknowledgedPacket:
     write: Write
 
 
+@dataclass(slots=True)
+class Backlog:
+    """The inbox entries after `position`, which no client has read. Sessions share one."""
+
+    position: InboxPosition | None = None  # None until the gateway first reaches its node.
+
+    def initialize_position(self, info: NodeInfo) -> InboxPosition:
+        if self.position is None:
+            self.position = InboxPosition(info.inbox_id, info.inbox_cursor)
+        return self.position
+
+
 class Session(NodeFollower):
     """The server's thread calls `handle_payload`. The follower starts at the first handshake."""
 
-    def __init__(self, locator: NodeLocator, send_payloads: Callable[[list[bytes]], None]) -> None:
+    def __init__(
+        self, locator: NodeLocator, backlog: Backlog, send_payloads: Callable[[list[bytes]], None]
+    ) -> None:
         super().__init__(locator, ("nodes", "inbox", "writes"))
+        self._backlog = backlog
+        self._reader_deadline_s = math.inf
         self._send_payloads = send_payloads
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
         with locator.connect() as node:
@@ -72,15 +94,29 @@ class Session(NodeFollower):
                     payloads.append(self._translator.encode_node_info(sender_view))
                 self._send_payloads(payloads)
 
+    def handle_timer(self, node: NodeClient) -> None:
+        self._advance_backlog()
+
+    def stop(self) -> None:
+        self._advance_backlog()
+        super().stop()
+
+    def _advance_backlog(self) -> None:
+        if time.monotonic() >= self._reader_deadline_s and not self._unacknowledged_packets:
+            self._backlog.position = self.inbox_position
+
     def _send_handshake(self, config_id: int) -> None:
         with self.locator.connect() as node:
             info, views = node.get_info(), node.list_nodes()
+        backlog_position = self._backlog.initialize_position(info)
         self._reported_views = {view.address: view for view in views}
         if config_id == WITHOUT_NODES_CONFIG_ID:
             views = [self._reported_views[info.address]]
         self._send_payloads(self._translator.encode_handshake(config_id, views))
         if not self.is_running():
-            self.start(after=info)
+            self.inbox_position = backlog_position
+            self._reader_deadline_s = time.monotonic() + MIN_READER_DURATION_S
+            self.start()
 
     def _handle_packet(self, packet: Any) -> None:
         try:
@@ -114,6 +150,7 @@ class Session(NodeFollower):
         """
         is_direct = isinstance(write, SentMessage) and packet.recipient != BROADCAST_NODE_NUMBER
         if write.state == ("delivered" if is_direct else "acknowledged"):
+            self._reader_deadline_s = time.monotonic() + MIN_READER_DURATION_S
             sender = packet.recipient if is_direct else self._translator.node_number
             self._send_payloads([self._translator.encode_acknowledgement(packet.packet_id, sender)])
         elif write.state != "superseded":

@@ -2,6 +2,7 @@
 
 import random
 import time
+import zlib
 from importlib.metadata import version
 
 from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView
@@ -135,6 +136,8 @@ class Translator:
             PortNumber.TEXT_MESSAGE_APP,
             text.encode(),
             channel_index=channel_index,
+            # Equal each time that the entry is forwarded, so a client can detect the repetition.
+            packet_id=zlib.crc32(f"{self._info.inbox_id}/{item.cursor}".encode()),
             timestamp=item.received_at,
         )
 
@@ -184,6 +187,7 @@ def _encode_packet(
     payload: bytes,
     *,
     channel_index: int = 0,
+    packet_id: int | None = None,
     request_id: int | None = None,
     timestamp: float | None = None,
 ) -> bytes:
@@ -194,7 +198,7 @@ def _encode_packet(
             "to": recipient,
             "channel": channel_index,
             "decoded": {"portnum": port_number, "payload": payload, "request_id": request_id},
-            "id": random.randrange(1, 1 << 32),
+            "id": packet_id or random.randrange(1, 1 << 32),
             "rx_time": int(time.time() if timestamp is None else timestamp),
         },
     )

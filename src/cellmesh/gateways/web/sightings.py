@@ -42,8 +42,9 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
     )
     if view.last_heard_s is not None:
         sighting.heard_at = _merge_timestamp(previous.heard_at, view.last_heard_s, speed)
-    if view.display_name:
-        sighting.display_name = view.display_name.value
+    if view.state == "alive":  # Nothing on the page shows the age of these two values.
+        sighting.display_name = view.display_name.value if view.display_name else None
+        sighting.status = view.status.value if view.status else None
     if view.position:
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
         if view.position.age_s is not None:
@@ -53,8 +54,6 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
-    if view.status:
-        sighting.status = view.status.value
     return sighting
 
 
