@@ -115,6 +115,7 @@ def test_failed_sqlite_commit_changes_nothing(tmp_path):
     [
         lambda contents: b"not a database" * 400,
         lambda contents: contents[:5000],
+        lambda contents: contents.replace(b"cursor INTEGER", b"cursor INTEGES"),
         lambda contents: contents.replace(b"original", b"modified"),
         lambda contents: contents.replace(b"vacuez", b"vacuer"),
         lambda contents: contents.replace(b"CREATE TABLE", b"CREATE \xff\xfeBLE"),
@@ -129,6 +130,14 @@ def test_corrupt_database_is_set_aside(tmp_path, caplog, corrupt_contents):
         store.close()
         assert (tmp_path / f"store.corrupt-{index}" / DATABASE_NAME).read_bytes() == contents
         assert f"store.corrupt-{index}" in caplog.text
+
+
+def test_log_of_truncated_database_is_kept(tmp_path):
+    store, path = create_database(tmp_path)
+    path.write_bytes(b"")
+    path.with_name(f"{DATABASE_NAME}-wal").write_bytes(b"log")
+    assert store.open() == {}
+    assert (tmp_path / "store.corrupt-1" / f"{DATABASE_NAME}-wal").read_bytes() == b"log"
 
 
 def test_locked_database_is_set_aside(tmp_path):

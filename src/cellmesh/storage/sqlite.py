@@ -23,13 +23,10 @@ FORMAT_VERSION = 1
 DATABASE_NAME = "store.sqlite3"
 LOCK_TIMEOUT_S = 5.0
 
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER) WITHOUT ROWID;
-CREATE TABLE inbox (cursor INTEGER PRIMARY KEY, entry BLOB, checksum INTEGER);
-PRAGMA user_version = {FORMAT_VERSION};
-COMMIT;
-"""
+_TABLE_DEFINITIONS = (  # In name order.
+    "CREATE TABLE inbox (cursor INTEGER PRIMARY KEY, entry BLOB, checksum INTEGER)",
+    "CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER) WITHOUT ROWID",
+)
 _LOCK_ERROR_CODES = {sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED}
 # SQLITE_ERROR is the result of a damaged header or schema, such as a missing table.
 _CORRUPTION_ERROR_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR}
@@ -155,9 +152,11 @@ class SqliteStore(Store):
     def _load_records(self) -> dict[str, bytes]:
         try:
             with self._translate_errors():
-                self._connection = connection = sqlite3.connect(
-                    _create_database_file(self._directory), timeout=self._lock_timeout_s
-                )
+                path = _create_database_file(self._directory)
+                if path.stat().st_size == 0 and path.with_name(f"{path.name}-wal").exists():
+                    # SQLite would delete the log.
+                    raise _UnusableDatabaseError("corrupt", "it is empty but has a log")
+                self._connection = connection = sqlite3.connect(path, timeout=self._lock_timeout_s)
                 connection.text_factory = bytes  # Checksums are verified before decoding.
                 self._prepare_database(connection)
                 for payload, checksum in connection.execute("SELECT entry, checksum FROM inbox"):
@@ -188,7 +187,12 @@ class SqliteStore(Store):
         # The default of 1,000 pages would cost 4 GB of logs for 1,000 nodes.
         connection.execute("PRAGMA wal_autocheckpoint = 64")
         if version == 0:
-            connection.executescript(_SCHEMA)
+            statements = [*_TABLE_DEFINITIONS, f"PRAGMA user_version = {FORMAT_VERSION}"]
+            connection.executescript(";".join(["BEGIN", *statements, "COMMIT"]))
+        # A damaged definition can still parse, and then changes what a query returns.
+        definitions = connection.execute("SELECT sql FROM sqlite_master ORDER BY name").fetchall()
+        if definitions != [(definition.encode(),) for definition in _TABLE_DEFINITIONS]:
+            raise _UnusableDatabaseError("corrupt", "its tables differ from the format")
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != b"ok":
             raise _UnusableDatabaseError("corrupt", result.decode(errors="replace"))
