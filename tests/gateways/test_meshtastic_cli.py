@@ -47,6 +47,8 @@ def test_settings_are_written_and_listed(mesh, gateway):
         run_meshtastic_cli(gateway, "--setlat", "95.0", "--setlon", "10.0")
         wait_until(lambda: "latitude=95.0 is outside" in gateway.log_path.read_text())
         assert node.get_node("ana").position.value == position
+        run_meshtastic_cli(gateway, "--remove-position")
+        wait_until(lambda: node.get_node("ana").position.value.latitude < 39.37)
 
     output = run_meshtastic_cli(gateway, "--info", "--nodes")
     assert "Owner: Ana Núñez (ana)" in output
