@@ -1,0 +1,189 @@
+"""Each defect of a latest-value cell is reported, and the nearest legal history is not."""
+
+import pytest
+
+from cellmesh.analysis.history.schema import POSITION, STATUS, TELEMETRY
+from cellmesh.channel.mobility import METRES_PER_DEGREE
+from cellmesh.protocol.values import pack_position
+
+
+def count_violations(history):
+    return history.check().summary["safety_violation_counts"]
+
+
+def test_legal_history_breaks_no_promise(history):
+    first = history.write(0, 10, "first")
+    history.show(1, 11, first)
+    history.record(0, 12, "cell_acknowledgement", first)
+    history.restart(0, 20)
+    republished = history.republish(first, 21)
+    history.restart(1, 25)
+    history.show(1, 30, first, republished, history.write(0, 22, "second"))
+    result = history.check()
+    assert (result.violations, result.exit_status) == ([], 0)
+
+
+@pytest.mark.parametrize("interruption", [None, "crash", "wipe", "gone"])
+def test_version_regression_is_reported_with_names_and_ids(history, interruption):
+    older, newer = history.write(0, 10, "older"), history.write(0, 11, "newer")
+    history.show(1, 12, newer)
+    if interruption == "gone":
+        history.record(1, 13, "owner_gone", 0)
+    elif interruption:
+        history.restart(1, 13, "wipe" if interruption == "wipe" else None)
+    history.show(1, 20, older)
+    result = history.check()
+    (violation,) = result.violations
+    assert violation[:4] == (20_000_000, "version_regression", "node-1", "node-0")
+    assert f"sequence={older[4]}) after" in violation.detail
+    assert result.exit_status == 1
+
+
+def test_regression_within_one_batch_is_reported(history):
+    older, newer = history.write(0, 10, "older"), history.write(0, 11, "newer")
+    history.show(1, 12, newer, older)
+    assert count_violations(history) == {"version_regression": 1}
+
+
+def test_sessions_order_by_start_and_not_by_epoch(history):
+    history.restart(0, 5, epoch=7)
+    older = history.write(0, 10, "older")
+    history.restart(0, 20, "wipe", epoch=1)
+    history.show(1, 40, history.write(0, 30, "newer"), older)
+    assert count_violations(history) == {"old_session_preferred": 1}
+
+
+def test_second_session_of_one_boot_is_the_later_one(history):
+    older = history.write(0, 10, "value")
+    history.start_session(0, 20)
+    history.show(1, 40, history.store(0, 20, "value"), older)
+    assert count_violations(history) == {"old_session_preferred": 1}
+
+
+@pytest.mark.parametrize(
+    ("has_reader_restarted", "expected"), [(False, {"epoch_decreased": 1}), (True, {})]
+)
+def test_shown_epoch_must_not_decrease_within_a_boot(history, has_reader_restarted, expected):
+    history.restart(0, 5, epoch=7)
+    history.show(1, 11, history.write(0, 10, "older"))
+    history.restart(0, 20, "wipe", epoch=1)
+    if has_reader_restarted:
+        history.restart(1, 20)
+    history.show(1, 40, history.write(0, 30, "newer"))
+    assert count_violations(history) == expected
+
+
+def test_owner_must_raise_its_epoch_on_the_same_disk(history):
+    history.restart(0, 5, epoch=1)
+    assert count_violations(history) == {"epoch_not_raised": 1}
+
+
+@pytest.mark.parametrize(
+    ("has_reader_restarted", "expected"), [(False, {"later_write_displaced": 1}), (True, {})]
+)
+def test_republished_value_must_not_displace_a_later_write(history, has_reader_restarted, expected):
+    older = history.write(0, 10, "older")
+    history.apply(0, 11, "snapshot")
+    history.show(1, 13, history.write(0, 12, "newer"))
+    history.restart(0, 20, "restore")
+    republished = history.republish(older, 21)
+    history.restart(0, 25)
+    if has_reader_restarted:
+        history.restart(1, 20)
+    history.show(1, 30, history.republish(republished, 26))
+    assert count_violations(history) == expected
+
+
+@pytest.mark.parametrize(
+    ("field_index", "value"), [(0, 2), (0, 900), (1, 9), (2, 5), (3, 5), (4, 99), (5, 78)]
+)
+def test_copy_that_differs_in_any_field_is_unstored(history, field_index, value):
+    copy = list(history.write(0, 10, 77, TELEMETRY))
+    copy[field_index] = value
+    history.show(1, 11, tuple(copy))
+    assert count_violations(history) == {"unstored_value": 1}
+
+
+def test_copy_shown_before_it_is_stored_is_unstored(history):
+    history.show(1, 9.999, history.write(0, 10, "early"))
+    assert count_violations(history) == {"unstored_value": 1}
+
+
+def test_version_that_names_two_values_is_reported(history):
+    other = (*history.write(0, 10, "first")[:5], "second")
+    history.record(0, 11, "cell_store", other, None)
+    history.record(0, 11, "cell_write", "second", other)
+    assert count_violations(history) == {"version_reused": 1}
+
+
+def test_owner_that_stores_a_lower_sequence_is_reported(history):
+    history.write(0, 20, "numbered first")
+    history.write(0, 10, "numbered second")
+    assert count_violations(history)["version_regression"] == 1
+
+
+def test_stored_value_that_no_client_wrote_is_reported(history):
+    history.write(0, 10, "written")
+    history.store(0, 11, "invented")
+    assert count_violations(history) == {"unwritten_value": 1}
+
+
+def test_republished_value_must_equal_its_origin(history):
+    history.store(0, 11, "invented", origin=history.write(0, 10, "written"))
+    assert count_violations(history) == {"unwritten_value": 1}
+
+
+@pytest.mark.parametrize("defect", ["other value", "superseded", "never stored"])
+def test_write_must_return_the_stored_value(history, defect):
+    copy = history.write(0, 10, "first")
+    if defect == "superseded":
+        history.write(0, 11, "second")
+    elif defect == "never stored":
+        copy = (0, STATUS, *copy[2:4], 99, "first")
+    history.record(0, 12, "cell_write", "other" if defect == "other value" else "first", copy)
+    assert count_violations(history) == {"write_not_stored": 1}
+
+
+@pytest.mark.parametrize(
+    ("offset_m", "expected"), [(19.9, {}), (20.1, {"position_out_of_tolerance": 1})]
+)
+def test_kept_position_must_be_within_tolerance_of_the_fix(history, offset_m, expected):
+    copy = history.write(0, 10, pack_position(40, -120), POSITION)
+    fix = pack_position(40 + offset_m / METRES_PER_DEGREE, -120)
+    history.record(0, 40, "cell_write", fix, copy)
+    assert count_violations(history) == expected
+
+
+def test_acknowledgement_needs_a_synced_owner_copy(history):
+    copy = history.write(0, 10, "volatile", is_synced=False)
+    history.show(1, 11, copy)
+    history.record(0, 12, "cell_acknowledgement", copy)
+    assert count_violations(history) == {"ack_without_owner_copy": 1}
+
+
+@pytest.mark.parametrize(
+    ("holder", "held_s", "expected_count"), [(1, 11, 0), (1, 13, 1), (0, 11, 1)]
+)
+def test_acknowledgement_needs_an_earlier_second_holder(history, holder, held_s, expected_count):
+    copy = history.write(0, 10, "value")
+    history.record(holder, held_s, "held_copies", [copy])
+    history.record(0, 12, "cell_acknowledgement", copy)
+    assert count_violations(history).get("ack_without_second_holder", 0) == expected_count
+
+
+@pytest.mark.parametrize("defect", ["evicted", "older republished", None])
+def test_acknowledged_version_must_survive_unless_the_disk_is_lost(history, defect):
+    older, copy = history.write(0, 9, "older"), history.write(0, 10, "value")
+    history.show(1, 11, copy)
+    history.record(0, 12, "cell_acknowledgement", copy)
+    if defect == "evicted":
+        history.record(0, 13, "sync", f"cell/{STATUS}", copy, True)
+    history.restart(0, 20, None if defect else "wipe")
+    if defect == "older republished":
+        history.republish(older, 21)
+    assert count_violations(history) == ({"acknowledged_write_lost": 1} if defect else {})
+
+
+def test_purpose_sizes_must_sum_to_the_frame_size(history):
+    history.add_frame(10, 0, [1], purposes={"messages": 5, "overhead": 5})
+    assert count_violations(history) == {"purpose_sizes_mismatch": 1}

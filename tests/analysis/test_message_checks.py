@@ -1,0 +1,189 @@
+"""Each defect of the message path is reported, and the nearest legal history is not."""
+
+import pytest
+
+
+def count_violations(history):
+    return history.check().summary["safety_violation_counts"]
+
+
+def test_legal_history_breaks_no_promise(history):
+    broadcast, direct = history.send(0, 10), history.send(0, 11, "node-2")
+    history.deliver(1, 12, broadcast)
+    history.deliver(2, 12, broadcast, direct)
+    history.acknowledge(13, broadcast)
+    history.record(0, 13, "receipt", direct)
+    history.evict(0, 13, direct)
+    assert history.check().violations == []
+
+
+def test_duplicate_across_a_crash_is_reported(history):
+    message = history.send(0, 10)
+    history.deliver(1, 11, message)
+    history.restart(1, 20)
+    history.deliver(1, 30, message)
+    assert count_violations(history) == {"message_duplicated": 1}
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "snapshot_s", "expected"),
+    [("wipe", 15, {}), ("restore", 5, {}), ("restore", 15, {"message_duplicated": 2})],
+)
+def test_duplicates_are_judged_against_the_current_disk(history, disk_action, snapshot_s, expected):
+    messages = history.send(0, 9), history.send(0, 10)
+    history.deliver(1, 11, *messages)
+    history.apply(1, snapshot_s, "snapshot")
+    history.restart(1, 20, disk_action)
+    history.deliver(1, 30, *messages)
+    assert count_violations(history) == expected
+
+
+def test_message_delivered_before_a_wipe_may_be_omitted_or_gap_noticed(history):
+    omitted, noticed, later = (history.send(0, time_s) for time_s in (8, 9, 10))
+    history.deliver(1, 11, omitted, noticed)
+    history.restart(1, 20, "wipe")
+    history.notice_gap(1, 30, noticed)
+    history.deliver(1, 30, later)
+    assert count_violations(history) == {}
+
+
+@pytest.mark.parametrize("has_sender_restarted", [False, True])
+def test_order_spans_sessions(history, has_sender_restarted):
+    first = history.send(0, 10)
+    if has_sender_restarted:
+        history.restart(0, 20)
+    history.deliver(1, 40, history.send(0, 30), first)
+    assert count_violations(history) == {"message_reordered": 1}
+
+
+@pytest.mark.parametrize(
+    ("case", "is_unavoidable"),
+    [
+        ("wipe", True),
+        ("older snapshot", True),
+        ("snapshot has it", False),
+        ("sender recovered it", False),
+        ("reader held it", False),
+        ("overtaken within its session", False),
+    ],
+)
+def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidable):
+    first = history.send(0, 10)
+    history.hold(2, 11, first)
+    history.acknowledge(12, first)
+    if case == "overtaken within its session":
+        history.deliver(1, 14, history.send(0, 13))
+    history.apply(0, 5 if case == "older snapshot" else 15, "snapshot")
+    history.restart(0, 20, "restore" if "snapshot" in case else "wipe")
+    if case in ("sender recovered it", "reader held it"):
+        history.hold(0 if "sender" in case else 1, 25, first)
+    history.deliver(1, 31, history.send(0, 30))
+    history.deliver(1, 40, first)
+    result = history.check()
+    assert result.summary["late_after_disk_loss_count"] == is_unavoidable
+    assert [v.kind for v in result.violations] == ([] if is_unavoidable else ["message_reordered"])
+    assert result.exit_status == (not is_unavoidable)
+
+
+def test_skipped_message_is_a_silent_loss(history):
+    history.send(0, 10)
+    history.deliver(1, 12, history.send(0, 11))
+    assert count_violations(history) == {"loss_without_gap_notice": 1}
+
+
+def test_message_to_another_node_or_never_synced_is_no_loss(history):
+    history.send(0, 9, "node-2")
+    history.send(0, 10, is_synced=False)
+    history.restart(0, 10.005)
+    history.deliver(1, 21, history.send(0, 20))
+    assert count_violations(history) == {}
+
+
+@pytest.mark.parametrize(
+    ("is_acknowledged", "is_holder_away", "expected"),
+    [(False, False, {}), (True, True, {}), (True, False, {"loss_without_gap_notice": 1})],
+)
+def test_message_destroyed_with_the_sender_disk(history, is_acknowledged, is_holder_away, expected):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    if is_acknowledged:
+        history.acknowledge(12, first)
+    if is_holder_away:
+        history.add_action(15, "partition", 2)
+    history.restart(0, 20, "wipe")
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
+    assert count_violations(history) == expected
+
+
+@pytest.mark.parametrize(
+    ("later_count", "is_reader_away", "expected"),
+    [(127, False, {"avoidable_gap_notice": 1}), (128, False, {}), (127, True, {})],
+)
+def test_gap_notice_needs_a_full_ring_or_no_holder(history, later_count, is_reader_away, expected):
+    first = history.send(0, 10)
+    later_messages = [history.send(0, 11) for _ in range(later_count)]
+    if is_reader_away:
+        history.add_action(15, "partition", 1)
+    history.notice_gap(1, 20, first)
+    history.deliver(1, 20, *later_messages)
+    summary = history.check().summary
+    assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == (expected, 1)
+
+
+def test_delivery_of_an_unknown_or_altered_message_is_reported(history):
+    history.record(1, 11, "delivery", history.send(0, 10), "#all", "altered")
+    history.record(2, 11, "delivery", (0, 1, 1), "#all", "invented")
+    assert count_violations(history) == {"message_not_sent": 2}
+
+
+def test_delivery_to_another_node_is_reported(history):
+    history.deliver(2, 11, history.send(0, 10, "node-1"))
+    assert count_violations(history) == {"message_misdelivered": 1}
+
+
+def test_reused_message_id_is_reported(history):
+    history.record(0, 11, "send", history.send(0, 10), "#all", "again")
+    assert count_violations(history) == {"version_reused": 1}
+
+
+def test_acknowledgement_needs_a_synced_sender_copy(history):
+    message = history.send(0, 10, is_synced=False)
+    history.hold(1, 11, message)
+    history.acknowledge(12, message)
+    assert count_violations(history) == {"ack_without_owner_copy": 1}
+
+
+def test_acknowledgement_before_the_second_sync_is_reported(history):
+    message = history.send(0, 10)
+    history.hold(1, 12.01, message)
+    history.acknowledge(12, message)
+    assert count_violations(history) == {"ack_without_second_holder": 1}
+
+
+def test_receipt_before_delivery_is_reported(history):
+    message = history.send(0, 10, "node-1")
+    history.hold(2, 11, message)
+    history.record(0, 12, "receipt", message)
+    history.deliver(1, 13, message)
+    assert count_violations(history) == {"receipt_without_delivery": 1}
+
+
+def test_overwriting_an_unacknowledged_entry_is_reported(history):
+    first, second = history.send(0, 10), history.send(0, 11, is_synced=False)
+    history.record(0, 11, "sync", str(first), second, False)
+    assert count_violations(history) == {"unacknowledged_message_evicted": 1}
+
+
+@pytest.mark.parametrize("excuse", [None, "wipe", "ring"])
+def test_acknowledged_message_that_no_node_holds_is_lost(history, excuse):
+    message = history.send(0, 10)
+    history.hold(1, 11, message)
+    history.acknowledge(12, message)
+    for _ in range(128 if excuse == "ring" else 127):
+        history.send(0, 13)
+    history.evict(0, 20, message)
+    if excuse == "wipe":
+        history.restart(1, 30, "wipe")
+    else:
+        history.evict(1, 30, message)
+    assert count_violations(history) == ({} if excuse else {"acknowledged_write_lost": 1})
