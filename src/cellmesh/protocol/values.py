@@ -17,7 +17,7 @@ class WriteRefusedError(ValueError):
 
 
 class CellKind(IntEnum):
-    IDENTITY = 0  # Value: the display name, at first the provisioned name.
+    IDENTITY = 0  # Value: the display name. Until it is written, the provisioned name applies.
     POSITION = 1  # Value: see `pack_position`.
     TELEMETRY = 2  # Value: see `pack_telemetry`.
     STATUS = 3  # Value: text. A cell that was never written reads as absent.

@@ -1,0 +1,23 @@
+"""Hands frames to the host, one at a time, and charges their airtime."""
+
+from cellmesh.protocol.effects import Transmission
+from cellmesh.protocol.replication.state import NodeState
+
+SYNC_ALLOWANCE_US = 10_000
+
+
+class Transmitter:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self.idle_us = 0  # When the radio can take the next request.
+
+    def transmit(self, transmission: Transmission | None, now_us: int) -> bool:
+        if transmission is None:
+            return False
+        context = self._state.context
+        airtime_us = context.radio.airtime_us[len(transmission.payload)]
+        context.effects.transmission = transmission
+        self._state.duty.charge_airtime(airtime_us, now_us)
+        sync_us = SYNC_ALLOWANCE_US if context.effects.records else 0
+        self.idle_us = now_us + sync_us + airtime_us + 2 * context.radio.turnaround_us
+        return True

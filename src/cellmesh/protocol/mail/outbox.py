@@ -1,0 +1,135 @@
+"""This node's own ring: sending, acknowledgements and receipts."""
+
+from cellmesh.protocol.cells.owner import Owner
+from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.effects import MessageAcknowledged, ReceiptReceived
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.mail.rings import Rings
+from cellmesh.protocol.text import compress_text
+from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
+from cellmesh.protocol.wire.crypto import encrypt_data
+from cellmesh.protocol.wire.frames import PREFACE_RECIPIENT, Entry, Preface
+from cellmesh.protocol.wire.item_codec import encode_preface
+
+STATE_KEY_PREFIX = "sent/"
+FIRST_QUERY_DELAY_US = 60 * SECOND_US
+MAX_QUERY_DELAY_US = 600 * SECOND_US
+
+
+class Outbox:
+    def __init__(
+        self, context: NodeContext, owner: Owner, directory: Directory, rings: Rings
+    ) -> None:
+        self._context = context
+        self._owner = owner
+        self._directory = directory
+        self._rings = rings
+        self.states = {
+            MessageId(context.address, *map(int, key.split("/"))): WriteState(state)
+            for key, state in context.load_records(STATE_KEY_PREFIX)
+        }
+        self._query_times_us: dict[MessageId, tuple[int, int]] = {}  # (next query, its delay)
+
+    def send_message(self, recipient_name: str, text: str) -> list[Entry]:
+        """Return the new entries: the message, after a preface if it opens a stream."""
+        context, row = self._context, self._owner.row
+        recipient = self._directory.resolve_recipient(recipient_name)
+        key = self._get_key(recipient) if is_direct(recipient) else None
+        self._require_space()
+        stream = self._rings.get_stream(MessageId(context.address, row.session_id, 1))
+        entries = []
+        if stream is None:
+            preface = Preface(self._rings.list_heads(context.address), row.member)
+            if preface != Preface():
+                preface_id = MessageId(context.address, row.session_id, 1)
+                body = encode_preface(context.network, preface)
+                entries.append(Entry(preface_id, PREFACE_RECIPIENT, body))
+        number = (len(entries) if stream is None else stream.entry_count) + 1
+        message_id = MessageId(context.address, row.session_id, number)
+        body = compress_text(text)
+        if key is not None:
+            body = encrypt_data(key, *message_id, body, b"")
+        entries.append(Entry(message_id, recipient, body))
+        for entry in entries:
+            self._rings.add_entry(entry)
+            self._rings.sync_entry(entry.id)
+            self._set_state(entry.id, WriteState.PENDING)
+        self.evict_entries()
+        return entries
+
+    def evict_entries(self) -> None:
+        for message_id in self._rings.evict_entries(self._context.address):
+            self._query_times_us.pop(message_id, None)
+            if message_id in self.states:
+                self._set_state(message_id, None)
+
+    def is_pending(self, message_id: MessageId) -> bool:
+        return self.states.get(message_id) is WriteState.PENDING
+
+    def list_pending_entries(self) -> list[Entry]:
+        """Return the unacknowledged entries in ring order."""
+        return [
+            entry
+            for stream in self._rings.list_streams(self._context.address)
+            for number in sorted({1, *stream.entries})
+            if self.is_pending(stream.get_id(number)) and (entry := stream.get_entry(number))
+        ]
+
+    def acknowledge_entry(self, message_id: MessageId) -> None:
+        entry = self._rings.get_whole_entry(message_id)
+        if entry is None or not self.is_pending(message_id):
+            return
+        if entry.recipient == PREFACE_RECIPIENT:
+            self._set_state(message_id, None)
+        else:
+            self._set_state(message_id, WriteState.ACKNOWLEDGED)
+            self._context.emit_event(MessageAcknowledged(message_id))
+
+    def confirm_delivery(self, message_id: MessageId) -> None:
+        self.acknowledge_entry(message_id)
+        if self.states.get(message_id) is WriteState.ACKNOWLEDGED:
+            self._set_state(message_id, WriteState.DELIVERED)
+            self._context.emit_event(ReceiptReceived(message_id))
+
+    def list_unconfirmed_entries(self, now_us: int) -> list[Entry]:
+        """Return the acknowledged direct messages whose receipt is overdue."""
+        entries = []
+        for message_id, state in self.states.items():
+            if state is not WriteState.ACKNOWLEDGED:
+                continue
+            entry = self._rings.get_whole_entry(message_id)
+            if entry is not None and is_direct(entry.recipient):
+                first_query = (now_us + FIRST_QUERY_DELAY_US, FIRST_QUERY_DELAY_US)
+                if self._query_times_us.setdefault(message_id, first_query)[0] <= now_us:
+                    entries.append(entry)
+        return entries
+
+    def note_query(self, message_id: MessageId, now_us: int) -> None:
+        if message_id in self._query_times_us:
+            delay_us = min(self._query_times_us[message_id][1] * 3 // 2, MAX_QUERY_DELAY_US)
+            self._query_times_us[message_id] = (now_us + delay_us, delay_us)
+
+    def _get_key(self, address: int) -> bytes:
+        try:
+            return self._directory.get_pairwise_key(address)
+        except ValueError as error:
+            raise WriteRefusedError(f"cannot encrypt for address={address}: {error}") from error
+
+    def _require_space(self) -> None:
+        """Refuse a message that would move an unacknowledged one out of the ring."""
+        for stream in self._rings.list_streams(self._context.address):
+            last_number = stream.entry_count + stream.later_count + 1 - RING_SIZE
+            if any(n <= last_number and self.is_pending(stream.get_id(n)) for n in stream.entries):
+                raise WriteRefusedError(
+                    f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
+                )
+
+    def _set_state(self, message_id: MessageId, state: WriteState | None) -> None:
+        if state is None:
+            del self.states[message_id]
+        else:
+            self.states[message_id] = state
+        key = f"{STATE_KEY_PREFIX}{message_id.session_id}/{message_id.number}"
+        self._context.store_record(key, state)

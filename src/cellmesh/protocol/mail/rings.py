@@ -1,0 +1,218 @@
+"""The ring entries that this node holds, of all senders.
+
+A sender's ring is a chain of streams, one for each session that sent. A stream's preface links to
+the streams before it, so the order spans epochs, and an old disk can never reuse a message id.
+"""
+
+from dataclasses import dataclass, field
+
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.values import RING_SIZE, MessageId
+from cellmesh.protocol.wire.frames import (
+    EVICTED_RECIPIENT,
+    MAX_HEAD_COUNT,
+    PREFACE_RECIPIENT,
+    Entry,
+    Heads,
+    StreamHead,
+)
+from cellmesh.protocol.wire.item_codec import decode_preface
+
+STREAMS_KEY_PREFIX = "streams/"
+ENTRY_KEY_PREFIX = "entry/"
+
+
+@dataclass(slots=True, eq=False)
+class Stream:
+    sender: int
+    session_id: int
+    entry_count: int = 0  # The highest number known to exist.
+    cursor: int = 0  # The inbox has dealt with all entries up to this number.
+    last_gap_number: int = 0
+    preface: bytes | None = None  # Empty if entry 1 is a message; None if that is not yet known.
+    links: Heads = ()
+    later_count: int = 0  # A lower bound of the number of messages in later streams.
+    entries: dict[int, Entry] = field(default_factory=dict)
+    synced_numbers: set[int] = field(default_factory=set)
+
+    @property
+    def last_evictable_number(self) -> int:
+        return min(self.entry_count, self.entry_count + self.later_count - RING_SIZE)
+
+    def get_id(self, number: int) -> MessageId:
+        return MessageId(self.sender, self.session_id, number)
+
+    def get_entry(self, number: int) -> Entry | None:
+        if number == 1 and self.preface:
+            return Entry(self.get_id(1), PREFACE_RECIPIENT, self.preface)
+        return self.entries.get(number)
+
+    def get_entry_or_stub(self, number: int) -> Entry | None:
+        """For an evicted entry 1, return a stub that says that the stream has no preface."""
+        entry = self.get_entry(number)
+        if entry is None and number == 1 and self.preface is not None:
+            return Entry(self.get_id(1), EVICTED_RECIPIENT, None)
+        return entry
+
+
+def _get_entry_key(message_id: MessageId) -> str:
+    return ENTRY_KEY_PREFIX + "/".join(map(str, message_id))
+
+
+class Rings:
+    def __init__(self, context: NodeContext, directory: Directory) -> None:
+        self._context = context
+        self._directory = directory
+        self.streams: dict[int, dict[int, Stream]] = {}  # By sender, then session; oldest first.
+        for sender, records in context.load_records(STREAMS_KEY_PREFIX):
+            streams = self.streams[int(sender)] = {
+                record[0]: Stream(int(sender), *record) for record in records
+            }
+            for stream in list(streams.values()):
+                self._read_preface(stream)
+            self._order_streams(int(sender))
+        for key, (recipient, body) in context.load_records(ENTRY_KEY_PREFIX):
+            message_id = MessageId(*map(int, key.split("/")))
+            stream = self.streams[message_id.sender][message_id.session_id]
+            stream.entries[message_id.number] = Entry(message_id, recipient, body)
+            stream.synced_numbers.add(message_id.number)
+
+    def list_streams(self, sender: int) -> list[Stream]:
+        return list(self.streams.get(sender, {}).values())
+
+    def get_stream(self, message_id: MessageId) -> Stream | None:
+        streams = self.streams.get(message_id.sender)
+        return None if streams is None else streams.get(message_id.session_id)
+
+    def get_whole_entry(self, message_id: MessageId) -> Entry | None:
+        stream = self.get_stream(message_id)
+        entry = None if stream is None else stream.get_entry(message_id.number)
+        return None if entry is None or entry.body is None else entry
+
+    def note_head(self, sender: int, head: StreamHead) -> bool:
+        """Return whether `head` told of entries that were not known to exist."""
+        is_new = self._extend_stream(sender, head)
+        if is_new:
+            self._order_streams(sender)
+        return is_new
+
+    def add_entry(self, entry: Entry) -> bool:
+        """Return whether `entry` told anything new."""
+        sender, session_id, number = entry.id
+        is_new = self._extend_stream(sender, StreamHead(session_id, number))
+        stream = self.streams[sender][session_id]
+        if number == 1 and stream.preface is None:
+            stream.preface = entry.body if entry.recipient == PREFACE_RECIPIENT else b""
+            self._read_preface(stream)
+            is_new = True
+        if entry.recipient >= 0:
+            held = stream.entries.get(number)
+            if held is None or (held.body is None and entry.body is not None):
+                stream.entries[number] = entry
+                is_new = True
+        if is_new:
+            self._order_streams(sender)
+        return is_new
+
+    def sync_entry(self, message_id: MessageId) -> bool:
+        """Put a held entry on disk. Return False if its body is not held."""
+        stream, entry = self.get_stream(message_id), self.get_whole_entry(message_id)
+        if stream is None or entry is None:
+            return False
+        if message_id.number not in stream.synced_numbers:
+            stream.synced_numbers.add(message_id.number)
+            self.save_streams(message_id.sender, is_deferred=False)
+            if entry.recipient != PREFACE_RECIPIENT:
+                record = (entry.recipient, entry.body)
+                self._context.store_record(_get_entry_key(message_id), record, message_id)
+        return True
+
+    def save_streams(self, sender: int, is_deferred: bool) -> None:
+        records = [
+            (each.session_id, each.entry_count, each.cursor, each.last_gap_number, each.preface)
+            for each in self.streams[sender].values()
+        ]
+        save_record = self._context.defer_record if is_deferred else self._context.store_record
+        save_record(f"{STREAMS_KEY_PREFIX}{sender}", records)
+
+    def evict_entries(self, sender: int) -> list[MessageId]:
+        evicted_ids = []
+        for stream in self.list_streams(sender):
+            if (last_number := stream.last_evictable_number) < 1:
+                continue
+            for number in [number for number in stream.entries if number <= last_number]:
+                evicted_ids.append(message_id := stream.entries.pop(number).id)
+                if number in stream.synced_numbers:
+                    stream.synced_numbers.remove(number)
+                    self._context.store_record(_get_entry_key(message_id), None, message_id)
+        return evicted_ids
+
+    def list_heads(self, sender: int) -> Heads:
+        """Return the newest streams that no other stream follows in full."""
+        streams = self.list_streams(sender)
+        linked_heads = {link for stream in streams for link in stream.links}
+        heads = [StreamHead(stream.session_id, stream.entry_count) for stream in streams]
+        return tuple(head for head in heads if head not in linked_heads)[-MAX_HEAD_COUNT:]
+
+    def is_covered(self, message_id: MessageId, heads: Heads) -> bool | None:
+        """Return whether a reader of `heads` learns of the entry; None if a preface is missing."""
+        streams = self.streams.get(message_id.sender, {})
+        result: bool | None = False
+        queue, visited = list(heads), set(heads)
+        while queue:
+            head = queue.pop()
+            if head.session_id == message_id.session_id:
+                if head.entry_count >= message_id.number:
+                    return True
+                continue
+            stream = streams.get(head.session_id)
+            if stream is None or stream.preface is None:
+                result = None
+            else:
+                queue.extend(link for link in stream.links if link not in visited)
+                visited.update(stream.links)
+        return result
+
+    def _extend_stream(self, sender: int, head: StreamHead) -> bool:
+        streams = self.streams.setdefault(sender, {})
+        if head.session_id not in streams:
+            streams[head.session_id] = Stream(sender, head.session_id)
+        stream = streams[head.session_id]
+        is_new = head.entry_count > stream.entry_count
+        stream.entry_count = max(stream.entry_count, head.entry_count)
+        return is_new
+
+    def _read_preface(self, stream: Stream) -> None:
+        if stream.preface:
+            preface = decode_preface(self._context.network, stream.sender, stream.preface)
+            stream.links = preface.links
+            for link in preface.links:
+                self._extend_stream(stream.sender, link)
+            if preface.member is not None:
+                self._directory.add_member(preface.member)
+
+    def _order_streams(self, sender: int) -> None:
+        """Put linked streams before those that name them; otherwise keep the discovery order."""
+        streams = self.streams[sender]
+        if len(streams) == 1:
+            return
+        ordered: dict[int, Stream] = {}
+        visited: set[int] = set()
+        stack = [(session_id, False) for session_id in reversed(streams)]
+        while stack:
+            session_id, are_links_ordered = stack.pop()
+            if are_links_ordered:
+                ordered[session_id] = streams[session_id]
+            elif session_id not in visited:
+                visited.add(session_id)
+                stack.append((session_id, True))
+                stack.extend((link.session_id, False) for link in streams[session_id].links[::-1])
+        self.streams[sender] = ordered
+        for stream in ordered.values():
+            stream.later_count = 0
+        for stream in reversed(ordered.values()):
+            for link in stream.links:
+                earlier = ordered[link.session_id]
+                later_count = stream.later_count + stream.entry_count - 1
+                earlier.later_count = max(earlier.later_count, later_count)

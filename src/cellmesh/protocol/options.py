@@ -1,0 +1,18 @@
+"""Protocol switches, set with `--option KEY=VALUE`. All nodes of a mesh use the same values."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+
+class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    access: Literal["contention"] = "contention"
+    contention_row_rate: float = 1.3
+
+
+def parse_options(options: Mapping[str, str]) -> Options:
+    try:
+        return msgspec.convert(dict(options), Options, strict=False)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"invalid protocol option: {error}") from error

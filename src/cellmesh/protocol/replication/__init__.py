@@ -1,0 +1,1 @@
+"""The replication log: election, forwarding to the sequencer, and repair."""

@@ -1,0 +1,107 @@
+"""The periodic search for anything that this node holds and the log lacks.
+
+It repairs lost forwards, merges partitions, and lets any node carry copies onward.
+"""
+
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.intake import Intake
+from cellmesh.protocol.replication.log import UNKNOWN, Log
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.replication.uplink import Uplink
+from cellmesh.protocol.wire.frames import EpochFloor, Notice, NoticeKind
+
+# A row younger than this is probably still on its way, or its owner will send it again.
+REPEATER_ROW_GRACE_US = 60 * SECOND_US
+RADIO_ROW_GRACE_US = 100 * SECOND_US
+# A restarted owner writes position and telemetry again within this many ticks.
+REWRITE_TICK_COUNT = 5
+ESCALATION_REQUEST_COUNT = 2
+MIN_ANNOUNCEMENT_INTERVAL_US = 20 * SECOND_US
+MAX_ANNOUNCEMENT_INTERVAL_US = 240 * SECOND_US
+MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
+
+
+class Audit:
+    def __init__(self, state: NodeState, intake: Intake, uplink: Uplink) -> None:
+        self._state = state
+        self._intake = intake
+        self._uplink = uplink
+
+    def audit_log(self, now_us: int) -> None:
+        state, log = self._state, self._state.follower.log
+        if log is None or not log.is_current:
+            return
+        self._audit_rows(log, now_us)
+        self._audit_entries(now_us)
+        self._announce_missing_entries(now_us)
+        for entry in state.outbox.list_unconfirmed_entries(now_us):
+            if state.replica.is_alive(entry.recipient):
+                state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+
+    def _audit_rows(self, log: Log, now_us: int) -> None:
+        state = self._state
+        grace_us = REPEATER_ROW_GRACE_US if state.context.is_repeater else RADIO_ROW_GRACE_US
+        grace_us = 0 if state.is_sequencer else grace_us + state.publisher.report_delay_us
+        for record, logged in zip(state.replica.records, log.rows, strict=True):
+            if (
+                record is None
+                or logged is UNKNOWN
+                or (record.row is logged and not record.retained)
+            ):
+                continue
+            row, age_us = record.row, now_us - record.evidence_us
+            if row.supersedes(logged):
+                is_overdue = grace_us <= age_us or (row.is_ended and age_us > grace_us // 3)
+                if (
+                    is_overdue
+                    and age_us < GONE_TIMEOUT_US
+                    and row.address not in state.custody.rows
+                ):
+                    delay_us = state.neighbours.draw_volunteer_delay_us()
+                    state.custody.add_row(row.address, now_us + delay_us, now_us)
+            elif logged is not None and logged.session_id != row.session_id:
+                # The log has another session that the replica has no proof to prefer.
+                floor = EpochFloor(row.address, logged.epoch, logged.session_id)
+                if record.is_shown and state.is_sequencer:
+                    self._intake.volunteer_item(floor, now_us)
+            for correction in state.replica.list_corrections(row.address):
+                if row.tick >= REWRITE_TICK_COUNT or correction.kind not in (POSITION, TELEMETRY):
+                    self._intake.volunteer_item(correction, now_us)
+
+    def _audit_entries(self, now_us: int) -> None:
+        """Offer the last entry of each stream that the heads miss; readers ask for the rest."""
+        state = self._state
+        for sender in sorted(state.unaudited_senders):
+            is_settled = True
+            for stream in state.rings.list_streams(sender):
+                numbers = [n for n, entry in stream.entries.items() if entry.body is not None]
+                if not numbers:
+                    continue
+                entry = stream.entries[max(numbers)]
+                is_logged = state.is_entry_logged(entry.id)
+                is_settled &= bool(is_logged)
+                if is_logged is False:
+                    self._intake.volunteer_item(entry.as_original(), now_us)
+            if is_settled:
+                state.unaudited_senders.remove(sender)
+
+    def _announce_missing_entries(self, now_us: int) -> None:
+        """Ask the whole mesh for entries that neighbours did not supply."""
+        state = self._state
+        request_count = 0 if state.is_sequencer else ESCALATION_REQUEST_COUNT
+        overdue_entries = [
+            missing
+            for missing in state.inbox.missing_entries.values()
+            if missing.request_count >= request_count
+            and now_us - missing.since_us > 5 * SECOND_US
+            and now_us - missing.announced_us
+            > min(
+                MIN_ANNOUNCEMENT_INTERVAL_US * max(1, missing.announcement_count - 5),
+                MAX_ANNOUNCEMENT_INTERVAL_US,
+            )
+        ]
+        overdue_entries.sort(key=lambda missing: missing.announced_us)
+        for missing in overdue_entries[:MAX_ANNOUNCEMENT_COUNT]:
+            self._intake.volunteer_item(Notice(NoticeKind.MISSING, missing.id), now_us)

@@ -1,0 +1,163 @@
+"""Merges rows and items into the node's state, whichever frame brought them."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+from cellmesh.protocol.cells.rows import Row
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.log import DatedRow
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frames import (
+    Block,
+    Correction,
+    Entry,
+    EpochFloor,
+    Heads,
+    Item,
+    Notice,
+    NoticeKind,
+)
+
+MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
+
+
+class Intake:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+
+    def merge_row(
+        self, row: Row, evidence_us: int, now_us: int, is_held_by_peer: bool = False
+    ) -> bool:
+        state = self._state
+        if row.address == self._context.address:
+            state.owner.note_own_row(now_us, row, is_held_by_peer)
+            return False
+        is_new = state.replica.merge_row(row, evidence_us, now_us)
+        if is_new and row.member is not None:
+            state.directory.add_member(row.member)
+        return is_new
+
+    def merge_logged_rows(self, dated_rows: Iterable[DatedRow], now_us: int) -> None:
+        """Merge rows that deltas of the log yielded."""
+        merge_row, address = self._state.replica.merge_row, self._context.address
+        for row, evidence_us in dated_rows:
+            if row.address == address or row.member is not None:
+                self.merge_row(row, evidence_us, now_us)
+            else:
+                merge_row(row, evidence_us, now_us)
+
+    def merge_heads(self, sender: int, heads: Heads, now_us: int) -> None:
+        if [head for head in heads if self._state.rings.note_head(sender, head)]:
+            self._settle_ring(sender, now_us)
+
+    def merge_item(self, item: Item, now_us: int) -> None:
+        """Apply what an item means for this node itself."""
+        state, address = self._state, self._context.address
+        if isinstance(item, Entry):
+            if state.rings.add_entry(item):
+                state.unaudited_senders.add(item.id.sender)
+                self._settle_ring(item.id.sender, now_us)
+            if self._context.is_repeater or state.is_sequencer:
+                state.rings.sync_entry(item.id)
+        elif isinstance(item, Notice):
+            if item.kind is NoticeKind.RECEIPT:
+                state.outbox.confirm_delivery(item.id)
+            elif item.kind is NoticeKind.HELD:
+                state.outbox.acknowledge_entry(item.id)
+        elif item.address == address:
+            if isinstance(item, EpochFloor):
+                state.owner.note_session(now_us, item.epoch, item.session_id)
+            elif item.stamp.session_id != state.owner.row.session_id:
+                state.owner.note_session(now_us, item.stamp.epoch, item.stamp.session_id)
+                state.owner.adopt_write(now_us, item.kind, item.stamp, item.value)
+
+    def merge_block(self, block: Block, created_us: int, now_us: int) -> None:
+        """Merge the parts of a new block that do not depend on earlier blocks."""
+        is_foreign = block.header.sequencer != self._context.address
+        for row, age_us in block.batch.rows:
+            self.merge_row(row, created_us - age_us, now_us, is_foreign)
+        for item in block.batch.items:
+            self.merge_item(item, now_us)
+            if is_foreign and isinstance(item, Entry) and item.body is not None:
+                self._state.outbox.acknowledge_entry(item.id)
+
+    def answer_block(self, block: Block, now_us: int) -> None:
+        """Do what a new block of the followed log asks of this node."""
+        state, header = self._state, block.header
+        for item in block.batch.items:
+            state.custody.note_logged(item, now_us)
+            if isinstance(item, Notice):
+                self._answer_notice(item, header.weight > 0, now_us)
+            elif isinstance(item, Entry) and item.id.sender == header.sequencer:
+                self._vouch_for_entry(item, now_us)
+        if state.is_sequencer:
+            return
+        if header.requests_echo and state.replica.get_row(header.sequencer) is not None:
+            if header.sequencer not in state.custody.rows:
+                due_us = now_us + state.neighbours.draw_volunteer_delay_us()
+                state.custody.add_row(header.sequencer, due_us, now_us).is_forced = True
+        else:
+            state.custody.rows.pop(header.sequencer, None)
+
+    def supply_entries(self, notice: Notice, due_us: int, now_us: int) -> bool:
+        """Take custody of what a MISSING notice asks for; return whether any of it is held."""
+        state = self._state
+        stream = state.rings.get_stream(notice.id)
+        is_held = False
+        for number in range(notice.id.number, notice.id.number + MAX_BACKFILL_COUNT):
+            entry = None if stream is None else stream.get_entry_or_stub(number)
+            if stream is None or entry is None:
+                break
+            if entry.body is None and (entry.recipient >= 0 or stream.last_evictable_number < 1):
+                break
+            state.custody.add_item(replace(entry, is_backfill=True), due_us, now_us)
+            is_held = True
+        return is_held
+
+    def send_replies(self, now_us: int) -> None:
+        """Take custody of the receipts and epoch floors that merging produced."""
+        state = self._state
+        while state.inbox.receipts:
+            due_us = now_us + self._context.draw_delay_us(1.5, 4)
+            state.custody.add_item(state.inbox.receipts.pop(), due_us, now_us)
+        while state.replica.epoch_floors:
+            _, floor = state.replica.epoch_floors.popitem()
+            self.volunteer_item(floor, now_us)
+
+    def volunteer_item(self, item: Entry | Notice | EpochFloor | Correction, now_us: int) -> None:
+        state = self._state
+        if item not in state.custody.items:
+            delay_us = 0 if state.is_sequencer else state.neighbours.draw_volunteer_delay_us()
+            state.custody.add_item(item, now_us + delay_us, now_us)
+
+    def _settle_ring(self, sender: int, now_us: int) -> None:
+        state = self._state
+        if sender == self._context.address:
+            state.rings.save_streams(sender, is_deferred=True)
+            state.outbox.evict_entries()
+        else:
+            state.inbox.deliver_entries(sender, now_us)
+            state.rings.evict_entries(sender)
+
+    def _vouch_for_entry(self, entry: Entry, now_us: int) -> None:
+        """The sequencer's own entries need a second holder. Repeaters suffice where they exist."""
+        state = self._state
+        is_needed = self._context.is_repeater or state.neighbours.repeater_count < 4
+        if is_needed and not state.is_sequencer and state.rings.sync_entry(entry.id):
+            self.volunteer_item(Notice(NoticeKind.HELD, entry.id), now_us)
+
+    def _answer_notice(self, notice: Notice, has_audience: bool, now_us: int) -> None:
+        state = self._state
+        if notice.kind is NoticeKind.QUERY:
+            state.outbox.note_query(notice.id, now_us)
+            if state.inbox.has_delivered(notice.id):
+                state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, notice.id))
+        elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
+            is_own = notice.id.sender == self._context.address
+            delay_us = SECOND_US if is_own else state.neighbours.draw_volunteer_delay_us()
+            is_held = self.supply_entries(notice, now_us + delay_us, now_us)
+            if is_own and not is_held and notice.kind is NoticeKind.MISSING:
+                state.custody.add_item(Notice(NoticeKind.LOST, notice.id), now_us, now_us)
+            if has_audience:
+                state.inbox.note_announcement(notice, now_us)

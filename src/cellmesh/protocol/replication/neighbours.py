@@ -1,0 +1,130 @@
+"""What a node learns about its links from the frames that it accepts."""
+
+from dataclasses import dataclass
+
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.wire.frames import MAX_RANK, MAX_SCORE
+
+NEIGHBOUR_TIMEOUT_US = 400 * SECOND_US
+RANK_TIMEOUT_US = 150 * SECOND_US
+ROUTE_REFRESH_US = 4 * SECOND_US
+MARGIN_SMOOTHING = 0.4
+REPEATER_POWER_ADVANTAGE_DB = 5
+FAILURE_PENALTY_DB = 5
+# (least two-way margin in dB, cost of the link): about twice the expected transmission count.
+LINK_COSTS = ((10, 2), (6, 3), (3, 5), (0, 8))
+WEAK_LINK_COST = 14
+RADIO_FORWARDING_COST = 2
+REPEATER_BASE_SCORE = 32
+MAX_SCORED_MARGIN_DB = 30
+
+
+@dataclass(slots=True)
+class Neighbour:
+    address: int
+    is_repeater: bool
+    margin_db: float  # Smoothed received power above the sensitivity.
+    heard_us: int
+    rank: int = MAX_RANK
+    rank_us: int = DISTANT_PAST_US
+    score: int = 0
+    failure_count: int = 0  # Unanswered requests and offers since the last answer.
+
+
+class Neighbours:
+    def __init__(self, context: NodeContext, directory: Directory) -> None:
+        self._context = context
+        self._directory = directory
+        self.table: dict[int, Neighbour] = {}
+        self.repeater_count = 0
+        self._route: tuple[int, Neighbour | None] = (MAX_RANK, None)
+        self._route_expiry_us = DISTANT_PAST_US
+
+    @property
+    def last_rank(self) -> int:
+        return self._route[0]
+
+    def note_frame(self, sender: int, rssi_dbm: int, now_us: int, is_full_power: bool) -> Neighbour:
+        margin_db = rssi_dbm - self._context.radio.sensitivity_dbm
+        neighbour = self.table.get(sender)
+        if neighbour is None:
+            is_repeater = self._directory.is_repeater(sender)
+            neighbour = self.table[sender] = Neighbour(sender, is_repeater, margin_db, now_us)
+            self.repeater_count += is_repeater
+        elif is_full_power:
+            is_recent = now_us - neighbour.heard_us < 40 * SECOND_US
+            is_fixed = neighbour.is_repeater and self._context.is_repeater
+            weight = MARGIN_SMOOTHING if is_recent or is_fixed else 0.8
+            neighbour.margin_db += weight * (margin_db - neighbour.margin_db)
+        neighbour.heard_us = now_us
+        return neighbour
+
+    def note_rank(self, neighbour: Neighbour, rank: int, now_us: int) -> None:
+        neighbour.rank, neighbour.rank_us = rank, now_us
+        if rank + self._get_link_cost(neighbour) < self._route[0]:
+            self._route_expiry_us = DISTANT_PAST_US
+
+    def note_failure(self, address: int) -> None:
+        if address in self.table:
+            self.table[address].failure_count += 1
+            self._route_expiry_us = DISTANT_PAST_US
+
+    def forget_ranks(self) -> None:
+        for neighbour in self.table.values():
+            neighbour.rank_us = DISTANT_PAST_US
+        self._route_expiry_us = DISTANT_PAST_US
+
+    def expire_neighbours(self, now_us: int) -> None:
+        self.table = {
+            address: neighbour
+            for address, neighbour in self.table.items()
+            if now_us - neighbour.heard_us < NEIGHBOUR_TIMEOUT_US
+        }
+        self.repeater_count = sum(neighbour.is_repeater for neighbour in self.table.values())
+        for neighbour in self.table.values():
+            neighbour.failure_count //= 2
+
+    def get_route(self, now_us: int) -> tuple[int, Neighbour | None]:
+        """Return the cost of the best known path to the sequencer, and its first hop."""
+        if now_us >= self._route_expiry_us:
+            self._route_expiry_us = now_us + ROUTE_REFRESH_US
+            self._route = min(
+                (
+                    (min(MAX_RANK, neighbour.rank + self._get_link_cost(neighbour)), neighbour)
+                    for neighbour in self.table.values()
+                    if now_us - neighbour.rank_us < RANK_TIMEOUT_US
+                ),
+                key=lambda route: (route[0], -route[1].margin_db),
+                default=(MAX_RANK, None),
+            )
+        return self._route
+
+    def get_two_way_margin_db(self, neighbour: Neighbour) -> float:
+        margin_db = neighbour.margin_db - FAILURE_PENALTY_DB * neighbour.failure_count
+        if neighbour.is_repeater and not self._context.is_repeater:
+            return margin_db - REPEATER_POWER_ADVANTAGE_DB
+        return margin_db
+
+    def compute_score(self) -> int:
+        """Return this node's merit as sequencer. Central, high repeaters hear the others best."""
+        if not self._context.is_repeater:
+            return min(REPEATER_BASE_SCORE - 1, 1 + int(3 * len(self.table) ** 0.5))
+        margins_db = sum(
+            min(neighbour.margin_db, MAX_SCORED_MARGIN_DB) if neighbour.is_repeater else 1
+            for neighbour in self.table.values()
+        )
+        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(2 * max(margins_db, 0) ** 0.5))
+
+    def draw_volunteer_delay_us(self) -> int:
+        """Return a backoff after which few of the nodes that could do a job will have done it."""
+        if self._context.is_repeater:
+            return self._context.draw_delay_us(0.2, 1.0 + self.repeater_count)
+        head_start_s = 0.3 + min(self.repeater_count, 4) ** 2 * 2
+        return self._context.draw_delay_us(head_start_s, head_start_s + 1.5 * len(self.table))
+
+    def _get_link_cost(self, neighbour: Neighbour) -> int:
+        margin_db = self.get_two_way_margin_db(neighbour)
+        cost = next((cost for least, cost in LINK_COSTS if margin_db >= least), WEAK_LINK_COST)
+        is_forwarding_radio = neighbour.rank > 0 and not neighbour.is_repeater
+        return cost + RADIO_FORWARDING_COST * is_forwarding_radio

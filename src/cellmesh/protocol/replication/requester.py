@@ -1,0 +1,172 @@
+"""Asks one neighbour at a time for what this node lacks: blocks, table snapshots and entries."""
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.effects import Transmission
+from cellmesh.protocol.mail.inbox import MissingEntry
+from cellmesh.protocol.replication.log import UNKNOWN, Log
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frame_codec import encode_request
+from cellmesh.protocol.wire.frames import (
+    BLOCK_NUMBER_BITS,
+    LOG_TAG_BITS,
+    SESSION_TAG_BITS,
+    FrameType,
+    MissingRange,
+    Request,
+    RequestKind,
+)
+
+MAX_RANGE_COUNT = 12
+# A missing entry is first left to the log, which usually brings it within this time.
+ENTRY_GRACE_US = 8 * SECOND_US
+ENTRY_RETRY_US = 6 * SECOND_US
+MAX_ENTRY_RETRY_US = 120 * SECOND_US
+MARGIN_DECAY_DB_PER_S = 0.04
+USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
+OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
+
+
+def get_log_tag(log_id: int) -> int:
+    return log_id % (1 << LOG_TAG_BITS)
+
+
+def get_session_tag(session_id: int) -> int:
+    return session_id % (1 << SESSION_TAG_BITS)
+
+
+class Requester:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+        self._awaited_server: int | None = None
+        self.failure_count = 0  # Consecutive unanswered requests.
+        self.last_request_us = DISTANT_PAST_US
+        self.last_answer_us = DISTANT_PAST_US
+
+    def note_answer(self, server: Neighbour, now_us: int) -> None:
+        if server.address == self._awaited_server:
+            server.failure_count = 0
+        self._awaited_server = None
+        self.failure_count = 0
+        self.last_answer_us = now_us
+
+    def get_need_us(self) -> int:
+        """Return since when the node has lacked something that a neighbour may have."""
+        state, log = self._state, self._state.follower.log
+        if log is None:
+            return NEVER_US
+        if not (log.is_current and log.is_complete):
+            return 0
+        missing_entries = state.inbox.missing_entries.values()
+        return min(map(self._get_entry_due_us, missing_entries), default=NEVER_US)
+
+    def build_request(
+        self,
+        now_us: int,
+        *,
+        is_next_block_due: bool = False,
+        requests_lease: bool = False,
+        server: Neighbour | None = None,
+    ) -> Transmission | None:
+        state, log = self._state, self._state.follower.log
+        if log is None:
+            return None
+        if self._awaited_server is not None:
+            state.neighbours.note_failure(self._awaited_server)
+            self.failure_count += 1
+            self._awaited_server = None
+        server = server or self.choose_server(now_us, prefers_repeater=True)
+        if server is None:
+            return None
+        request = self._choose_request(
+            log, server.address, is_next_block_due, requests_lease, now_us
+        )
+        if request is None:
+            if not requests_lease:
+                return None
+            request = self._request_next_block(log, server.address, requests_lease)
+        else:
+            self._awaited_server = server.address
+        self.last_request_us = now_us
+        is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
+        body = encode_request(request)
+        return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)
+
+    def choose_server(self, now_us: int, prefers_repeater: bool) -> Neighbour | None:
+        """Prefer a strong link, and without rounds a neighbour that is nearer the sequencer."""
+        neighbours, is_scheduled = self._state.neighbours, self._state.pace.round_us is not None
+        _, parent = neighbours.get_route(now_us)
+
+        def rate_server(neighbour: Neighbour) -> float:
+            margin_db = neighbours.get_two_way_margin_db(neighbour)
+            margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - neighbour.heard_us) / SECOND_US
+            if is_scheduled:
+                return margin_db - (0 if prefers_repeater else 15) * neighbour.is_repeater
+            margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
+            return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
+
+        return max(neighbours.table.values(), key=rate_server, default=None)
+
+    def _choose_request(
+        self, log: Log, server: int, is_next_block_due: bool, requests_lease: bool, now_us: int
+    ) -> Request | None:
+        if missing := self._state.follower.list_missing_blocks():
+            log_id, number = missing[0]
+            has_more = (log_id, number + 1) in missing
+            return Request(
+                server, RequestKind.BLOCKS, get_log_tag(log_id), number, has_more, requests_lease
+            )
+        if is_next_block_due:
+            return self._request_next_block(log, server, requests_lease)
+        first_address = max(0, self._context.address - OWN_RANGE_LEAD)
+        if log.rows[self._context.address] is UNKNOWN or (
+            log.rows[first_address] is UNKNOWN and self.failure_count < 2
+        ):
+            start = log.rows.index(UNKNOWN, first_address)
+            return Request(server, RequestKind.ROWS, get_log_tag(log.log_id), start, True)
+        if UNKNOWN in log.heads:
+            start = log.heads.index(UNKNOWN)
+            return Request(server, RequestKind.HEADS, get_log_tag(log.log_id), start, True)
+        if request := self._request_entries(server, now_us):
+            return request
+        if UNKNOWN in log.rows:
+            start = log.rows.index(UNKNOWN)
+            return Request(server, RequestKind.ROWS, get_log_tag(log.log_id), start, True)
+        return None
+
+    @staticmethod
+    def _request_next_block(log: Log, server: int, requests_lease: bool) -> Request:
+        number = (log.newest_number + 1) % (1 << BLOCK_NUMBER_BITS)
+        tag = get_log_tag(log.log_id)
+        return Request(server, RequestKind.BLOCKS, tag, number, False, requests_lease)
+
+    def _request_entries(self, server: int, now_us: int) -> Request | None:
+        due_entries = sorted(
+            (
+                missing
+                for missing in self._state.inbox.missing_entries.values()
+                if self._get_entry_due_us(missing) <= now_us
+            ),
+            key=lambda missing: (missing.request_count, missing.id),
+        )[:MAX_RANGE_COUNT]
+        for missing in due_entries:
+            missing.request_count += 1
+            missing.requested_us = now_us
+        ranges = tuple(
+            MissingRange(sender, get_session_tag(session_id), number)
+            for sender, session_id, number in sorted(missing.id for missing in due_entries)
+        )
+        if not ranges:
+            return None
+        needs_all_bodies = self._context.is_repeater
+        return Request(
+            server, RequestKind.ENTRIES, ranges=ranges, needs_all_bodies=needs_all_bodies
+        )
+
+    @staticmethod
+    def _get_entry_due_us(missing: MissingEntry) -> int:
+        retry_us = min(
+            ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
+        )
+        return max(missing.since_us + ENTRY_GRACE_US, missing.requested_us + retry_us)

@@ -1,0 +1,211 @@
+"""The sequencer's role: taking it, writing blocks, and handing it over.
+
+The sequencer only orders and compresses what owners wrote. Any node may take the role, two at
+once included; that costs airtime and never a wrong answer.
+"""
+
+from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.provisioning import NodeKind
+from cellmesh.protocol.replication.neighbours import REPEATER_BASE_SCORE, Neighbour
+from cellmesh.protocol.replication.packing import (
+    Packing,
+    drop_finished_tasks,
+    list_due_items,
+    pack_background,
+    pack_entries,
+    pack_own_row,
+)
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.batch_codec import BatchBuilder
+from cellmesh.protocol.wire.bits import BitWriter
+from cellmesh.protocol.wire.frame_codec import encode_block_header
+from cellmesh.protocol.wire.frames import (
+    BLOCK_NUMBER_BITS,
+    LOG_ID_BITS,
+    BlockHeader,
+    BlockId,
+)
+
+LAST_BLOCK_NUMBER = (1 << BLOCK_NUMBER_BITS) - 1
+WEIGHT_WINDOW_US = 300 * SECOND_US
+DEPUTY_TIMEOUT_US = 300 * SECOND_US
+MIN_DEPUTY_MARGIN_DB = 6
+MIN_TERM_US = 150 * SECOND_US
+HANDOVER_SCORE_ADVANTAGE = 4
+OWN_ENTRY_RETRY_US = 10 * SECOND_US
+MAX_REPORT_DELAY_US = 1500 * SECOND_US
+INITIAL_DELAY_PER_OWNER_US = 450_000
+UNLOADED_OWNER_COUNT = 40
+CONTROL_GAIN = 0.3
+COMPACT_ROW_SIZE_BITS = 22
+
+
+class Sequencer:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+        self._served_us: dict[int, int] = {}  # When each owner was last heard from in this term.
+        self._inherited_weight = 0
+        self.term_start_us = 0
+        self._jitter = self._context.rng.random()
+        roster = self._context.network.roster
+        self._has_repeaters = any(member.kind is NodeKind.REPEATER for member in roster.values())
+        loaded_count = max(0, len(roster) - UNLOADED_OWNER_COUNT)
+        self.report_delay_us = INITIAL_DELAY_PER_OWNER_US * loaded_count
+        self.last_block_us = -NEVER_US
+        self.unsent_size_bits = 0
+        self.row_load = 0.0  # The last block's rows, in units of a compact row.
+
+    @property
+    def is_active(self) -> bool:
+        log = self._state.follower.log
+        return (
+            self._state.is_sequencer
+            and log is not None
+            and not self._has_retired(log.newest_header)
+        )
+
+    def get_takeover_us(self) -> int:
+        """Return when this node starts a log of its own if no new block arrives."""
+        state, context = self._state, self._context
+        log = state.follower.log
+        if self.is_active or state.owner.row.is_ended:
+            return NEVER_US
+        crowd_s = len(context.network.roster) * (0.02 if context.is_repeater else 0.25)
+        spread_us = int(self._jitter * (12 + crowd_s) * SECOND_US)
+        if not context.is_repeater and self._has_repeaters:
+            spread_us += int((12 + crowd_s / 2) * SECOND_US)
+        if log is None:
+            return 14 * SECOND_US + spread_us
+        header, interval_us = log.newest_header, state.pace.block_interval_us
+        if not log.is_complete:
+            return log.newest_arrival_us + 6 * interval_us + spread_us
+        if header.deputy == context.address:
+            return log.newest_arrival_us + (0 if header.is_handover else interval_us * 3 // 2)
+        hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
+        return log.newest_arrival_us + 3 * interval_us + hop_allowance_us + spread_us
+
+    def note_owner(self, address: int, now_us: int) -> None:
+        self._served_us[address] = now_us
+
+    def write_block(self, now_us: int, max_size_bytes: int) -> BitWriter:
+        """Encode the next block. A node that is not the sequencer starts a new log with it."""
+        state = self._state
+        block_id, parent = self._choose_block_id(now_us)
+        is_continued = block_id.number > 0 or parent is not None
+        if not is_continued:
+            state.follower.log = None
+        state.own_log_id = block_id.log_id
+        deputy = self._choose_deputy(now_us)
+        is_handover = deputy is not None and self._should_hand_over(deputy, now_us)
+        header = BlockHeader(
+            block_id,
+            parent,
+            self._context.address,
+            self._compute_weight(now_us),
+            None if deputy is None else deputy.address,
+            is_handover,
+            self._should_request_echo(now_us),
+            self.report_delay_us,
+        )
+        writer = encode_block_header(header)
+        builder = BatchBuilder(self._context.network, 8 * max_size_bytes - writer.size_bits)
+        if block_id.number > 0:
+            self._fill_batch(builder, now_us)
+        writer.append_writer(builder.encode())
+        self.last_block_us = now_us
+        return writer
+
+    def adapt_report_delay(self, target_row_rate: float, interval_us: int) -> None:
+        """Steer the owners' report delay so that rows arrive at `target_row_rate` a second."""
+        interval_s = interval_us / SECOND_US
+        backlog = self.unsent_size_bits / COMPACT_ROW_SIZE_BITS
+        excess_s = (self.row_load + backlog / 3) / target_row_rate - interval_s
+        delay_s = self.report_delay_us / SECOND_US
+        step_s = CONTROL_GAIN * excess_s * max(1.0, delay_s / 100)
+        if excess_s < -interval_s / 2:
+            step_s -= delay_s * min(0.25, interval_s / 40) * -excess_s / interval_s
+        delay_us = int((delay_s + step_s) * SECOND_US)
+        self.report_delay_us = min(max(delay_us, 0), MAX_REPORT_DELAY_US)
+
+    def _fill_batch(self, builder: BatchBuilder, now_us: int) -> None:
+        state = self._state
+        drop_finished_tasks(state, now_us)
+        packing = Packing()
+        for task in (*state.custody.rows.values(), *state.custody.items.values()):
+            if not task.is_own:
+                task.due_us = min(task.due_us, now_us)
+        pack_entries(state, builder, packing, list_due_items(state, now_us, is_urgent_kind=True))
+        if state.publisher.get_due_us() <= now_us:
+            pack_own_row(state, builder, packing, now_us)
+        pack_background(state, builder, packing, now_us, now_us)
+        for _, task in packing.item_tasks:
+            task.attempt_count += 1
+            task.due_us = now_us + OWN_ENTRY_RETRY_US * min(task.attempt_count, 6)
+        self.row_load = builder.row_size_bits / COMPACT_ROW_SIZE_BITS
+        self.unsent_size_bits = builder.refused_size_bits
+
+    def _has_retired(self, header: BlockHeader) -> bool:
+        return header.is_handover and header.deputy != self._context.address
+
+    def _choose_block_id(self, now_us: int) -> tuple[BlockId, BlockId | None]:
+        log = self._state.follower.log
+        if log is not None and self.is_active and log.newest_number < LAST_BLOCK_NUMBER:
+            return BlockId(log.log_id, log.newest_number + 1), None
+        parent = None
+        if log is not None and log.is_complete and log.position is not None and log.position >= 0:
+            parent = BlockId(log.log_id, log.position)
+        if not self.is_active:
+            is_appointed = log is not None and log.newest_header.is_handover
+            is_appointed &= log is not None and log.newest_header.deputy == self._context.address
+            self._inherited_weight = log.newest_header.weight if log and is_appointed else 0
+            self._served_us = {}
+            self.term_start_us = now_us
+            self._jitter = self._context.rng.random()
+            if log is not None:
+                self.report_delay_us = log.newest_header.report_delay_us
+        return BlockId(self._context.rng.getrandbits(LOG_ID_BITS), 0), parent
+
+    def _compute_weight(self, now_us: int) -> int:
+        self._served_us = {
+            address: served_us
+            for address, served_us in self._served_us.items()
+            if now_us - served_us < WEIGHT_WINDOW_US
+        }
+        is_new_term = now_us - self.term_start_us < WEIGHT_WINDOW_US
+        return max(len(self._served_us).bit_length(), self._inherited_weight * is_new_term)
+
+    def _choose_deputy(self, now_us: int) -> Neighbour | None:
+        neighbours, replica = self._state.neighbours, self._state.replica
+        return max(
+            (
+                neighbour
+                for neighbour in neighbours.table.values()
+                if neighbour.score
+                and now_us - neighbour.heard_us < DEPUTY_TIMEOUT_US
+                and neighbours.get_two_way_margin_db(neighbour) >= MIN_DEPUTY_MARGIN_DB
+                and replica.is_alive(neighbour.address)
+            ),
+            key=lambda neighbour: neighbour.score,
+            default=None,
+        )
+
+    def _should_hand_over(self, deputy: Neighbour, now_us: int) -> bool:
+        state = self._state
+        if state.owner.row.is_ended:
+            return not state.is_row_unlogged(state.owner.row)
+        score = state.neighbours.compute_score()
+        if score < REPEATER_BASE_SCORE <= deputy.score:
+            return True
+        if now_us - self.term_start_us < MIN_TERM_US or now_us - deputy.heard_us > 60 * SECOND_US:
+            return False
+        is_peer = deputy.is_repeater == self._context.is_repeater
+        is_spent = is_peer and not state.duty.has_reserve(now_us)
+        return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE
+
+    def _should_request_echo(self, now_us: int) -> bool:
+        state = self._state
+        is_logged_or_due = (
+            not state.is_row_unlogged(state.owner.row) or state.publisher.get_due_us() <= now_us
+        )
+        return not state.owner.is_acknowledged and is_logged_or_due

@@ -1,0 +1,238 @@
+"""Answers requests and relays blocks. Replies are broadcast, so one serves all who lack it."""
+
+from dataclasses import dataclass, replace
+
+from cellmesh.protocol.cells.rows import MAX_TICK_US, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.effects import Purpose, Transmission
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.replication.log import UNKNOWN, Log
+from cellmesh.protocol.replication.requester import get_log_tag, get_session_tag
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.batch_codec import BatchBuilder
+from cellmesh.protocol.wire.bits import BitWriter
+from cellmesh.protocol.wire.frame_codec import (
+    MAX_SNAPSHOT_RECORD_COUNT,
+    SNAPSHOT_HEADER_SIZE_BITS,
+    encode_block_prefix,
+    encode_snapshot,
+    measure_block,
+    measure_snapshot_record,
+)
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    AgedRow,
+    BlockId,
+    BlockRole,
+    Entry,
+    FrameType,
+    Request,
+    RequestKind,
+)
+from cellmesh.protocol.wire.item_codec import write_heads
+from cellmesh.protocol.wire.row_codec import encode_row
+
+MAX_JOB_COUNT = 8
+JOB_TIMEOUT_US = 10 * SECOND_US
+LEASE_DURATION_US = 240 * SECOND_US
+LEASE_WARNING_US = 90 * SECOND_US
+NO_EVIDENCE_AGE_US = (1 << 30) * SECOND_US  # Older than any session.
+
+
+@dataclass(slots=True)
+class Job:
+    request: Request
+    requester: int
+    margin_db: float
+    since_us: int
+    due_us: int
+    role: BlockRole = BlockRole.REPLY
+    overheard_limit: int = 1  # The job is dropped after this many overheard copies of its block.
+
+
+class Server:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+        self.jobs: list[Job] = []
+        self.lease_expiry_us = DISTANT_PAST_US
+
+    def receive_request(
+        self, request: Request, requester: int, margin_db: float, now_us: int
+    ) -> None:
+        if request.server != self._context.address:
+            return
+        if self._state.duty.get_balance_us(now_us) <= 0:
+            return
+        if request.requests_lease:
+            self.lease_expiry_us = now_us + LEASE_DURATION_US
+        self.jobs = [job for job in self.jobs if job.requester != requester]
+        if request.kind is RequestKind.BLOCKS and self._find_block(request) is None:
+            log = self._state.follower.log
+            if log is None or (
+                get_log_tag(log.log_id) == request.log_tag and log.newest_number <= request.start
+            ):
+                return
+            request = replace(request, log_tag=get_log_tag(log.log_id), start=log.newest_number)
+        due_us = now_us + self._context.draw_delay_us(0.02, 0.15)
+        self._add_job(Job(request, requester, margin_db, now_us, due_us))
+
+    def schedule_block(
+        self, block_id: BlockId, role: BlockRole, due_us: int, overheard_limit: int, now_us: int
+    ) -> None:
+        """Send a block that nobody asked for."""
+        address = self._context.address
+        request = Request(
+            address, RequestKind.BLOCKS, get_log_tag(block_id.log_id), block_id.number
+        )
+        self._add_job(Job(request, address, 0, now_us, due_us, role, overheard_limit))
+
+    def note_block_copy(self, block_id: BlockId, is_loud: bool) -> None:
+        """A requested reply is dropped only if a repeater, which most nodes hear, sent it."""
+        for job in self.jobs:
+            request = job.request
+            is_same = request.kind is RequestKind.BLOCKS and request.start == block_id.number
+            is_covered = is_loud or job.requester == self._context.address
+            if is_same and is_covered and request.log_tag == get_log_tag(block_id.log_id):
+                job.overheard_limit -= 1
+        self.jobs = [job for job in self.jobs if job.overheard_limit]
+
+    def drop_expired_jobs(self, now_us: int) -> None:
+        self.jobs = [job for job in self.jobs if now_us - job.due_us < JOB_TIMEOUT_US]
+
+    def get_lease_role(self, now_us: int) -> BlockRole | None:
+        if now_us >= self.lease_expiry_us or self._state.duty.get_balance_us(now_us) <= 0:
+            return None
+        is_expiring = self.lease_expiry_us - now_us < LEASE_WARNING_US or (
+            not self._state.duty.has_reserve(now_us)
+        )
+        return BlockRole.EXPIRING_LEASE if is_expiring else BlockRole.LEASE
+
+    def build_reply(
+        self, job: Job, now_us: int, max_size_bytes: int, power_reduction_db: int = 0
+    ) -> Transmission | None:
+        """`max_size_bytes` limits snapshots and entries; a block always goes whole."""
+        request = job.request
+        self.jobs = [
+            other
+            for other in self.jobs
+            if other is not job
+            and (
+                other.request.kind,
+                other.request.log_tag,
+                other.request.start,
+                other.request.ranges,
+            )
+            != (request.kind, request.log_tag, request.start, request.ranges)
+        ]
+        envelope = self._state.envelope
+        if request.kind is RequestKind.BLOCKS:
+            log = self._find_block(request)
+            if log is None:
+                return None
+            return self.build_block_frame(log, request.start, job.role, now_us, power_reduction_db)
+        overhead_bytes = envelope.get_overhead_bytes(is_short=False)
+        size_bits = 8 * (max_size_bytes - overhead_bytes)
+        limit_bits = 8 * (MAX_FRAME_SIZE_BYTES - overhead_bytes)
+        if request.kind is RequestKind.ENTRIES:
+            frame_type = FrameType.ENTRIES
+            body = self._encode_entries(job, size_bits) or self._encode_entries(job, limit_bits)
+        else:
+            frame_type = FrameType.SNAPSHOT
+            body = self._encode_snapshot(request, size_bits, now_us) or self._encode_snapshot(
+                request, limit_bits, now_us
+            )
+        if body is None:
+            return None
+        return envelope.seal_frame(now_us, frame_type, body, power_reduction_db=power_reduction_db)
+
+    def build_block_frame(
+        self, log: Log, number: int, role: BlockRole, now_us: int, power_reduction_db: int = 0
+    ) -> Transmission | None:
+        state, stored = self._state, log.blocks[number]
+        body = encode_block_prefix(role, state.get_rank(now_us), now_us - stored.created_us)
+        body.write_bytes(stored.data)
+        if role is BlockRole.REPLY:
+            body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
+        else:
+            for purpose, size_bits in measure_block(self._context.network, stored.data).items():
+                body.attribute_bits(purpose, size_bits)
+        overhead_bytes = state.envelope.get_overhead_bytes(is_short=False)
+        if body.size_bits > 8 * (MAX_FRAME_SIZE_BYTES - overhead_bytes):
+            return None
+        return state.envelope.seal_frame(
+            now_us, FrameType.BLOCK, body, power_reduction_db=power_reduction_db
+        )
+
+    def _add_job(self, job: Job) -> None:
+        self.jobs.append(job)
+        del self.jobs[:-MAX_JOB_COUNT]
+
+    def _find_block(self, request: Request) -> Log | None:
+        for log in reversed(self._state.follower.logs.values()):
+            if get_log_tag(log.log_id) == request.log_tag and request.start in log.blocks:
+                return log
+        return None
+
+    def _encode_snapshot(self, request: Request, size_bits: int, now_us: int) -> BitWriter | None:
+        log = self._state.follower.log
+        if log is None or log.position is None or log.position < 0:
+            return None
+        if get_log_tag(log.log_id) != request.log_tag:
+            return None
+        records: dict[int, BitWriter] = {}
+        free_size_bits = size_bits - SNAPSHOT_HEADER_SIZE_BITS
+        end, previous = request.start, request.start - 1
+        while end < MAX_NODE_COUNT and len(records) < MAX_SNAPSHOT_RECORD_COUNT:
+            value = log.rows[end] if request.kind is RequestKind.ROWS else log.heads[end]
+            if value is UNKNOWN:
+                break
+            if value:
+                if isinstance(value, Row):
+                    aged_row = AgedRow(value, self._get_row_age_us(value, now_us))
+                    record = encode_row(self._context.network, aged_row)
+                else:
+                    write_heads(record := BitWriter(), value)
+                free_size_bits -= measure_snapshot_record(end - previous - 1, record)
+                if free_size_bits < 0:
+                    break
+                records[previous := end] = record
+            end += 1
+        if end == request.start:
+            return None
+        block_id = BlockId(log.log_id, log.position)
+        return encode_snapshot(request.kind, block_id, request.start, end, records)
+
+    def _get_row_age_us(self, row: Row, now_us: int) -> int:
+        """Return an upper bound of the age of a logged row, from the held row of its session."""
+        held = self._state.get_aged_row(row.address, now_us)
+        if held is None or held.row.session_id != row.session_id or held.row.tick < row.tick:
+            return NO_EVIDENCE_AGE_US
+        return held.age_us + (held.row.tick - row.tick) * MAX_TICK_US
+
+    def _encode_entries(self, job: Job, size_bits: int) -> BitWriter | None:
+        builder = BatchBuilder(self._context.network, size_bits)
+        for missing in job.request.ranges:
+            for stream in self._state.rings.list_streams(missing.sender):
+                if get_session_tag(stream.session_id) != missing.session_tag:
+                    continue
+                numbers = sorted(n for n in {1, *stream.entries} if n >= missing.first_number)
+                for number in numbers:
+                    entry = self._tailor_entry(stream.get_entry_or_stub(number), job)
+                    if entry is not None and not builder.add_item(entry):
+                        break
+        if not builder.record_count:
+            return None
+        body = builder.encode()
+        body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
+        return body
+
+    def _tailor_entry(self, entry: Entry | None, job: Job) -> Entry | None:
+        """Reduce an entry that is not addressed to the requester to a stub."""
+        if entry is None or entry.recipient < 0:
+            return entry
+        if job.request.needs_all_bodies or self._state.directory.is_addressed_to(
+            entry.recipient, job.requester
+        ):
+            return None if entry.body is None else entry
+        return replace(entry, body=None)

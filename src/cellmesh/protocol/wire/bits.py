@@ -1,0 +1,113 @@
+"""Bit strings, most significant bit first, with Exp-Golomb and Rice codes."""
+
+from cellmesh.protocol.effects import Purpose
+
+MAX_GOLOMB_PREFIX_BITS = 31
+
+
+class MalformedFrameError(ValueError):
+    """An authenticated frame does not follow the wire format."""
+
+
+def count_bytes(size_bits: int) -> int:
+    return (size_bits + 7) // 8
+
+
+class BitWriter:
+    __slots__ = ("purpose_sizes_bits", "size_bits", "value")
+
+    def __init__(self) -> None:
+        self.value = 0
+        self.size_bits = 0
+        self.purpose_sizes_bits: dict[Purpose, int] = {}
+
+    def write_bits(self, value: int, width: int) -> None:
+        assert 0 <= value < 1 << width, f"value={value} exceeds width={width}"
+        self.value = self.value << width | value
+        self.size_bits += width
+
+    def write_flag(self, flag: bool) -> bool:
+        self.write_bits(int(flag), 1)
+        return flag
+
+    def write_unsigned(self, value: int, order: int = 0) -> None:
+        """Write the Exp-Golomb code of the given order."""
+        shifted = value + (1 << order)
+        self.write_bits(shifted, 2 * shifted.bit_length() - 1 - order)
+
+    def write_signed(self, value: int, order: int = 0) -> None:
+        self.write_unsigned(2 * value if value >= 0 else -2 * value - 1, order)
+
+    def write_rice(self, value: int, order: int) -> None:
+        self.write_bits(1, (value >> order) + 1)
+        self.write_bits(value & ((1 << order) - 1), order)
+
+    def write_bytes(self, data: bytes) -> None:
+        self.write_bits(int.from_bytes(data), 8 * len(data))
+
+    def write_sized_bytes(self, data: bytes) -> None:
+        self.write_unsigned(len(data), 4)
+        self.write_bytes(data)
+
+    def append_writer(self, other: "BitWriter") -> None:
+        self.write_bits(other.value, other.size_bits)
+        for purpose, size_bits in other.purpose_sizes_bits.items():
+            self.attribute_bits(purpose, size_bits)
+
+    def attribute_bits(self, purpose: Purpose, size_bits: int) -> None:
+        self.purpose_sizes_bits[purpose] = self.purpose_sizes_bits.get(purpose, 0) + size_bits
+
+    def to_bytes(self) -> bytes:
+        return (self.value << -self.size_bits % 8).to_bytes(count_bytes(self.size_bits))
+
+
+class BitReader:
+    __slots__ = ("remaining_bits", "value")
+
+    def __init__(self, data: bytes) -> None:
+        self.value = int.from_bytes(data)
+        self.remaining_bits = 8 * len(data)
+
+    def read_bits(self, width: int) -> int:
+        remaining_bits = self.remaining_bits - width
+        if remaining_bits < 0:
+            raise MalformedFrameError(f"width={width} exceeds remaining={self.remaining_bits}")
+        self.remaining_bits = remaining_bits
+        result = self.value >> remaining_bits
+        self.value ^= result << remaining_bits
+        return result
+
+    def read_flag(self) -> bool:
+        return self.read_bits(1) == 1
+
+    def read_unsigned(self, order: int = 0, maximum: int = (1 << 31) - 1) -> int:
+        zero_count = self.remaining_bits - self.value.bit_length()
+        if zero_count > MAX_GOLOMB_PREFIX_BITS:
+            raise MalformedFrameError(f"Exp-Golomb prefix has zero_count={zero_count}")
+        value = self.read_bits(2 * zero_count + 1 + order) - (1 << order)
+        if value > maximum:
+            raise MalformedFrameError(f"value={value} exceeds maximum={maximum}")
+        return value
+
+    def read_signed(self, order: int = 0) -> int:
+        folded = self.read_unsigned(order)
+        return -(folded + 1 >> 1) if folded & 1 else folded >> 1
+
+    def read_rice(self, order: int) -> int:
+        zero_count = self.remaining_bits - self.value.bit_length()
+        return (zero_count - 1 << order) + self.read_bits(zero_count + 1 + order)
+
+    def read_bytes(self, size_bytes: int) -> bytes:
+        return self.read_bits(8 * size_bytes).to_bytes(size_bytes)
+
+    def read_sized_bytes(self) -> bytes:
+        return self.read_bytes(self.read_unsigned(4, 255))
+
+    def read_remainder(self) -> bytes:
+        """Skip to the next byte boundary and return the rest."""
+        self.read_bits(self.remaining_bits % 8)
+        return self.read_bytes(self.remaining_bits // 8)
+
+    def expect_end(self) -> None:
+        if self.value or self.remaining_bits >= 8:
+            raise MalformedFrameError(f"{self.remaining_bits} unexpected trailing bits")
