@@ -10,7 +10,7 @@ from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.probe_node import ChaoticNode, create_line_scenario
 
-NODE_COUNT = 10
+LINE_NODE_COUNT = 10
 EVENTS = [
     Event(61, Action.SNAPSHOT, (0, 4)),
     Event(62, Action.STATUS, (1, 2), "on scene"),
@@ -41,7 +41,7 @@ class NodeWithoutLookahead(ChaoticNode):
 
 
 def create_setup(seed):
-    return RunSetup(create_line_scenario(NODE_COUNT, 700, EVENTS, MESSAGES, seed=seed))
+    return RunSetup(create_line_scenario(LINE_NODE_COUNT, 700, EVENTS, MESSAGES, seed=seed))
 
 
 def compute_hash(seed, output_directory, node_factory=ChaoticNode, **arguments):
@@ -62,7 +62,7 @@ def test_history_is_equal_in_every_mode(seed, tmp_path):
     rng = random.Random(seed)
     while simulation.now_us < 200_000_000:
         simulation.advance(rng.choice([0.000001, 0.005, 0.1, 0.4]))
-        simulation.get_state(rng.randrange(NODE_COUNT))
+        simulation.get_state(rng.randrange(LINE_NODE_COUNT))
     assert simulation.finish().summary["history_sha256"] == expected
     assert sum(len(frame.receivers) for frame in frames) > 1000
     assert compute_hash(seed + 2, tmp_path / "other-seed") != expected

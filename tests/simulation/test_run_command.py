@@ -17,7 +17,7 @@ from cellmesh.scenario.model import Message
 from cellmesh.scenario.writing import write_scenario
 from tests.support.probe_node import create_line_scenario
 
-NODE_COUNT = 6
+LINE_NODE_COUNT = 6
 TIMEOUT_S = 120
 RUN = ("run", "line", "--protocol", "flood")
 LONG_RUN = (*RUN, "--duration", "600000", "--output", "result")
@@ -28,7 +28,7 @@ needs_proc = pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
 @pytest.fixture
 def start_command(tmp_path):
     messages = [Message(70, 0, "#all", "hello")]
-    write_scenario(create_line_scenario(NODE_COUNT, messages=messages), tmp_path / "line")
+    write_scenario(create_line_scenario(LINE_NODE_COUNT, messages=messages), tmp_path / "line")
     processes = []
 
     def start(*arguments, token="0123456789abcdef", **options):
@@ -109,9 +109,13 @@ def test_all_modes_give_one_history_and_no_output_is_overwritten(start_command, 
         assert "hosted 2 nodes" in finish_command(host, 0)
 
     summaries = [read_summary(tmp_path / "out" / name) for name in ("line", "line-2", "line-3")]
-    assert [summary["node_process_count"] for summary in summaries] == [NODE_COUNT, 0, NODE_COUNT]
+    assert [summary["node_process_count"] for summary in summaries] == [
+        LINE_NODE_COUNT,
+        0,
+        LINE_NODE_COUNT,
+    ]
     assert len({summary["history_sha256"] for summary in summaries}) == 1
-    assert len(list(tmp_path.glob("out/line/nodes/*/store.sqlite3"))) == NODE_COUNT
+    assert len(list(tmp_path.glob("out/line/nodes/*/store.sqlite3"))) == LINE_NODE_COUNT
     assert "not empty" in finish_command(start_command(*RUN, "--output", "out/line"), 2)
     assert read_summary(tmp_path / "out/line") == summaries[0]
 
@@ -120,7 +124,7 @@ def test_seed_without_and_duration_change_the_scenario(start_command, tmp_path):
     arguments = ("--in-process", "--seed", "9", "--without", "n1,n2", "--duration", "90")
     finish_command(start_command(*RUN, *arguments), 0)
     summary = read_summary(tmp_path / "out/line")
-    assert (summary["node_count"], summary["simulated_time_s"]) == (NODE_COUNT - 2, 390)
+    assert (summary["node_count"], summary["simulated_time_s"]) == (LINE_NODE_COUNT - 2, 390)
     assert "seed = 9" in (tmp_path / "out/line/scenario/scenario.toml").read_text()
 
 
@@ -153,7 +157,7 @@ def test_ctrl_c_leaves_no_process_and_a_partial_history(start_command, tmp_path)
     launcher = start_command(*LONG_RUN)
     wait_for_history(tmp_path)
     node_ids = list_children(launcher)
-    assert len(node_ids) == NODE_COUNT
+    assert len(node_ids) == LINE_NODE_COUNT
     os.killpg(launcher.pid, signal.SIGINT)
     assert "partial history" in finish_command(launcher, 130)
     assert not any(map(is_running, node_ids))
