@@ -1,5 +1,6 @@
 """The tunables of the flooding baselines, parsed from `BootContext.options`."""
 
+import csv
 from collections.abc import Mapping
 from typing import Annotated, Literal, TypeVar
 
@@ -16,7 +17,7 @@ Factor = Annotated[float, msgspec.Meta(ge=0, le=100)]
 class FloodingOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The options that both baselines share. docs/comparison.md describes each."""
 
-    routers: str = "all"  # The repeaters that route: "all", or space-separated names.
+    routers: str = "all"  # The repeaters that route: "all", or their names as a CSV row.
     position_interval_s: Seconds = 30
     telemetry_interval_s: Seconds = 120
     smart_distance_m: Annotated[float, msgspec.Meta(ge=0)] = 100
@@ -30,7 +31,7 @@ class FloodingOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def is_router(self, member: Member) -> bool:
         return member.kind is NodeKind.REPEATER and (
-            self.routers == "all" or member.name in self.routers.split()
+            self.routers == "all" or member.name in next(csv.reader([self.routers]))
         )
 
 

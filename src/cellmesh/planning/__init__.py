@@ -1,0 +1,1 @@
+"""Experiments made of many runs: the protocol comparison and the capacity search."""
