@@ -1,0 +1,158 @@
+"""The most radios that each protocol serves, on generated valleys of growing size."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
+from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
+from cellmesh.scenario.model import NodeKind
+
+MIN_ON_TIME_RATIO = 0.99
+MAX_STALENESS_P95_S = 120
+PROMISED_STALENESS_S = 60
+PROMISED_CELL_KINDS = ("position", "telemetry", "status")
+# Message delivery can improve with size, because a larger mesh has more relays. Staleness does not,
+# so the search ends after so many consecutive sizes at which every variant is too stale.
+STOP_SIZE_COUNT = 2
+
+
+def compute_load_factor(on_time_ratio: float, staleness_p95_s: float) -> float:
+    """Return the larger of the two figures relative to its limit. At most 1 meets both.
+
+    A figure without samples, which is NaN, does not meet its limit.
+    """
+    if math.isnan(on_time_ratio + staleness_p95_s):
+        return math.inf
+    return max((1 - on_time_ratio) / (1 - MIN_ON_TIME_RATIO), staleness_p95_s / MAX_STALENESS_P95_S)
+
+
+@dataclass(frozen=True)
+class Point:
+    """One variant at one size, over all seeds."""
+
+    radio_count: int
+    variant: Variant
+    results: Sequence[CaseResult]
+
+    @property
+    def on_time_ratio(self) -> float:
+        return statistics.fmean(result.on_time_ratio for result in self.results)
+
+    @property
+    def staleness_p95_s(self) -> float:
+        return statistics.fmean(result.position_staleness_p95_s for result in self.results)
+
+    @property
+    def max_staleness_s(self) -> float:
+        """The highest staleness of any copy on any seed."""
+        maxima = (
+            result.get_percentile(f"{kind}_staleness_s", "max")
+            for result in self.results
+            for kind in PROMISED_CELL_KINDS
+        )
+        return max((each for each in maxima if not math.isnan(each)), default=math.nan)
+
+    @property
+    def load_factor(self) -> float:
+        return compute_load_factor(self.on_time_ratio, self.staleness_p95_s)
+
+    @property
+    def is_within_limits(self) -> bool:
+        return self.load_factor <= 1
+
+    @property
+    def keeps_staleness_promise(self) -> bool:
+        return self.max_staleness_s <= PROMISED_STALENESS_S
+
+
+@dataclass(frozen=True)
+class Curve:
+    protocol: str
+    points: Sequence[Point]  # The variant with the lowest load factor at each size, ascending.
+    results: Sequence[CaseResult]  # Of all variants.
+
+    @property
+    def capacity(self) -> int:
+        """The most radios that are within both limits, or 0."""
+        return max((each.radio_count for each in self.points if each.is_within_limits), default=0)
+
+    @property
+    def promise_capacity(self) -> int:
+        """The most radios at which no copy is more than 60 s stale, or 0."""
+        points = (point for point in self.points if point.keeps_staleness_promise)
+        return max((point.radio_count for point in points), default=0)
+
+
+class CapacitySearch:
+    """Tries `radio_counts` in ascending order. The curves do not depend on the job count."""
+
+    def __init__(
+        self,
+        variants: Mapping[str, Sequence[Variant]],
+        radio_counts: Sequence[int],
+        seeds: Sequence[int],
+        generator_settings: GeneratorSettings,
+    ) -> None:
+        self._variants = variants  # By protocol.
+        self._seed_count = len(seeds)
+        self._scenarios = {
+            radio_count: [
+                generate_scenario(replace(generator_settings, radio_count=radio_count, seed=seed))
+                for seed in seeds
+            ]
+            for radio_count in sorted(radio_counts)
+        }
+        self._results: dict[tuple[int, Variant], list[CaseResult]] = defaultdict(list)
+
+    def measure_curves(
+        self, job_count: int, report_result: Callable[[CaseResult], None]
+    ) -> list[Curve]:
+        for result in run_cases(self._generate_cases(), job_count):
+            scenario, variant = result.case
+            radio_count = sum(node.kind is not NodeKind.REPEATER for node in scenario.nodes)
+            self._results[radio_count, variant].append(result)
+            self._results[radio_count, variant].sort(key=lambda each: each.summary["seed"])
+            report_result(result)
+        return [self._build_curve(protocol) for protocol in self._variants]
+
+    def _generate_cases(self) -> Iterator[Case]:
+        for radio_count, scenarios in self._scenarios.items():
+            for protocol, variants in self._variants.items():
+                if radio_count <= self._find_last_radio_count(protocol):
+                    yield from (Case(each, variant) for variant in variants for each in scenarios)
+
+    def _list_points(self, protocol: str, radio_count: int) -> list[Point]:
+        return [
+            Point(radio_count, variant, self._results[radio_count, variant])
+            for variant in self._variants[protocol]
+        ]
+
+    def _find_last_radio_count(self, protocol: str) -> int:
+        """Return the size at which the search ends, by the results so far."""
+        stale_size_count = 0
+        for radio_count in self._scenarios:
+            is_too_stale = all(
+                len(point.results) == self._seed_count
+                and point.staleness_p95_s > MAX_STALENESS_P95_S
+                for point in self._list_points(protocol, radio_count)
+            )
+            stale_size_count = stale_size_count + 1 if is_too_stale else 0
+            if stale_size_count == STOP_SIZE_COUNT:
+                break
+        return radio_count
+
+    def _build_curve(self, protocol: str) -> Curve:
+        last_radio_count = self._find_last_radio_count(protocol)
+        points_by_size = [
+            self._list_points(protocol, radio_count)
+            for radio_count in self._scenarios
+            if radio_count <= last_radio_count
+        ]
+        return Curve(
+            protocol,
+            [min(points, key=lambda point: point.load_factor) for points in points_by_size],
+            [result for points in points_by_size for point in points for result in point.results],
+        )
