@@ -7,9 +7,9 @@ import subprocess
 
 import pytest
 
-from cellmesh.client import UnavailableError
+from cellmesh.client import RequestRefusedError, UnavailableError
+from cellmesh.protocol.values import RING_SIZE
 from tests.support.live_mesh import (
-    PROTOCOL_ARGUMENTS,
     TIMEOUT_S,
     LiveMesh,
     is_process_running,
@@ -83,12 +83,12 @@ def test_directory_is_private_and_refuses_other_meshes(tmp_path):
     manifest_path.write_text('{"format_version": 99}')
     assert "format_version=99" in run_refused_launcher(*target)
     manifest_path.unlink()
-    assert "databases exist" in run_refused_launcher(mesh.scenario, *target, *PROTOCOL_ARGUMENTS)
+    assert "databases exist" in run_refused_launcher(mesh.scenario, *target)
 
 
 def test_invalid_arguments_write_nothing(tmp_path):
     scenario = write_test_scenario(tmp_path / "scenario")
-    arguments = (scenario, *PROTOCOL_ARGUMENTS, "--data-directory")
+    arguments = (scenario, "--data-directory")
     assert "not empty" in run_refused_launcher(*arguments, tmp_path)
     assert "colour" in run_refused_launcher(*arguments, tmp_path / "mesh", "--option", "colour=1")
     assert "--listen" in run_refused_launcher(*arguments, tmp_path / "mesh", "--machines", "2")
@@ -158,3 +158,21 @@ def test_scenario_events_act_on_real_processes_and_disks(tmp_path):
         with mesh.connect("ana") as ana, mesh.connect("ben") as ben:
             assert ben.get_info().inbox_id != inbox_id
             assert wait_until(lambda: ana.get_node("ana").status).value == "old"
+
+
+def test_full_ring_refuses_send_and_survives_kill(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    texts = []
+    with live_mesh.connect("ana") as ana, pytest.raises(RequestRefusedError, match="ring"):
+        for index in range(1000):
+            texts.append(ana.send_message("ben", str(index)).text)
+    assert len(texts) >= RING_SIZE
+    live_mesh.run_drill("kill", "ana")
+    live_mesh.run_drill("start", "ana")
+    live_mesh.run_drill("heal")
+    with live_mesh.connect("ana") as ana, live_mesh.connect("ben") as ben:
+        messages = ana.list_sent_messages()
+        assert [message.text for message in messages] == texts
+        last_message = ana.wait_for_message(messages[-1].message_id, "delivered", TIMEOUT_S)
+        assert last_message.state == "delivered"
+        assert [item.text for item in ben.read_inbox()] == texts

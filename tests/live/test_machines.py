@@ -10,7 +10,6 @@ import pytest
 
 from cellmesh.client import NodeClient, UnavailableError
 from tests.support.live_mesh import (
-    PROTOCOL_ARGUMENTS,
     TIMEOUT_S,
     LiveMesh,
     start_cellmesh,
@@ -23,7 +22,7 @@ from tests.support.live_mesh import (
 def mesh(tmp_path, monkeypatch):
     """Share 1 has ana and cho."""
     monkeypatch.setenv("CELLMESH_TOKEN", "a token for this test")
-    arguments = (*PROTOCOL_ARGUMENTS, "--machines", 2, "--listen", "127.0.0.1:0")
+    arguments = ("--machines", 2, "--listen", "127.0.0.1:0")
     with LiveMesh(tmp_path, arguments=arguments) as mesh:
         yield mesh
 

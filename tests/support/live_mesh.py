@@ -22,7 +22,6 @@ ben,handheld,39.3680,-121.0190,#all #crew
 cho,vehicle,39.3710,-121.0180,#all
 """
 SCENARIO_TOML = "[channel]\nloss_probability = 0\nshadowing_db = 0\n"
-PROTOCOL_ARGUMENTS = ("--protocol", "flood", "--option", "direct_attempts=4")
 
 
 def wait_until(get_result, timeout_s=TIMEOUT_S):
@@ -65,7 +64,7 @@ def is_process_running(pid):
 class LiveMesh:
     """As a context manager, it starts the mesh and stops it. `arguments` go to `cellmesh up`."""
 
-    def __init__(self, directory, scenario=None, speed=10, arguments=PROTOCOL_ARGUMENTS):
+    def __init__(self, directory, scenario=None, speed=10, arguments=()):
         self.data_directory = Path(directory) / "mesh"
         self.log_path = Path(directory) / "mesh.log"
         self.scenario = scenario or write_test_scenario(Path(directory) / "scenario")
