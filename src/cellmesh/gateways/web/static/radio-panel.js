@@ -4,12 +4,12 @@ import { createBadge, createElement, getElement, renderList } from "./dom.js";
 import { formatAge, formatCoordinates, formatTimestamp } from "./format.js";
 import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
 
-const ROLL_CALL_ORDER = ["gone", "overdue", "unheard"];
+const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp"];
 const collator = new Intl.Collator(undefined, { numeric: true });
 const compareNames = (a, b) => collator.compare(a.name, b.name);
 const isRepeater = (radio) => radio.kind === "repeater";
 const describeHeard = (radio) =>
-  radio.heardAgeS === null ? "Never heard" : `Heard ${formatAge(radio.heardAgeS)}`;
+  radio.heardAgeS === null ? "Not heard yet" : `Heard ${formatAge(radio.heardAgeS)}`;
 const describeFix = (radio) =>
   radio.latitude === null ? "no position" : `fix ${formatAge(radio.fixAgeS)}`;
 

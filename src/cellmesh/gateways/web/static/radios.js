@@ -6,7 +6,7 @@ export const CONDITIONS = {
   alive: { label: "In contact", severity: "success" },
   overdue: { label: "Overdue", severity: "warning" },
   gone: { label: "Gone", severity: "danger" },
-  unheard: { label: "Not heard yet", severity: "" },
+  catchingUp: { label: "Catching up", severity: "" },
 };
 
 // The colours differ in lightness too, for readers with a colour vision deficiency.
@@ -30,7 +30,7 @@ export const normalizeSearchText = (text) =>
 function getCondition(state, heardAgeS, overdueThresholdS) {
   if (heardAgeS !== null && state === "gone") return "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
-  return state === "alive" ? "alive" : "unheard";
+  return state === "alive" ? "alive" : "catchingUp";
 }
 
 export function deriveRadios(snapshot, overdueThresholdS) {
