@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellmesh.analysis.history.recorder import ChannelRecorder
 from cellmesh.analysis.history.schema import INJECTED_SENDER
@@ -150,7 +151,7 @@ class Scheduler:
     def _advance_medium(self, end_us: int) -> int:
         """Apply the operations that no node can precede; return when the next node is due."""
         frame_ends, operations = self._frame_ends, self._operations
-        due_us = min(int(self._wake_us.min()), self.workload.next_time_us)
+        due_us = min(_find_minimum(self._wake_us), self.workload.next_time_us)
         while True:
             frame_end_us = frame_ends[0][0] if frame_ends else NEVER_US
             time_us = min(frame_end_us, operations[0][0]) if operations else frame_end_us
@@ -194,7 +195,7 @@ class Scheduler:
             self._wake_us[receiver_array], self._reaction_delay_us[receiver_array] + end_us
         )
         self._wake_us[receiver_array] = wake_us
-        return int(wake_us.min())
+        return _find_minimum(wake_us)
 
     def _record_frame(
         self, frame: Frame, transmission: Transmission, receivers: list[int], rssi_dbm: list[int]
@@ -250,3 +251,7 @@ class Scheduler:
             for time_us, operation, transmission in report.radio_requests:
                 entry = (time_us, node, next(self._sequence), operation, transmission)
                 heapq.heappush(self._operations, entry)
+
+
+def _find_minimum(values: NDArray[np.int64]) -> int:
+    return values.item(values.argmin())  # On short arrays, `min` takes several times as long.
