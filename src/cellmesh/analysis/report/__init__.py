@@ -1,0 +1,1 @@
+"""The offline HTML report of a run, for a coordinator."""
