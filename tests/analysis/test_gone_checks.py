@@ -78,6 +78,17 @@ def test_partitioned_owner_must_be_gone_although_others_hear_it(history, heal_s,
     assert list_kinds(history) == expected
 
 
+@pytest.mark.parametrize(("gone_s", "expected"), [(1430, []), (1431, ["late_gone"])])
+def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history, gone_s, expected):
+    history.add_action(100, "partition", 1)
+    history.add_action(500, "partition", 0)
+    history.add_action(600, "heal", 1)
+    history.record(1, gone_s, "owner_gone", 0)
+    result = history.check()
+    assert [violation.kind for violation in result.violations] == expected
+    assert result.summary["shown_through_carrier_count"] == 1
+
+
 @pytest.mark.parametrize(
     ("gone_s", "case", "expected"),
     [

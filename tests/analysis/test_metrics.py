@@ -1,6 +1,5 @@
 """Worked examples of the metrics, and of the tables that the reference test does not cover."""
 
-import csv
 from dataclasses import replace
 
 import pytest
@@ -11,11 +10,6 @@ from cellmesh.analysis.violations import MAX_LISTED_COUNT_PER_KIND
 from cellmesh.channel.airtime import compute_airtime_us
 from cellmesh.protocol.values import pack_position
 from cellmesh.scenario.model import RadioConfig
-
-
-def read_details(history, name):
-    with (history.output_directory / "details" / f"{name}.csv").open(encoding="utf-8") as file:
-        return list(csv.DictReader(file))
 
 
 def test_direct_message_weighs_as_much_as_a_broadcast(history):
@@ -61,7 +55,7 @@ def test_staleness_counts_from_the_first_newer_version(
         history.show(reader, shown_s, copies[2])
     figures = history.check().summary["position_staleness_s"]
     assert (figures["max"], figures["sample_count"]) == (45, 6 * 160)
-    rows = {row["time_s"]: row for row in read_details(history, "timeline")}
+    rows = {row["time_s"]: row for row in history.read_details("timeline")}
     assert [rows[f"{t}.0"]["position_staleness_max_s"] for t in (600, 610, 660)] == [
         "0.0",
         "5.0",
@@ -85,7 +79,7 @@ def test_convergence_counts_from_the_last_heal_and_names_the_last_lag(history):
     result = history.check()
     assert result.summary["convergence_s"] == 30
     assert [lag[:4] for lag in result.lags] == [(2050, 30, "node-1", "node-0")]
-    assert read_details(history, "unconverged")[0]["shown"] == "no status"
+    assert history.read_details("unconverged")[0]["shown"] == "no status"
 
 
 @pytest.mark.parametrize(("has_survived", "expected_s"), [(False, 0), (True, None)])
@@ -120,10 +114,10 @@ def test_details_name_the_slowest_recipient_and_keep_names_as_text(history):
     history.deliver(1, 503, message)
     history.acknowledge(504, message)
     history.check()
-    (row,) = read_details(history, "messages")
+    (row,) = history.read_details("messages")
     assert (row["ack_delay_s"], row["median_delay_s"], row["completion_s"]) == ("4.0", "3.0", "inf")
     assert row["slowest_recipient"] == row["undelivered_recipients"] == "'=1+1"
-    node_rows = read_details(history, "nodes")
+    node_rows = history.read_details("nodes")
     assert [row["message_delay_as_recipient_max_s"] for row in node_rows] == ["", "3.0", "inf"]
     assert [row["undelivered_as_sender_count"] for row in node_rows] == ["1", "0", "0"]
 

@@ -132,8 +132,7 @@ class RandomMesh:
 )
 def test_metrics_equal_the_reference(tmp_path, seed):
     builder = RandomMesh(tmp_path, seed).builder
-    result = builder.check()
-    summary, reference = result.summary, ReferenceMetrics(builder)
+    summary, reference = builder.check().summary, ReferenceMetrics(builder)
     expected = reference.compute_staleness() | reference.compute_message_figures()
     for name, error_m in expected.pop("position_error_m").items():
         # The checker's distances are planar and the reference's are spherical.
@@ -142,12 +141,12 @@ def test_metrics_equal_the_reference(tmp_path, seed):
         assert summary[key] == pytest.approx(expected.pop(key))
     assert {key: summary[key] for key in expected} == expected
     assert summary["false_gone_count"] == reference.count_false_gone()
-    late_pairs = {
-        (int(violation.node[-1]), int(violation.owner[-1]))
-        for violation in result.violations
-        if violation.kind == "late_gone"
+    late_reports = {
+        (row["kind"], int(row["node"][-1]), int(row["owner"][-1]))
+        for row in builder.read_details("violations")
+        if row["kind"] in ("late_gone", "shown_through_carrier")
     }
-    assert late_pairs == reference.list_late_gone_pairs()
+    assert late_reports == reference.list_late_reports()
     convergences_s = [period["convergence_s"] for period in summary["quiet_periods"]]
     assert convergences_s == [
         reference.compute_convergence(QUIET_S, ACTIVE_S),

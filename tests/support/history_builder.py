@@ -1,5 +1,6 @@
 """Writes histories by hand, without a protocol. Times are seconds and may come in any order."""
 
+import csv
 from operator import itemgetter
 
 from cellmesh.analysis.checker import check_run
@@ -140,3 +141,7 @@ class HistoryBuilder:
     def check(self, **settings):
         self.finalize(**settings)
         return check_run(self.output_directory)
+
+    def read_details(self, name):
+        with (self.output_directory / "details" / f"{name}.csv").open(encoding="utf-8") as file:
+            return list(csv.DictReader(file))

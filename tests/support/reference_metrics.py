@@ -294,22 +294,27 @@ class ReferenceMetrics:
             for time_s, reader, owner in self.gone_reports
         )
 
-    def list_late_gone_pairs(self):
-        heard = {
-            (end_s, sender) for end_s, sender, receivers, *_ in self.builder.frames if receivers
-        }
-        late_pairs = set()
-        for reader, owner in permutations(self.nodes, 2):
-            heard_s, together_s = math.inf, 0
-            for time_s in range(self.end_s):
+    def list_late_reports(self):
+        heard = {(frame[0], frame[1]) for frame in self.builder.frames if frame[2]}
+        reports = set()
+        for owner in self.nodes:
+            heard_s = math.inf
+            together_s, evidence_s = [0] * len(self.nodes), [0] * len(self.nodes)
+            for time_s, groups in enumerate(self.groups):
                 if (time_s, owner) in heard:
                     heard_s = time_s
-                if self.groups[time_s][reader] == self.groups[time_s][owner]:
-                    together_s = time_s + 1
-                if (
-                    time_s >= min(heard_s, together_s) + 930
-                    and reader in self.components[time_s]
-                    and any(cell[0] == owner for cell in self.shown[time_s][reader])
-                ):
-                    late_pairs.add((reader, owner))
-        return late_pairs
+                evidence_s[owner] = time_s + 1
+                evidence_s = [
+                    max(evidence_s[node] for node in self.nodes if groups[node] == group)
+                    for group in groups
+                ]
+                for reader in self.nodes:
+                    if groups[reader] == groups[owner]:
+                        together_s[reader] = time_s + 1
+                    shown_owners = [cell[0] for cell in self.shown[time_s][reader]]
+                    if reader in self.components[time_s] and owner in shown_owners:
+                        if time_s >= min(heard_s, evidence_s[reader]) + 930:
+                            reports.add(("late_gone", reader, owner))
+                        if together_s[reader] <= time_s - 930 < evidence_s[reader]:
+                            reports.add(("shown_through_carrier", reader, owner))
+        return reports

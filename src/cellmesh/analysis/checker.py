@@ -17,7 +17,7 @@ from cellmesh.analysis.metrics.delays import measure_messages, summarize_message
 from cellmesh.analysis.metrics.percentiles import Figures, encode_figure
 from cellmesh.analysis.reader_pass import ReaderPass
 from cellmesh.analysis.truth.run import Run
-from cellmesh.analysis.violations import SEPARATELY_COUNTED_KINDS, ViolationKind, ViolationLog
+from cellmesh.analysis.violations import SEPARATELY_COUNTED_KINDS, UNAVOIDABLE_KINDS, ViolationLog
 
 SUMMARY_FILE_NAME = "summary.json"
 SUMMARY_FORMAT_VERSION = 1
@@ -93,7 +93,7 @@ def check_run(
     else:
         summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
     summary_path.write_text(json.dumps(summary, indent=2, allow_nan=False) + "\n")
-    broken_promises = [v for v in violations if v.kind != ViolationKind.LATE_AFTER_DISK_LOSS]
+    broken_promises = [v for v in violations if v.kind not in UNAVOIDABLE_KINDS]
     return CheckResult(summary, broken_promises, lags)
 
 

@@ -63,6 +63,13 @@ class IntervalSet:
         is_kept = starts_us < ends_us
         return IntervalSet(self.keys[is_kept], starts_us[is_kept], ends_us[is_kept])
 
+    def remove_subset(self, subset: "IntervalSet") -> "IntervalSet":
+        """Return the rest. The intervals of `subset` lie within these and do not overlap."""
+        starts = np.sort(np.append(self._sort_keys, combine_keys(subset.keys, subset.ends_us)))
+        ends = np.sort(np.append(combine_keys(self.keys, self.ends_us), subset._sort_keys))
+        starts, ends = starts[starts < ends], ends[starts < ends]
+        return IntervalSet(starts >> TIME_BITS, starts & NEVER_US, ends & NEVER_US)
+
     def _find_bounds(self, bounds_us: Integers, keys: ArrayLike, times_us: ArrayLike) -> Any:
         queries = combine_keys(keys, times_us)
         if not len(bounds_us):

@@ -57,7 +57,11 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
         ("Records per s of air", _format_number(summary["useful_records_per_airtime_s"]["total"])),
         ("Pairs excluded", _format_shares(summary["excluded_share"])),
         ("Safety violations", str(summary["safety_violation_count"])),
-        ("Gone reports", f"false {summary['false_gone_count']}  late {summary['late_gone_count']}"),
+        (
+            "Gone reports",
+            f"false {summary['false_gone_count']}  late {summary['late_gone_count']}  "
+            f"shown through a carrier {summary['shown_through_carrier_count']}",
+        ),
         ("History SHA-256", summary["history_sha256"]),
     ]
 

@@ -38,14 +38,13 @@ class ViolationKind(StrEnum):
     # These have their own keys in summary.json.
     FALSE_GONE = "false_gone"
     LATE_GONE = "late_gone"
-    LATE_AFTER_DISK_LOSS = "late_after_disk_loss"  # No protocol can avoid it; it breaks no promise.
+    LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
+    SHOWN_THROUGH_CARRIER = "shown_through_carrier"
 
 
-SEPARATELY_COUNTED_KINDS = (
-    ViolationKind.FALSE_GONE,
-    ViolationKind.LATE_GONE,
-    ViolationKind.LATE_AFTER_DISK_LOSS,
-)
+# These follow from other promises, so they break none. docs/metrics.md explains each.
+UNAVOIDABLE_KINDS = (ViolationKind.LATE_AFTER_DISK_LOSS, ViolationKind.SHOWN_THROUGH_CARRIER)
+SEPARATELY_COUNTED_KINDS = (ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE, *UNAVOIDABLE_KINDS)
 
 
 class Violation(NamedTuple):

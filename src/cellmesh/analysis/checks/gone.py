@@ -8,6 +8,7 @@ import numpy as np
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import SECOND_US, Integers, IntervalSet, combine_keys
 from cellmesh.analysis.truth.connectivity import PairIntervals
+from cellmesh.analysis.truth.partitions import Separations
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.views import ReaderView
 from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
@@ -19,11 +20,12 @@ SHUTDOWN_NOTICE_US = 120 * SECOND_US
 RESUME_GRACE_US = 50_000  # A resumed node first completes the disk syncs that it has queued.
 
 _CAUSES = (
-    ("no node received a frame from it since", LATEST_GONE_US),
-    ("it is in another partition since", LATEST_GONE_US),
-    ("it shut down at", SHUTDOWN_NOTICE_US),
+    "no node has received a frame from it for 15.5 minutes",
+    "it has been in another partition for 15.5 minutes",
+    "it shut down at least 120 s ago",
+    "only a node that changed partitions could have brought evidence of it for 15.5 minutes",
 )
-_UNHEARD, _PARTITIONED, _SHUT_DOWN = range(len(_CAUSES))
+_UNHEARD, _PARTITIONED, _SHUT_DOWN, _BRIDGED = range(len(_CAUSES))
 
 
 class _Shutdown(NamedTuple):
@@ -57,6 +59,9 @@ class GoneChecker:
                 receptions["receiver"][accepted], frames["sender"][frame_rows[accepted]]
             ),
             frames["end_us"][frame_rows[accepted]],
+        )
+        self._separations = Separations(
+            run.connectivity.groups, run.connectivity.group_boundaries_us, LATEST_GONE_US
         )
         self._shutdowns = [
             _Shutdown(owner, time_us, next_boot_us, self._find_notice_holders(owner, time_us))
@@ -135,13 +140,14 @@ class GoneChecker:
 
     def _list_gone_windows(self, reader: int, pairs: PairIntervals) -> Integers:
         """Return the rows (owner, start_us, end_us, cause) in which an owner must be gone."""
-        partitioned = self._run.connectivity.compute_partition_intervals(reader)
-        partitioned = partitioned.replace_bounds(
-            partitioned.starts_us + LATEST_GONE_US, partitioned.ends_us
-        )
+        unbridged, bridged = self._separations.compute_intervals(reader)
         windows = [
             np.stack([spans.keys, spans.starts_us, spans.ends_us, np.full_like(spans.keys, cause)])
-            for spans, cause in ((self._unheard, _UNHEARD), (partitioned, _PARTITIONED))
+            for spans, cause in (
+                (self._unheard, _UNHEARD),
+                (unbridged, _PARTITIONED),
+                (bridged, _BRIDGED),
+            )
         ]
         for owner, time_us, next_boot_us, holders in self._shutdowns:
             deadline_us = time_us + SHUTDOWN_NOTICE_US
@@ -171,13 +177,14 @@ class GoneChecker:
             first_shown_us.update(
                 zip(runs.windows[shown].tolist(), runs.starts_us[shown].tolist(), strict=True)
             )
-        reported_until_us: dict[int, int] = {}  # Overlapping causes count once.
+        reported_until_us: dict[
+            tuple[int, ViolationKind], int
+        ] = {}  # Overlapping causes count once.
         for window, time_us in sorted(first_shown_us.items(), key=lambda item: item[::-1]):
-            owner = owners[window]
-            if time_us >= reported_until_us.get(owner, 0):
-                cause, delay_us = _CAUSES[causes[window]]
-                detail = (
-                    f"still shown, although {cause} {format_time(starts_us[window] - delay_us)}"
-                )
-                log.add(time_us, ViolationKind.LATE_GONE, view.reader, owner, detail)
-            reported_until_us[owner] = max(reported_until_us.get(owner, 0), ends_us[window])
+            owner, cause = owners[window], causes[window]
+            is_bridged = cause == _BRIDGED
+            kind = ViolationKind.SHOWN_THROUGH_CARRIER if is_bridged else ViolationKind.LATE_GONE
+            previous_end_us = reported_until_us.get((owner, kind), 0)
+            if time_us >= previous_end_us:
+                log.add(time_us, kind, view.reader, owner, f"shown, although {_CAUSES[cause]}")
+            reported_until_us[owner, kind] = max(previous_end_us, ends_us[window])

@@ -27,7 +27,10 @@ class PairIntervals:
 
 
 class Connectivity:
-    """`labels[node, i]` names the node's component from `boundaries_us[i]` to the next boundary."""
+    """`labels[node, i]` names the node's component from `boundaries_us[i]` to the next boundary.
+
+    `groups` and `group_boundaries_us` name its partition group in the same way.
+    """
 
     def __init__(self, history: History, lifecycle: Lifecycle, propagation: Propagation) -> None:
         self._running = lifecycle.running
@@ -61,8 +64,8 @@ class Connectivity:
             tracker.add_period(start_us, times_us[index + 1], active_groups, is_pair_blocked)
         self.boundaries_us: Integers = np.array([*tracker.times_us, history.end_us])
         self.labels: Labels = np.stack(tracker.label_rows, axis=1)
-        self._group_boundaries_us = np.array([*groups_by_time, history.end_us])
-        self._groups = np.stack(list(groups_by_time.values()), axis=1)
+        self.group_boundaries_us = np.array([*groups_by_time, history.end_us])
+        self.groups = np.stack(list(groups_by_time.values()), axis=1)
 
     def get_labels(self, time_us: int) -> Labels:
         return self.labels[:, self.boundaries_us[:-1].searchsorted(time_us, "right") - 1]
@@ -84,10 +87,6 @@ class Connectivity:
                 np.maximum(starts_us + SETTLED_CONNECTION_US, established_us), ends_us
             ),
         )
-
-    def compute_partition_intervals(self, node: int) -> IntervalSet:
-        """Return when each other node was in another partition group than `node`."""
-        return IntervalSet.from_mask(self._groups != self._groups[node], self._group_boundaries_us)
 
     def compute_holder_connections(
         self, holdings: IntervalSet, readers: Integers, start_us: int, end_us: int
