@@ -1,7 +1,14 @@
-"""Carrier sense with backoff: for small or deep meshes, and wherever rounds do not reach."""
+"""Carrier sense with backoff: for small or deep meshes, and wherever rounds do not reach.
+
+Radios cannot sense most of the load that their repeater suffers, so two rules keep the channel
+stable. The sequencer measures the load and sets the owners' report delay from it. And background
+traffic is clocked by blocks: when congestion stops the blocks, it stops too.
+"""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
+from cellmesh.protocol.access.flooding import BlockFlooding
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
@@ -13,21 +20,24 @@ from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, Bloc
 # Each sense misses a busy channel with a probability near 0.1, so several are needed.
 SENSE_COUNT = 3
 PROMPT_WINDOW_S = 0.5  # Frames with a backoff window up to this skip the first backoff.
+# A repeater hears so many radios that it may never sense an idle channel. After this long, blocks
+# and replies go out regardless; most receivers capture them.
+MAX_DEFERRAL_US = 3 * SECOND_US
 MIN_ROW_BLOCK_INTERVAL_US = 5 * SECOND_US
 # A reader that missed a block with a message learns of it from the next one.
 FOLLOW_UP_INTERVAL_US = 3 * SECOND_US
-PROBE_DELAY_US = CONTENTION_BLOCK_INTERVAL_US + 4 * SECOND_US
-DEPENDENT_BLOCK_COUNT = 3  # After this many blocks that nobody flooded to it, a node takes a lease.
+PROBE_DELAY_US = CONTENTION_BLOCK_INTERVAL_US + 2 * SECOND_US
 MIN_REPORT_MARGIN_DB = 4
-UNSOLICITED_ROLES = (
-    BlockRole.ORIGINAL,
-    BlockRole.FIRST_PASS,
-    BlockRole.SECOND_PASS,
-    BlockRole.FLOOD,
-)
+LOAD_SAMPLE_INTERVAL_S = 0.4
+TARGET_LOAD = 0.6  # The share of time that the channel is busy at the sequencer.
+LOAD_GAIN_PER_S = 0.04
+MIN_DELAY_SCALE_US = 20 * SECOND_US
 
-# When a frame is due, the longest backoff after a busy channel, and how to build the frame.
-Activity = tuple[int, float, Callable[[int], Transmission | None]]
+
+class Activity(NamedTuple):
+    due_us: int
+    window_s: float  # The longest backoff after a busy channel.
+    build_frame: Callable[[int], Transmission | None]
 
 
 class ContentionAccess:
@@ -38,159 +48,192 @@ class ContentionAccess:
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
+        self._flooding = BlockFlooding(replicator)
         self._backoff_end_us = 0
-        self._remaining_sense_count = 0
         self._is_backing_off = False
+        self._remaining_sense_count = 0
         self._is_follow_up_due = False
         self._last_block_airtime_us = 0
         self._request_hold_us = 0
-        self._dependent_count = 0
-        self._renewal: tuple[int, Neighbour] | None = None
+        self._probe_spread_us = 0
+        self._background_hold_us = 0
+        self._load_sample_us = 0
+        self._is_sampling = False
+        self._load_samples: list[bool] = []
+
+    @property
+    def is_sensing(self) -> bool:
+        return self._is_sampling or self._remaining_sense_count > 0
 
     def get_deadline_us(self, now_us: int) -> int:
-        if self._remaining_sense_count:
+        if self.is_sensing:
             return NEVER_US
-        due_us = min(activity[0] for activity in self._list_activities())
-        return max(due_us, self._backoff_end_us, self._transmitter.idle_us)
+        due_us = max(
+            min(each.due_us for each in self._list_activities(now_us)), self._backoff_end_us
+        )
+        if self._state.is_sequencer:
+            due_us = min(due_us, self._load_sample_us)
+        return max(due_us, self._transmitter.idle_us)
 
     def handle_timer(self, now_us: int) -> None:
         self._replicator.server.drop_expired_jobs(now_us)
         if self.get_deadline_us(now_us) > now_us:
             return
-        window_s = min(each[1] for each in self._list_activities() if each[0] <= now_us)
-        if window_s > PROMPT_WINDOW_S and not self._is_backing_off:
+        windows_s = [
+            each.window_s for each in self._list_activities(now_us) if each.due_us <= now_us
+        ]
+        if not windows_s or now_us < self._backoff_end_us:
+            self._is_sampling = self._context.effects.sense_carrier = True
+        elif min(windows_s) > PROMPT_WINDOW_S and not self._is_backing_off:
             # One frame can make many nodes due at the same instant.
             self._is_backing_off = True
-            self._backoff_end_us = now_us + self._context.draw_delay_us(0, window_s / 2)
+            self._backoff_end_us = now_us + self._context.draw_delay_us(0, min(windows_s) / 2)
         else:
             self._remaining_sense_count = SENSE_COUNT
             self._context.effects.sense_carrier = True
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        due_activities = [each for each in self._list_activities() if each[0] <= now_us]
+        if self._is_sampling:
+            self._is_sampling = False
+            self._load_samples.append(is_busy)
+            self._load_sample_us = now_us + self._context.draw_delay_us(
+                0, 2 * LOAD_SAMPLE_INTERVAL_S
+            )
+            return
+        activities = [each for each in self._list_activities(now_us) if each.due_us <= now_us]
+        if self._replicator.sequencer.is_active:
+            is_busy &= now_us < self._get_block_due_us() + MAX_DEFERRAL_US
+        if self._context.is_repeater:
+            is_busy &= all(
+                now_us < job.due_us + MAX_DEFERRAL_US for job in self._replicator.server.jobs
+            )
         self._remaining_sense_count -= 1
         self._is_backing_off = is_busy
-        if is_busy or not due_activities:
+        if is_busy or not activities:
             self._remaining_sense_count = 0
-            window_s = min((activity[1] for activity in due_activities), default=0.1)
+            window_s = min((each.window_s for each in activities), default=0.1)
             self._backoff_end_us = now_us + self._context.draw_delay_us(window_s / 8, window_s)
         elif self._remaining_sense_count:
             self._context.effects.sense_carrier = True
         elif any(
-            self._transmitter.transmit(build(now_us), now_us) for _, _, build in due_activities
+            self._transmitter.transmit(each.build_frame(now_us), now_us) for each in activities
         ):
             pause_us = self._context.draw_delay_us(0.1, 0.8)
             self._backoff_end_us = self._transmitter.idle_us + pause_us
         else:
             self._backoff_end_us = now_us + self._context.draw_delay_us(0.5, 1.5)
 
-    def cancel_carrier_sense(self) -> None:
-        self._remaining_sense_count = 0
-
     def note_block_frame(
         self, frame: BlockFrame, sender: Neighbour, is_new: bool, now_us: int
     ) -> None:
-        state, header = self._state, frame.block.header
-        log = state.follower.log
-        is_newest = log is not None and header.id.number == log.newest_number
-        if frame.role in UNSOLICITED_ROLES:
-            self._dependent_count = 0
-        elif is_new and is_newest:
-            self._dependent_count += 1
-        if frame.role is BlockRole.LEASE:
-            self._renewal = None
-        elif frame.role is BlockRole.EXPIRING_LEASE and is_new and self._is_dependent:
-            delay_us = self._context.draw_delay_us(1, 5 + len(state.neighbours.table))
-            self._renewal = self._renewal or (now_us + delay_us, sender)
+        self._flooding.note_block_frame(frame, sender, is_new, now_us)
         if is_new:
-            crowd_s = 0.5 if frame.role is BlockRole.REPLY else 1 + len(state.neighbours.table) / 16
-            self._request_hold_us = now_us + self._context.draw_delay_us(0.6, 0.6 + crowd_s)
-            if is_newest:
-                self._schedule_relay(frame, sender, now_us)
+            crowd_s = self._get_crowd_s()
+            spread_s = 0.5 if frame.role is BlockRole.REPLY else crowd_s / 2
+            self._request_hold_us = now_us + self._context.draw_delay_us(0.6, 0.6 + spread_s)
+            self._probe_spread_us = self._context.draw_delay_us(0, 6 * crowd_s)
+            # Leave the channel to the relays, and spread the frames that waited for a block.
+            hold_us = now_us + self._context.draw_delay_us(0.5, 1.5 + crowd_s)
+            if now_us > self._background_hold_us + PROBE_DELAY_US or self._is_backing_off:
+                self._background_hold_us = max(self._background_hold_us, hold_us)
 
-    @property
-    def _is_dependent(self) -> bool:
-        return self._dependent_count >= DEPENDENT_BLOCK_COUNT
+    def _get_crowd_s(self) -> float:
+        """Return a backoff window for a frame that many neighbours may send at once."""
+        neighbours = self._state.neighbours
+        if self._context.is_repeater:
+            return 1 + neighbours.repeater_count / 8
+        roster_size = len(self._context.network.roster)
+        return 1.5 + max(len(neighbours.table) / 8, roster_size / self._context.options.crowd)
 
-    def _schedule_relay(self, frame: BlockFrame, sender: Neighbour, now_us: int) -> None:
-        state, server = self._state, self._replicator.server
-        block_id, neighbours = frame.block.header.id, state.neighbours
-        if (role := server.get_lease_role(now_us)) is not None:
-            due_us = now_us + self._context.draw_delay_us(0.03, 0.4)
-            server.schedule_block(block_id, role, due_us, -1, now_us)
-        elif frame.role is not BlockRole.REPLY and state.duty.has_reserve(now_us):
-            # Weak, and so distant, receivers go first: they reach the most new nodes.
-            nearness = min(max(sender.margin_db, 0), 40) / 40
-            if self._context.is_repeater:
-                window_s = 0.2 + 0.06 * neighbours.repeater_count
-            elif not neighbours.repeater_count:
-                window_s = 0.4 + 0.08 * len(neighbours.table)
-            else:
-                return
-            delay_us = self._context.draw_delay_us(nearness * window_s / 2, window_s)
-            overheard_limit = 2 if self._context.is_repeater else 1
-            server.schedule_block(
-                block_id, BlockRole.FLOOD, now_us + delay_us, overheard_limit, now_us
-            )
-
-    def _list_activities(self) -> list[Activity]:
+    def _list_activities(self, now_us: int) -> list[Activity]:
         """Return what the node may transmit, in order of priority."""
-        state, replicator = self._state, self._replicator
-        crowd_s = 1.5 + len(state.neighbours.table) / 12
+        state, replicator, log = self._state, self._replicator, self._state.follower.log
         reply_us = min((job.due_us for job in replicator.server.jobs), default=NEVER_US)
-        activities: list[Activity] = [(reply_us, 0.5, self._build_reply)]
+        reply = Activity(reply_us, 0.5, self._build_reply)
         if replicator.sequencer.is_active:
-            return [(self._get_block_due_us(), 0.15, self._build_block), *activities]
-        activities.append((replicator.sequencer.get_takeover_us(), 1.0, self._build_block))
-        if state.follower.log is not None:
-            offer_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
-            activities[:0] = [(state.custody.get_entry_due_us(), 0.4, self._build_offer)]
-            activities.append((self._get_request_due_us(), crowd_s / 2, self._build_request))
-            activities.append((offer_us, crowd_s, self._build_offer))
-        return activities
+            return [Activity(self._get_block_due_us(), 0.15, self._build_block), reply]
+        takeover = Activity(replicator.sequencer.get_takeover_us(), 0.5, self._build_block)
+        if log is None:
+            return [takeover]
+        crowd_s = self._get_crowd_s()
+        offer_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
+        if not state.owner.row.is_ended:
+            offer_us = max(offer_us, self._background_hold_us)
+            if max(offer_us, now_us) > log.newest_arrival_us + PROBE_DELAY_US:
+                offer_us = NEVER_US
+        return [
+            Activity(state.custody.get_entry_due_us(), 0.4, self._build_offer),
+            reply,
+            takeover,
+            Activity(self._get_request_due_us(), crowd_s / 2, self._build_request),
+            Activity(offer_us, crowd_s, self._build_offer),
+        ]
 
     def _get_block_due_us(self) -> int:
         state, last_us = self._state, self._replicator.sequencer.last_block_us
         # Relays need the channel for as long as the block took, several times over.
-        relay_time_us = self._last_block_airtime_us * (2 + min(state.neighbours.repeater_count, 3))
-        due_us = last_us + CONTENTION_BLOCK_INTERVAL_US - 2 * SECOND_US
+        relay_time_us = self._last_block_airtime_us * (2 + min(state.neighbours.repeater_count, 8))
+        due_us = last_us + CONTENTION_BLOCK_INTERVAL_US - 3 * SECOND_US
         if self._is_follow_up_due:
             due_us = last_us + max(FOLLOW_UP_INTERVAL_US, relay_time_us)
-        pacing_us = int(self._last_block_airtime_us / state.duty.duty_cycle)
+        pacing_us = max(
+            MIN_ROW_BLOCK_INTERVAL_US + self._replicator.sequencer.report_delay_us // 8,
+            int(self._last_block_airtime_us / state.duty.duty_cycle),
+        )
         background_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
-        background_us = max(background_us, last_us + max(MIN_ROW_BLOCK_INTERVAL_US, pacing_us))
         entry_us = max(state.custody.get_entry_due_us(), last_us + relay_time_us)
-        return min(due_us, background_us, entry_us)
+        return min(due_us, max(background_us, last_us + pacing_us), entry_us)
 
     def _build_block(self, now_us: int) -> Transmission | None:
         replicator, sequencer = self._replicator, self._replicator.sequencer
-        was_active, interval_us = sequencer.is_active, now_us - sequencer.last_block_us
-        log = replicator.extend_log(now_us, MAX_BLOCK_SIZE_BYTES)
+        was_active = sequencer.is_active
         if was_active:
-            sequencer.adapt_report_delay(self._context.options.contention_row_rate, interval_us)
+            self._adapt_report_delay(now_us - sequencer.last_block_us)
+        self._load_samples = []
+        log = replicator.extend_log(now_us, MAX_BLOCK_SIZE_BYTES)
         items = log.get_block(log.newest_number).batch.items
-        self._is_follow_up_due = not was_active or any(isinstance(item, Entry) for item in items)
+        self._is_follow_up_due = not was_active or (
+            sequencer.report_delay_us < MIN_DELAY_SCALE_US
+            and any(isinstance(item, Entry) for item in items)
+        )
         transmission = replicator.server.build_block_frame(
             log, log.newest_number, BlockRole.ORIGINAL, now_us
         )
         assert transmission is not None
         self._last_block_airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
+        self._flooding.schedule_repeat(log.newest_header.id, now_us + self._last_block_airtime_us)
         return transmission
+
+    def _adapt_report_delay(self, interval_us: int) -> None:
+        sequencer = self._replicator.sequencer
+        own_share = min(1.0, self._last_block_airtime_us / max(interval_us, 1))
+        others_share = sum(self._load_samples) / max(len(self._load_samples), 1)
+        load = own_share + (1 - own_share) * others_share
+        backlog_share = min(0.3, sequencer.unsent_size_bits / (8 * MAX_BLOCK_SIZE_BYTES) / 4)
+        error = max(load - self._context.options.target_load, backlog_share or -1)
+        scale_us = max(sequencer.report_delay_us, MIN_DELAY_SCALE_US)
+        interval_s = min(interval_us, CONTENTION_BLOCK_INTERVAL_US) / SECOND_US
+        sequencer.change_report_delay(int(scale_us * error * LOAD_GAIN_PER_S * interval_s))
 
     def _build_reply(self, now_us: int) -> Transmission | None:
         server = self._replicator.server
         job = min(server.jobs, key=lambda job: job.due_us)
-        return server.build_reply(job, now_us, MAX_FRAME_SIZE_BYTES)
+        transmission = server.build_reply(job, now_us, MAX_FRAME_SIZE_BYTES)
+        if transmission is not None:
+            end_us = now_us + self._context.radio.airtime_us[len(transmission.payload)]
+            self._flooding.note_job_done(job, end_us)
+        return transmission
 
     def _build_offer(self, now_us: int) -> Transmission | None:
         state, uplink = self._state, self._replicator.uplink
         has_own_row = state.publisher.get_due_us() <= now_us
+        gap_us = state.publisher.report_delay_us // (16 if self._context.is_repeater else 6)
+        self._background_hold_us = now_us + gap_us + self._context.draw_delay_us(1, 3)
         _, parent = state.neighbours.get_route(now_us)
         if (
             has_own_row
             and state.custody.get_due_us() > now_us
             and state.publisher.attempt_count < 2
-            and state.neighbours.repeater_count > 0
             and not self._context.is_repeater
             and parent is not None
             and parent.rank == 0
@@ -202,24 +245,27 @@ class ContentionAccess:
 
     def _get_probe_us(self) -> int:
         log = self._state.follower.log
-        return NEVER_US if log is None else log.newest_arrival_us + PROBE_DELAY_US
+        return (
+            NEVER_US
+            if log is None
+            else log.newest_arrival_us + PROBE_DELAY_US + self._probe_spread_us
+        )
 
     def _get_request_due_us(self) -> int:
-        due_us = min(self._replicator.requester.get_need_us(), self._get_probe_us())
-        if self._renewal is not None:
-            due_us = min(due_us, self._renewal[0])
-        return max(due_us, self._request_hold_us)
+        requester = self._replicator.requester
+        due_us = min(requester.get_need_us(), self._get_probe_us(), self._flooding.renewal_us)
+        overheard_hold_us = requester.overheard_us + 3 * SECOND_US + self._probe_spread_us // 2
+        return max(due_us, self._request_hold_us, overheard_hold_us)
 
     def _build_request(self, now_us: int) -> Transmission | None:
         requester = self._replicator.requester
-        renewal, self._renewal = self._renewal, None
-        is_probe = self._get_probe_us() <= now_us
+        lessor = self._flooding.take_renewal()
         transmission = requester.build_request(
             now_us,
-            is_next_block_due=is_probe,
-            requests_lease=self._is_dependent or renewal is not None,
-            server=None if renewal is None or requester.failure_count else renewal[1],
+            is_next_block_due=self._get_probe_us() <= now_us,
+            requests_lease=self._flooding.is_dependent,
+            server=None if requester.failure_count else lessor,
         )
-        backoff = min(1 + requester.failure_count, 6) * (1 + len(self._state.neighbours.table) / 60)
-        self._request_hold_us = now_us + self._context.draw_delay_us(3 * backoff, 4.5 * backoff)
+        backoff_s = (2 + self._get_crowd_s() / 2) * 1.6 ** min(requester.failure_count, 4)
+        self._request_hold_us = now_us + self._context.draw_delay_us(backoff_s, 1.5 * backoff_s)
         return transmission

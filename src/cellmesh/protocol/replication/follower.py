@@ -50,7 +50,9 @@ class Follower:
         if parent is not None and parent.log_id == other.log_id and header.id <= parent:
             return False
         current = log.newest_header
-        is_silent = now_us - log.newest_arrival_us > self._pace.block_interval_us * 3 // 2
+        interval_us = self._pace.block_interval_us
+        silence_us = interval_us * 3 // 2 if self._pace.round_us else interval_us * 5 // 2
+        is_silent = now_us - log.newest_arrival_us > silence_us
         is_appointed = current.is_handover and header.sequencer == current.deputy
         return is_silent or is_appointed or self._get_priority(header) > self._get_priority(current)
 

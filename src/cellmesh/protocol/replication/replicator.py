@@ -60,6 +60,7 @@ class Replicator:
         elif isinstance(body, BlockFrame):
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
+            self.requester.note_request(body, now_us)
             self.server.receive_request(body, sender.address, sender.margin_db, now_us)
         elif isinstance(body, Snapshot):
             self._receive_snapshot(body, sender, sent_us, now_us)
@@ -134,7 +135,7 @@ class Replicator:
         if log is not None and now_us - self._pushed_us > PUSH_INTERVAL_US:
             self._pushed_us = now_us
             due_us = now_us + min(state.neighbours.draw_volunteer_delay_us(), 30 * SECOND_US)
-            self.server.schedule_block(log.newest_header.id, BlockRole.FLOOD, due_us, 1, now_us)
+            self.server.schedule_block(log.newest_header.id, BlockRole.FLOOD, due_us, 1)
 
     def _follow_log(self, log: Log, now_us: int) -> None:
         state = self.state

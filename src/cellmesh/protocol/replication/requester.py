@@ -41,15 +41,20 @@ class Requester:
         self._context = state.context
         self._awaited_server: int | None = None
         self.failure_count = 0  # Consecutive unanswered requests.
-        self.last_request_us = DISTANT_PAST_US
-        self.last_answer_us = DISTANT_PAST_US
+        self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
+
+    def note_request(self, request: Request, now_us: int) -> None:
+        follower = self._state.follower
+        if request.kind is RequestKind.BLOCKS and follower.log is not None:
+            missing = follower.list_missing_blocks()
+            if request.start == (missing[0].number if missing else follower.log.newest_number + 1):
+                self.overheard_us = now_us
 
     def note_answer(self, server: Neighbour, now_us: int) -> None:
         if server.address == self._awaited_server:
             server.failure_count = 0
         self._awaited_server = None
         self.failure_count = 0
-        self.last_answer_us = now_us
 
     def get_need_us(self) -> int:
         """Return since when the node has lacked something that a neighbour may have."""
@@ -88,7 +93,6 @@ class Requester:
             request = self._request_next_block(log, server.address, requests_lease)
         else:
             self._awaited_server = server.address
-        self.last_request_us = now_us
         is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
         body = encode_request(request)
         return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)

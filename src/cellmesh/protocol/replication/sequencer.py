@@ -34,9 +34,8 @@ MIN_TERM_US = 150 * SECOND_US
 HANDOVER_SCORE_ADVANTAGE = 4
 OWN_ENTRY_RETRY_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 1500 * SECOND_US
-INITIAL_DELAY_PER_OWNER_US = 450_000
-UNLOADED_OWNER_COUNT = 40
-CONTROL_GAIN = 0.3
+INITIAL_DELAY_PER_OWNER_US = 1_500_000
+UNLOADED_OWNER_COUNT = 16
 COMPACT_ROW_SIZE_BITS = 22
 
 
@@ -81,7 +80,9 @@ class Sequencer:
         if not log.is_complete:
             return log.newest_arrival_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
-            return log.newest_arrival_us + (0 if header.is_handover else interval_us * 3 // 2)
+            timeout_us = interval_us * 3 // 2 if state.pace.round_us else interval_us * 3
+            return log.newest_arrival_us + (0 if header.is_handover else timeout_us)
+        spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
         hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
         return log.newest_arrival_us + 3 * interval_us + hop_allowance_us + spread_us
 
@@ -116,17 +117,8 @@ class Sequencer:
         self.last_block_us = now_us
         return writer
 
-    def adapt_report_delay(self, target_row_rate: float, interval_us: int) -> None:
-        """Steer the owners' report delay so that rows arrive at `target_row_rate` a second."""
-        interval_s = interval_us / SECOND_US
-        backlog = self.unsent_size_bits / COMPACT_ROW_SIZE_BITS
-        excess_s = (self.row_load + backlog / 3) / target_row_rate - interval_s
-        delay_s = self.report_delay_us / SECOND_US
-        step_s = CONTROL_GAIN * excess_s * max(1.0, delay_s / 100)
-        if excess_s < -interval_s / 2:
-            step_s -= delay_s * min(0.25, interval_s / 40) * -excess_s / interval_s
-        delay_us = int((delay_s + step_s) * SECOND_US)
-        self.report_delay_us = min(max(delay_us, 0), MAX_REPORT_DELAY_US)
+    def change_report_delay(self, step_us: int) -> None:
+        self.report_delay_us = min(max(self.report_delay_us + step_us, 0), MAX_REPORT_DELAY_US)
 
     def _fill_batch(self, builder: BatchBuilder, now_us: int) -> None:
         state = self._state

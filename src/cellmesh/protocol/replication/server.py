@@ -44,10 +44,10 @@ class Job:
     request: Request
     requester: int
     margin_db: float
-    since_us: int
     due_us: int
     role: BlockRole = BlockRole.REPLY
     overheard_limit: int = 1  # The job is dropped after this many overheard copies of its block.
+    is_repeat: bool = False
 
 
 class Server:
@@ -75,17 +75,19 @@ class Server:
                 return
             request = replace(request, log_tag=get_log_tag(log.log_id), start=log.newest_number)
         due_us = now_us + self._context.draw_delay_us(0.02, 0.15)
-        self._add_job(Job(request, requester, margin_db, now_us, due_us))
+        self._add_job(Job(request, requester, margin_db, due_us))
 
     def schedule_block(
-        self, block_id: BlockId, role: BlockRole, due_us: int, overheard_limit: int, now_us: int
-    ) -> None:
+        self, block_id: BlockId, role: BlockRole, due_us: int, overheard_limit: int
+    ) -> Job:
         """Send a block that nobody asked for."""
         address = self._context.address
         request = Request(
             address, RequestKind.BLOCKS, get_log_tag(block_id.log_id), block_id.number
         )
-        self._add_job(Job(request, address, 0, now_us, due_us, role, overheard_limit))
+        job = Job(request, address, 0, due_us, role, overheard_limit)
+        self._add_job(job)
+        return job
 
     def note_block_copy(self, block_id: BlockId, is_loud: bool) -> None:
         """A requested reply is dropped only if a repeater, which most nodes hear, sent it."""

@@ -38,6 +38,7 @@ ESCALATION_ATTEMPT_COUNT = 3
 ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
+RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
 
 
 class Uplink:
@@ -197,7 +198,12 @@ class Uplink:
         if self._context.is_repeater:
             return rank < header.rank + (0 if sender.is_repeater else REPEATER_RANK_SLACK)
         is_needed = header.is_escalated or not state.neighbours.repeater_count
-        return is_needed and rank < header.rank and state.duty.has_reserve(now_us)
+        return (
+            is_needed
+            and rank < header.rank
+            and state.duty.has_reserve(now_us)
+            and self._context.rng.random() * len(state.neighbours.table) < RADIO_BACKUP_COUNT
+        )
 
     def _stand_down(self, task: Task, forwarder: Neighbour, now_us: int) -> None:
         if task.attempt_count:
@@ -212,7 +218,7 @@ class Uplink:
         for _, task in packing.row_tasks:
             task.due_us = now_us + self._get_row_timeout_us(task.attempt_count, now_us)
             task.attempt_count += 1
-        message_timeout_us = self._context.draw_delay_us(2.5, 4)
+        message_timeout_us = self._get_message_timeout_us()
         for item, task in packing.item_tasks:
             if is_urgent(item, task):
                 factor = min(max(1, task.attempt_count), MAX_BACKOFF_FACTOR)
@@ -220,6 +226,11 @@ class Uplink:
             else:
                 task.due_us = now_us + self._get_row_timeout_us(task.attempt_count, now_us)
             task.attempt_count += 1
+
+    def _get_message_timeout_us(self) -> int:
+        """A loaded sequencer collects messages for longer before it sends a block."""
+        load_allowance_us = min(self._state.publisher.report_delay_us // 30, 7 * SECOND_US)
+        return self._context.draw_delay_us(2, 3) + load_allowance_us
 
     def _get_lookahead_us(self) -> int:
         """Tasks that fall due this soon share a frame that is being sent anyway."""
@@ -238,7 +249,7 @@ class Uplink:
         if state.is_sequencer:
             return 0
         if is_message:
-            return 3 * SECOND_US // 2 + state.neighbours.draw_volunteer_delay_us() // 2
+            return self._get_message_timeout_us() // 2 + state.neighbours.draw_volunteer_delay_us()
         waiting_us = 7 * SECOND_US + state.publisher.report_delay_us // 8
         return waiting_us + state.neighbours.draw_volunteer_delay_us()
 
@@ -249,6 +260,6 @@ class Uplink:
 
     def _get_row_timeout_us(self, attempt_count: int, now_us: int) -> int:
         """Back off only after several attempts: the first failures are ordinary collisions."""
-        factor = min(max(1, attempt_count - 2), MAX_BACKOFF_FACTOR)
+        factor = min(max(1, attempt_count), MAX_BACKOFF_FACTOR)
         delay_us = self._state.publisher.report_delay_us
         return factor * (self._context.draw_delay_us(6, 9) + delay_us // 3)
