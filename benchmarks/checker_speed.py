@@ -83,6 +83,7 @@ def main() -> None:
         recorded_at = time.perf_counter()
         finalize_history(
             directory,
+            scenario_name=scenario.name,
             protocol="synthetic",
             end_us=int(scenario.settings.end_s) * SECOND_US,
             node_process_count=0,

@@ -84,6 +84,7 @@ def test_truncated_chunk_of_a_killed_node_is_dropped(tmp_path):
     sink(b"".join(chunks)[:-1])
     finalize_history(
         tmp_path,
+        scenario_name="test",
         protocol="test",
         end_us=2,
         node_process_count=1,

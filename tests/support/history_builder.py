@@ -136,7 +136,7 @@ class HistoryBuilder:
             recorder.flush()
         defaults = {"protocol": "test", "node_process_count": 0, "promises_enforced": True}
         end_us = to_microseconds(self.scenario.settings.end_s)
-        finalize_history(directory, end_us=end_us, **defaults | settings)
+        finalize_history(directory, scenario_name="test", end_us=end_us, **defaults | settings)
 
     def check(self, **settings):
         self.finalize(**settings)

@@ -227,7 +227,7 @@ def finalize_history(
     end_us: int,
     node_process_count: int,
     promises_enforced: bool,
-    scenario_name: str = "",
+    scenario_name: str,
     is_complete: bool = True,
     job_count: int = 1,
 ) -> None:
