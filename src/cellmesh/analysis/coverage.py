@@ -1,6 +1,5 @@
 """Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -56,18 +55,29 @@ def _unpack_nodes(nodes: NodeSet, node_count: int) -> NDArray[np.bool_]:
     return np.unpackbits(packed, count=node_count, bitorder="little").view(bool)
 
 
-def _iterate_components(neighbours: list[NodeSet], nodes: NodeSet) -> Iterator[NodeSet]:
-    """Yield the connected components of the subgraph of `nodes`."""
-    while nodes:
-        frontier = nodes & -nodes
-        unreached = nodes ^ frontier
-        while frontier and unreached:
-            node = frontier.bit_length() - 1
-            reached = neighbours[node] & unreached
-            unreached ^= reached
-            frontier ^= reached | 1 << node
-        yield nodes ^ unreached
-        nodes = unreached
+def _search_graph(neighbours: list[NodeSet]) -> tuple[list[NodeSet], list[list[NodeSet]]]:
+    """Return the components, and for each node the depth-first subtrees that only it attaches."""
+    subtrees = [1 << node for node in range(len(neighbours))]
+    subtree_neighbours = neighbours.copy()
+    dependent_subtrees: list[list[NodeSet]] = [[] for _ in neighbours]
+    components = []
+    unvisited = (1 << len(neighbours)) - 1
+    stack: list[int] = []
+    while stack or unvisited:
+        if candidates := unvisited & neighbours[stack[-1]] if stack else unvisited:
+            stack.append(candidates.bit_length() - 1)
+            unvisited ^= 1 << stack[-1]
+            continue
+        node = stack.pop()
+        if not stack:
+            components.append(subtrees[node])
+            continue
+        parent = stack[-1]
+        if subtree_neighbours[node] & ~subtrees[node] == 1 << parent:
+            dependent_subtrees[parent].append(subtrees[node])
+        subtrees[parent] |= subtrees[node]
+        subtree_neighbours[parent] |= subtree_neighbours[node]
+    return components, dependent_subtrees
 
 
 def _analyse_graph(
@@ -75,17 +85,17 @@ def _analyse_graph(
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which nodes are disconnected, and by [repeater, node] which a loss cuts off."""
     node_count = len(links)
-    neighbours = [_pack_nodes(row) for row in links]
+    components, dependent_subtrees = _search_graph([_pack_nodes(row) for row in links])
     radios = _pack_nodes(~is_repeater)
 
     def compute_size(nodes: NodeSet) -> tuple[int, int]:
         return (nodes & radios).bit_count(), nodes.bit_count()
 
-    components = list(_iterate_components(neighbours, (1 << node_count) - 1))
     is_cut_off = np.zeros((is_repeater.sum(), node_count), bool)
     for row, repeater in enumerate(np.flatnonzero(is_repeater).tolist()):
         others = next(nodes for nodes in components if nodes >> repeater & 1) ^ 1 << repeater
-        largest = max(_iterate_components(neighbours, others), key=compute_size, default=0)
+        parts = dependent_subtrees[repeater]
+        largest = max([others - sum(parts), *parts], key=compute_size)
         is_cut_off[row] = _unpack_nodes((others ^ largest) & radios, node_count)
     return ~_unpack_nodes(max(components, key=compute_size), node_count), is_cut_off
 
