@@ -30,9 +30,8 @@ def create_default_output_directory(scenario_name: str) -> Path:
         return path
 
 
-def prepare_output_directory(output_directory: Path, scenario: Scenario) -> None:
-    """Claim a new or empty directory, and write the scenario into it."""
-    scenario_directory = output_directory / SCENARIO_DIRECTORY_NAME
+def create_empty_directory(output_directory: Path) -> None:
+    """Accept a new or empty directory, and raise `InputError` for any other."""
     try:
         output_directory.mkdir(parents=True, exist_ok=True)
         if any(output_directory.iterdir()):
@@ -40,7 +39,11 @@ def prepare_output_directory(output_directory: Path, scenario: Scenario) -> None
                 f"{output_directory}: the output directory is not empty; "
                 "remove it or choose another with --output"
             )
-        scenario_directory.mkdir()  # Of two concurrent runs, one fails here.
     except OSError as error:
         raise InputError(f"cannot write to {output_directory}: {error.strerror}") from error
-    write_scenario(scenario, scenario_directory)
+
+
+def prepare_output_directory(output_directory: Path, scenario: Scenario) -> None:
+    """Write the scenario into a new or empty directory. Of two concurrent runs, one fails here."""
+    create_empty_directory(output_directory)
+    write_scenario(scenario, output_directory / SCENARIO_DIRECTORY_NAME)
