@@ -95,7 +95,8 @@ def test_republished_value_must_not_displace_a_later_write(history, has_reader_r
 
 
 @pytest.mark.parametrize(
-    ("field_index", "value"), [(0, 2), (0, 900), (1, 9), (2, 5), (3, 5), (4, 99), (5, 78)]
+    ("field_index", "value"),
+    [(0, 2), (0, 900), (1, 9), (2, 5), (3, 5), (4, 99), (5, 78), (5, -1), (5, 2**64), (3, -1)],
 )
 def test_copy_that_differs_in_any_field_is_unstored(history, field_index, value):
     copy = list(history.write(0, 10, 77, TELEMETRY))

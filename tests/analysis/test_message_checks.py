@@ -64,6 +64,7 @@ def test_order_spans_sessions(history, has_sender_restarted):
         ("snapshot has it", False),
         ("sender recovered it", False),
         ("reader held it", False),
+        ("reader lost it too", True),
         ("overtaken within its session", False),
     ],
 )
@@ -77,6 +78,9 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidabl
     history.restart(0, 20, "restore" if "snapshot" in case else "wipe")
     if case in ("sender recovered it", "reader held it"):
         history.hold(0 if "sender" in case else 1, 25, first)
+    if case == "reader lost it too":
+        history.deliver(1, 24, first)
+        history.restart(1, 25, "wipe")
     history.deliver(1, 31, history.send(0, 30))
     history.deliver(1, 40, first)
     result = history.check()
@@ -85,13 +89,15 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidabl
     assert result.exit_status == (not is_unavoidable)
 
 
-def test_skipped_message_is_a_silent_loss(history):
-    history.send(0, 10)
+@pytest.mark.parametrize("is_synced", [True, False])
+def test_skipped_message_is_a_silent_loss(history, is_synced):
+    history.send(0, 10, is_synced=is_synced)
     history.deliver(1, 12, history.send(0, 11))
     assert count_violations(history) == {"loss_without_gap_notice": 1}
 
 
-def test_message_to_another_node_or_never_synced_is_no_loss(history):
+def test_message_to_another_node_or_refused_or_interrupted_is_no_loss(history):
+    history.record(0, 8, "refused_send", "#all", "ring is full")
     history.send(0, 9, "node-2")
     history.send(0, 10, is_synced=False)
     history.restart(0, 10.005)

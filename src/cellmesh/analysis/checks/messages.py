@@ -14,6 +14,8 @@ from cellmesh.analysis.truth.messages import Message
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
 
+MAX_SEND_DURATION_US = 10_000  # One disk sync.
+
 
 def check_messages(run: Run, log: ViolationLog) -> None:
     _check_reports(run, log)
@@ -60,10 +62,10 @@ def _find_report_violation(event: Event, message: Message) -> ViolationKind | No
     return None
 
 
-def _is_unknowable(message: Message, reader: int, later_messages: list[Message]) -> bool:
-    """Return whether neither the sender nor the reader knew of `message` when it was overtaken."""
-    overtaken_us = min(later.get_resolved_us(reader) for later in later_messages)
-    return message.get_first_held_us(reader) > overtaken_us and not any(
+def _is_unknown_to_sender(run: Run, message: Message, later_messages: list[Message]) -> bool:
+    """Return whether a lost disk hid `message` from its sender at each of the later sends."""
+    first_later_us = min(later.sent_us for later in later_messages)
+    return run.lifecycle.has_lost_disk(message.sender, message.sent_us, first_later_us) and not any(
         later.known_predecessors >> message.order & 1 for later in later_messages
     )
 
@@ -72,19 +74,13 @@ def _check_inbox_order(run: Run, log: ViolationLog) -> None:
     for event, message in run.ledger.duplicates:
         kind = ViolationKind.MESSAGE_DUPLICATED
         log.add(event.time_us, kind, event.node, message.sender, message.describe())
-    for event, message, later_messages in run.ledger.overtakings:
-        is_unavoidable = (
-            run.lifecycle.has_lost_disk(message.sender, message.sent_us, later_messages[0].sent_us)
-        ) and _is_unknowable(message, event.node, later_messages)
-        log.add(
-            event.time_us,
-            ViolationKind.LATE_AFTER_DISK_LOSS
-            if is_unavoidable
-            else ViolationKind.MESSAGE_REORDERED,
-            event.node,
-            message.sender,
-            f"{message.describe()} is delivered after {later_messages[0].describe()}",
-        )
+    for event, message, later_messages, overtaken_us in run.ledger.overtakings:
+        kind = ViolationKind.MESSAGE_REORDERED
+        was_held = message.is_held(event.node, overtaken_us)
+        if not was_held and _is_unknown_to_sender(run, message, later_messages):
+            kind = ViolationKind.LATE_AFTER_DISK_LOSS
+        detail = f"{message.describe()} is delivered after {later_messages[0].describe()}"
+        log.add(event.time_us, kind, event.node, message.sender, detail)
 
 
 def _check_holders(message: Message, log: ViolationLog) -> None:
@@ -132,16 +128,18 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
     later_by_reader: dict[int, list[Message]] = {}
     for message in reversed(messages):
         sender = message.sender
-        is_destroyed = sender in message.lost_disks and message.acknowledged_us == NEVER_US
+        is_destroyed = _is_destroyed(run, message)
         for reader in message.readers.tolist():
             if reader in message.delivered_us or reader in message.gap_noticed_us:
                 later_by_reader.setdefault(reader, []).append(message)
                 continue
             later_messages = later_by_reader.get(reader)
-            if not later_messages or sender not in message.holdings or is_destroyed:
+            if not later_messages or is_destroyed:
                 continue
-            if _is_unknowable(message, reader, later_messages) and not _has_met_holder(
-                run, message, reader
+            if (
+                _is_unknown_to_sender(run, message, later_messages)
+                and not message.is_held(reader, run.history.end_us)
+                and not _is_finally_connected_to_holder(run, message, reader)
             ):
                 continue  # It may still arrive late.
             skipped_us = later_messages[-1].get_resolved_us(reader)
@@ -152,7 +150,18 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
             log.add(skipped_us, ViolationKind.LOSS_WITHOUT_GAP_NOTICE, reader, sender, detail)
 
 
-def _has_met_holder(run: Run, message: Message, reader: int) -> bool:
+def _is_destroyed(run: Run, message: Message) -> bool:
+    """Return whether the message was refused, or lost at its sender before an acknowledgement."""
+    if message.acknowledged_us < NEVER_US:
+        return False
+    if message.is_refused or message.sender in message.lost_disks:
+        return True
+    stopped_us = run.lifecycle.active.find_ends(message.sender, message.sent_us)
+    is_interrupted = bool(stopped_us <= message.sent_us + MAX_SEND_DURATION_US)
+    return is_interrupted and message.sender not in message.holdings
+
+
+def _is_finally_connected_to_holder(run: Run, message: Message, reader: int) -> bool:
     """Return whether the reader ends the run with 120 s of connection to a holder."""
     end_us = run.history.end_us
     start_us = end_us - SETTLED_CONNECTION_US

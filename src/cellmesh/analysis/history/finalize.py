@@ -22,6 +22,7 @@ from cellmesh.analysis.history.schema import (
     HISTORY_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
     PARTS_DIRECTORY_NAME,
+    TEXT_MARKER,
     Copy,
 )
 from cellmesh.analysis.history.tables import TABLE_SCHEMAS, Manifest, get_table_path
@@ -70,8 +71,8 @@ class _PackedCopyIndex:
     """A direct-mapped hash table from packed copies with integer values to version ids."""
 
     def __init__(self, version_ids: _VersionIds) -> None:
-        # The first entry matches no row, because a negative value marks a text.
-        entries: list[tuple[Copy, int]] = [((0, 0, 0, 0, 0, -(1 << 62)), -1)]
+        # Empty slots point to the first entry.
+        entries: list[tuple[Copy, int]] = [((0, 0, 0, 0, 0, TEXT_MARKER), -1)]
         entries += [(copy, i) for copy, i in version_ids.items() if isinstance(copy[5], int)]
         self._words = _split_words(b"".join(COPY_STRUCT.pack(*copy) for copy, _ in entries))
         self._version_ids = np.array([version_id for _, version_id in entries], np.int32)
@@ -148,7 +149,7 @@ def _convert_copies(path: Path, index: _PackedCopyIndex) -> _CopyRows:
     # Texts were recorded in row order, and every row with a text is unresolved.
     texts = chain.from_iterable(msgspec.msgpack.decode(chunk.texts) for chunk in chunks)
     unresolved_copies: list[Copy] = [
-        copy if copy[5] >= 0 else (*copy[:5], next(texts))
+        (*copy[:5], next(texts)) if copy[5] == TEXT_MARKER else copy
         for copy in COPY_STRUCT.iter_unpack(packed_rows[unresolved_rows].tobytes())
     ]
     batches = chain.from_iterable(msgspec.msgpack.decode(chunk.batches) for chunk in chunks)

@@ -19,6 +19,7 @@ from cellmesh.analysis.history.schema import (
     HISTORY_DIRECTORY_NAME,
     PARTS_DIRECTORY_NAME,
     PURPOSES,
+    TEXT_MARKER,
     Copy,
     EventType,
     MessageKey,
@@ -98,10 +99,14 @@ class NodeRecorder:
             self.flush()
 
     def _pack_any_copy(self, copy: Copy) -> bytes:
-        if isinstance(copy[5], int):
-            return _pack_copy(*copy)
-        self._texts.append(copy[5])
-        return _pack_copy(*copy[:5], -len(self._texts))
+        try:
+            if isinstance(copy[5], int):
+                return _pack_copy(*copy)
+            packed, text = _pack_copy(*copy[:5], TEXT_MARKER), copy[5]
+        except struct_error:  # A field is out of range, so no owner stored this copy.
+            packed, text = _pack_copy(-1, -1, 0, 0, 0, TEXT_MARKER), repr(copy)
+        self._texts.append(text)
+        return packed
 
     def record_shown_copies(self, time_us: int, copies: Sequence[Copy]) -> None:
         self._record_copies(time_us, copies, 1)

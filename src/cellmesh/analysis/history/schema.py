@@ -32,8 +32,8 @@ Copy = tuple[int, int, int, int, int, int | str]
 MessageKey = tuple[int, int, int]
 """(sender, session_id, number)"""
 
-# A `Copy` in a part. A text value is stored as -1 - its index in the chunk's text list.
-COPY_STRUCT = struct.Struct("<HBqIqq")
+COPY_STRUCT = struct.Struct("<hbqIqq")  # A `Copy` in a part.
+TEXT_MARKER = -(1 << 63)  # As its value: take the next entry of the chunk's text list.
 CHUNK_HEADER_STRUCT = struct.Struct("<I")  # The size in bytes of the MessagePack body.
 
 

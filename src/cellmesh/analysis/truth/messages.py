@@ -42,6 +42,9 @@ class Message:
     def get_first_held_us(self, node: int) -> int:
         return self.holdings[node][0][0] if node in self.holdings else NEVER_US
 
+    def is_held(self, node: int, time_us: int) -> bool:
+        return any(start <= time_us < end for start, end in self.holdings.get(node, ()))
+
     def get_resolved_us(self, reader: int) -> int:
         return min(
             self.delivered_us.get(reader, NEVER_US), self.gap_noticed_us.get(reader, NEVER_US)
@@ -69,12 +72,13 @@ class Overtaking(NamedTuple):
     event: Event
     message: Message
     later_messages: list[Message]
+    overtaken_us: int  # When the first of them entered that inbox.
 
 
 @dataclass(slots=True)
 class _Disk:
     records: dict[str, Message] = field(default_factory=dict)
-    inbox: dict[Message, None] = field(default_factory=dict)
+    inbox: dict[Message, int] = field(default_factory=dict)  # With the delivery time.
     newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
     known_own_messages: int = 0
 
@@ -211,10 +215,11 @@ class _DiskReplay:
                 for other in disk.inbox
                 if other.sender == message.sender and other.order > message.order
             ]
-            self._ledger.overtakings.append(Overtaking(event, message, later_messages))
+            overtaking = Overtaking(event, message, later_messages, disk.inbox[later_messages[0]])
+            self._ledger.overtakings.append(overtaking)
         else:
             disk.newest_orders[message.sender] = message.order
-        disk.inbox[message] = None
+        disk.inbox[message] = event.time_us
         message.delivered_us.setdefault(self._node, event.time_us)
         self._hold_message(message, event.time_us)
 
