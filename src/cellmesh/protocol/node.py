@@ -121,7 +121,7 @@ class CellNode:
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
         validate_text("text", text, MAX_MESSAGE_SIZE_BYTES)
         self._begin_write(now_us)
-        entries = self._state.outbox.send_message(recipient, text)
+        entries = self._state.outbox.send_message(now_us, recipient, text)
         for entry in entries:
             self._state.custody.add_own_entry(entry, now_us)
         self._state.unaudited_senders.add(self._context.address)

@@ -17,6 +17,7 @@ from cellmesh.protocol.values import CellCopy, CellKind
 from cellmesh.protocol.wire.frames import Correction, EpochFloor
 
 GONE_TIMEOUT_US = 900 * SECOND_US
+CATCH_UP_TIMEOUT_US = 240 * SECOND_US
 
 
 class RetainedWrite(NamedTuple):
@@ -128,7 +129,10 @@ class Replica:
         if record is not None and record.is_shown:
             return OwnerState.ALIVE
         is_ended = record is not None and record.row.is_ended and record.evidence_us >= 0
-        if is_ended or now_us - max(self.heard_us[address], 0) >= GONE_TIMEOUT_US:
+        # Evidence from before the boot counts once newer evidence has had time to arrive.
+        is_informed = record is not None and now_us >= CATCH_UP_TIMEOUT_US
+        heard_us = self.heard_us[address] if is_informed else max(self.heard_us[address], 0)
+        if is_ended or now_us - heard_us >= GONE_TIMEOUT_US:
             return OwnerState.GONE
         return OwnerState.CATCHING_UP
 

@@ -1,10 +1,9 @@
 """Delivery of each sender's messages in order, once each, with notices for the gaps."""
 
-from dataclasses import dataclass
-
-from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.mail.rings import Rings, Stream
 from cellmesh.protocol.text import decompress_text
@@ -12,25 +11,10 @@ from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data
 from cellmesh.protocol.wire.frames import Entry, Notice, NoticeKind
 
-# A missing entry that holds up later ones is abandoned once the whole mesh has been asked for it
-# this often and this long: soon if its sender says that it is lost, late if the sender is silent.
-LOST_ANNOUNCEMENT_COUNT = 3
-LOST_TIMEOUT_US = 75 * SECOND_US
-SILENT_ANNOUNCEMENT_COUNT = 30
-SILENT_TIMEOUT_US = 2 * 3600 * SECOND_US
-
-
-@dataclass(slots=True)
-class MissingEntry:
-    """The first entry of a sender that the inbox waits for."""
-
-    id: MessageId
-    since_us: int
-    request_count: int = 0
-    requested_us: int = -NEVER_US
-    announced_us: int = -NEVER_US
-    announcement_count: int = 0
-    lost_us: int = NEVER_US
+# How long a holder may take to answer a MISSING notice. Its backoff grows with the mesh.
+MIN_SUPPLY_TIMEOUT_US = 30 * SECOND_US
+SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
+MAX_SUPPLY_TIMEOUT_US = 90 * SECOND_US
 
 
 class Inbox:
@@ -42,67 +26,78 @@ class Inbox:
             get_channel_code(context.network, channel): channel
             for channel in context.member.channels
         }
-        self.missing_entries: dict[int, MissingEntry] = {}  # By sender.
+        self._supply_timeout_us = min(
+            MIN_SUPPLY_TIMEOUT_US + SUPPLY_TIMEOUT_PER_OWNER_US * len(context.network.roster),
+            MAX_SUPPLY_TIMEOUT_US,
+        )
+        self.missing_entries: dict[MessageId, MissingEntry] = {}
+        self._missing_ids: dict[int, list[MessageId]] = {}  # By sender.
         self.receipts: list[Notice] = []  # To be sent.
         for sender in list(rings.streams):
             self.deliver_entries(sender, 0)
 
-    def has_delivered(self, message_id: MessageId) -> bool:
+    def repeat_receipt(self, message_id: MessageId) -> None:
+        """Queue a receipt if the message is a direct one in this inbox."""
         stream, entry = self._rings.get_stream(message_id), self._rings.get_whole_entry(message_id)
-        return (
+        if (
             stream is not None
             and entry is not None
             and entry.recipient == self._context.address
             and stream.last_gap_number < message_id.number <= stream.cursor
-        )
+        ):
+            self.receipts.append(Notice(NoticeKind.RECEIPT, message_id))
 
     def deliver_entries(self, sender: int, now_us: int) -> None:
         if sender == self._context.address:
             return
         event_count = len(self._context.effects.events)
-        missing_id = next(
-            filter(None, map(self._advance_cursor, self._rings.list_streams(sender))), None
-        )
-        if missing_id is None:
-            self.missing_entries.pop(sender, None)
-        elif sender not in self.missing_entries or self.missing_entries[sender].id != missing_id:
-            self.missing_entries[sender] = MissingEntry(missing_id, now_us)
+        streams = self._rings.list_streams(sender)
+        if not all(map(self._advance_cursor, streams)) or sender in self._missing_ids:
+            self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
 
     def note_announcement(self, notice: Notice, now_us: int) -> None:
         """Take a MISSING or LOST notice from a log that reaches other nodes."""
-        missing = self.missing_entries.get(notice.id.sender)
-        if missing is None or missing.id != notice.id:
-            return
-        if notice.kind is NoticeKind.LOST and missing.lost_us == NEVER_US:
-            missing.lost_us = now_us
-            missing.announcement_count = 0
-        missing.announced_us = now_us
-        missing.announcement_count += 1
-        is_lost = (
-            missing.announcement_count >= LOST_ANNOUNCEMENT_COUNT
-            and now_us - missing.lost_us >= LOST_TIMEOUT_US
-        )
-        is_silent = (
-            missing.announcement_count >= SILENT_ANNOUNCEMENT_COUNT
-            and now_us - missing.since_us >= SILENT_TIMEOUT_US
-        )
-        if (is_lost or is_silent) and self._blocks_later_entries(missing.id):
-            self._abandon_entry(missing.id, now_us)
+        if (missing := self.missing_entries.get(notice.id)) is not None:
+            is_lost = notice.kind is NoticeKind.LOST
+            missing.note_announcement(is_lost, self._supply_timeout_us, now_us)
+            if missing.is_abandoned:
+                self.deliver_entries(notice.id.sender, now_us)
 
-    def _blocks_later_entries(self, message_id: MessageId) -> bool:
-        """Return whether any entry is known to exist after `message_id`."""
-        return any(
-            stream.get_id(stream.entry_count) != message_id and stream.cursor < stream.entry_count
-            for stream in self._rings.list_streams(message_id.sender)
-        )
+    def _update_missing_entries(self, sender: int, streams: list[Stream], now_us: int) -> None:
+        """Track every missing range at once, so that their timeouts run concurrently."""
+        previous = {key: self.missing_entries.pop(key) for key in self._missing_ids.pop(sender, ())}
+        ranges: list[MissingEntry] = []
+        blocking_count = 0
+        for stream in streams:
+            first_index, expected_number = len(ranges), stream.cursor + 1
+            for number in (*self._list_sufficient_numbers(stream), stream.entry_count + 1):
+                if expected_number > 1 or stream.preface == b"":
+                    expected_number = max(expected_number, stream.last_evictable_number + 1)
+                if expected_number < number:
+                    message_id = stream.get_id(expected_number)
+                    missing = previous.get(message_id) or MissingEntry(message_id, now_us)
+                    missing.is_first_in_stream = len(ranges) == first_index
+                    ranges.append(missing)
+                expected_number = number + 1
+                entry = stream.entries.get(number)
+                if entry is not None and entry.recipient in self._recipient_names:
+                    blocking_count = len(ranges)
+        for index, missing in enumerate(ranges):
+            missing.is_blocking = index < blocking_count
+            self.missing_entries[missing.id] = missing
+        if ranges:
+            self._missing_ids[sender] = [missing.id for missing in ranges]
 
-    def _abandon_entry(self, message_id: MessageId, now_us: int) -> None:
-        stream = self._rings.get_stream(message_id)
-        assert stream is not None
-        self._notice_gap(stream, message_id.number)
-        self._rings.save_streams(stream.sender, is_deferred=False)
-        self.deliver_entries(stream.sender, now_us)
+    def _list_sufficient_numbers(self, stream: Stream) -> list[int]:
+        """Return the numbers after the cursor that need not be fetched, in order."""
+        if stream.cursor >= stream.entry_count:
+            return []
+        return sorted(
+            number
+            for number in {1, *stream.entries}
+            if number > stream.cursor and self._get_sufficient_entry(stream, number)
+        )
 
     def _get_sufficient_entry(self, stream: Stream, number: int) -> Entry | None:
         """Return the entry unless it is a stub whose body is needed. Repeaters need all bodies."""
@@ -112,22 +107,23 @@ class Inbox:
         needs_body = self._context.is_repeater or entry.recipient in self._recipient_names
         return None if needs_body else entry
 
-    def _advance_cursor(self, stream: Stream) -> MessageId | None:
-        """Return the id of the entry at which the stream is blocked, if any."""
+    def _advance_cursor(self, stream: Stream) -> bool:
+        """Return whether the cursor has reached the end of the stream."""
         while stream.cursor < stream.entry_count:
             number = stream.cursor + 1
             if (entry := self._get_sufficient_entry(stream, number)) is not None:
                 self._deliver_entry(stream, entry)
+                continue
+            missing = self.missing_entries.get(stream.get_id(number))
+            if missing is not None and missing.is_abandoned:
+                last_number = stream.entry_count
             elif number <= stream.last_evictable_number and (number > 1 or stream.preface == b""):
-                held_numbers = [
-                    held - 1
-                    for held in stream.entries
-                    if held > number and self._get_sufficient_entry(stream, held)
-                ]
-                self._notice_gap(stream, min([stream.last_evictable_number, *held_numbers]))
+                last_number = stream.last_evictable_number
             else:
-                return stream.get_id(number)
-        return None
+                return False
+            held_numbers = self._list_sufficient_numbers(stream)
+            self._notice_gap(stream, min([last_number, *(held - 1 for held in held_numbers)]))
+        return True
 
     def _deliver_entry(self, stream: Stream, entry: Entry) -> None:
         context = self._context

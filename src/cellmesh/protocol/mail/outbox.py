@@ -32,12 +32,14 @@ class Outbox:
         }
         self._query_times_us: dict[MessageId, tuple[int, int]] = {}  # (next query, its delay)
 
-    def send_message(self, recipient_name: str, text: str) -> list[Entry]:
+    def send_message(self, now_us: int, recipient_name: str, text: str) -> list[Entry]:
         """Return the new entries: the message, after a preface if it opens a stream."""
-        context, row = self._context, self._owner.row
+        context = self._context
         recipient = self._directory.resolve_recipient(recipient_name)
         key = self._get_key(recipient) if is_direct(recipient) else None
         self._require_space()
+        self._renew_unlinked_session(now_us)
+        row = self._owner.row
         stream = self._rings.get_stream(MessageId(context.address, row.session_id, 1))
         entries = []
         if stream is None:
@@ -110,6 +112,13 @@ class Outbox:
         if message_id in self._query_times_us:
             delay_us = min(self._query_times_us[message_id][1] * 3 // 2, MAX_QUERY_DELAY_US)
             self._query_times_us[message_id] = (now_us + delay_us, delay_us)
+
+    def _renew_unlinked_session(self, now_us: int) -> None:
+        """Only a new stream can link to own entries that came back after a wipe or restore."""
+        row = self._owner.row
+        session_ids = [head.session_id for head in self._rings.list_heads(row.address)]
+        if row.session_id in session_ids and len(session_ids) > 1:
+            self._owner.renew_session(now_us, row.epoch + 1)
 
     def _get_key(self, address: int) -> bytes:
         try:

@@ -18,8 +18,6 @@ RADIO_ROW_GRACE_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
 ESCALATION_REQUEST_COUNT = 2
-MIN_ANNOUNCEMENT_INTERVAL_US = 20 * SECOND_US
-MAX_ANNOUNCEMENT_INTERVAL_US = 240 * SECOND_US
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
 
 
@@ -94,14 +92,9 @@ class Audit:
         overdue_entries = [
             missing
             for missing in state.inbox.missing_entries.values()
-            if missing.request_count >= request_count
-            and now_us - missing.since_us > 5 * SECOND_US
-            and now_us - missing.announced_us
-            > min(
-                MIN_ANNOUNCEMENT_INTERVAL_US * max(1, missing.announcement_count - 5),
-                MAX_ANNOUNCEMENT_INTERVAL_US,
-            )
+            if (missing.request_count >= request_count or not missing.should_request)
+            and missing.is_announcement_due(now_us, state.is_sequencer)
         ]
-        overdue_entries.sort(key=lambda missing: missing.announced_us)
+        overdue_entries.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue_entries[:MAX_ANNOUNCEMENT_COUNT]:
             self._intake.volunteer_item(Notice(NoticeKind.MISSING, missing.id), now_us)

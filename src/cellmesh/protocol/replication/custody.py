@@ -36,13 +36,14 @@ class Custody:
         """Ignore an item that was just logged. Beyond `MAX_ITEM_COUNT`, its origin must retry."""
         task = self.items.get(item)
         if task is None:
-            if len(self.items) >= MAX_ITEM_COUNT:
-                return
-            if now_us - self._logged_us.get(item, -NEVER_US) < RECENTLY_LOGGED_US:
+            if len(self.items) >= MAX_ITEM_COUNT or self.is_recently_logged(item, now_us):
                 return
             task = self.items[item] = Task(due_us, now_us)
         task.due_us = min(task.due_us, due_us)
         task.is_forced |= isinstance(item, Entry) and item.is_backfill
+
+    def is_recently_logged(self, item: Item, now_us: int) -> bool:
+        return now_us - self._logged_us.get(item, -NEVER_US) < RECENTLY_LOGGED_US
 
     def add_own_entry(self, entry: Entry, now_us: int) -> None:
         self.items[entry] = Task(now_us, now_us, is_own=True)

@@ -72,6 +72,32 @@ class Intake:
                 state.owner.note_session(now_us, item.stamp.epoch, item.stamp.session_id)
                 state.owner.adopt_write(now_us, item.kind, item.stamp, item.value)
 
+    def merge_offered_item(self, item: Item, offerer: int, now_us: int) -> None:
+        """As sequencer, also answer an entry that the heads cover and custody would drop."""
+        state = self._state
+        if state.is_sequencer and isinstance(item, Entry) and state.is_entry_logged(item.id):
+            if state.rings.get_whole_entry(item.id) is None:  # A later entry overtook it.
+                state.custody.add_item(replace(item, is_backfill=True), now_us, now_us)
+            elif (
+                offerer == item.id.sender
+                and not item.is_backfill
+                and not state.custody.is_recently_logged(item, now_us)
+                and state.rings.sync_entry(item.id)
+            ):
+                state.custody.add_item(Notice(NoticeKind.HELD, item.id), now_us, now_us)
+        self.merge_item(item, now_us)
+
+    def accept_item(self, item: Item, now_us: int) -> None:
+        """As sequencer, queue an item for the next block, or what answers it."""
+        state = self._state
+        if isinstance(item, Notice) and item.kind is NoticeKind.MISSING:
+            if self._supply_entries(item, 0, now_us):
+                return
+            missing = state.inbox.missing_entries.get(item.id)
+            if missing is not None and missing.is_presumed_lost(now_us):
+                state.custody.add_item(Notice(NoticeKind.LOST, item.id), now_us, now_us)
+        state.custody.add_item(item, now_us, now_us)
+
     def merge_block(self, block: Block, created_us: int, now_us: int) -> None:
         """Merge the parts of a new block that do not depend on earlier blocks."""
         is_foreign = block.header.sequencer != self._context.address
@@ -89,8 +115,11 @@ class Intake:
             state.custody.note_logged(item, now_us)
             if isinstance(item, Notice):
                 self._answer_notice(item, header.weight > 0, now_us)
-            elif isinstance(item, Entry) and item.id.sender == header.sequencer:
-                self._vouch_for_entry(item, now_us)
+            elif isinstance(item, Entry):
+                if item.id.sender == header.sequencer:
+                    self._vouch_for_entry(item, now_us)
+                if item.is_backfill:  # Its sender may have missed the receipt too.
+                    state.inbox.repeat_receipt(item.id)
         if state.is_sequencer:
             return
         if header.requests_echo and state.replica.get_row(header.sequencer) is not None:
@@ -100,7 +129,7 @@ class Intake:
         else:
             state.custody.rows.pop(header.sequencer, None)
 
-    def supply_entries(self, notice: Notice, due_us: int, now_us: int) -> bool:
+    def _supply_entries(self, notice: Notice, due_us: int, now_us: int) -> bool:
         """Take custody of what a MISSING notice asks for; return whether any of it is held."""
         state = self._state
         stream = state.rings.get_stream(notice.id)
@@ -113,6 +142,14 @@ class Intake:
                 break
             state.custody.add_item(replace(entry, is_backfill=True), due_us, now_us)
             is_held = True
+        if stream is not None and not is_held and notice.kind is NoticeKind.LOST:
+            # The reader is about to abandon its whole missing range, so show where that ends.
+            later_numbers = [
+                n for n, e in stream.entries.items() if n > notice.id.number and e.body is not None
+            ]
+            if later_numbers:
+                entry = stream.entries[min(later_numbers)]
+                state.custody.add_item(replace(entry, is_backfill=True), due_us, now_us)
         return is_held
 
     def send_replies(self, now_us: int) -> None:
@@ -151,12 +188,13 @@ class Intake:
         state = self._state
         if notice.kind is NoticeKind.QUERY:
             state.outbox.note_query(notice.id, now_us)
-            if state.inbox.has_delivered(notice.id):
-                state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, notice.id))
+            state.inbox.repeat_receipt(notice.id)
+        elif notice.kind is NoticeKind.HELD:
+            state.inbox.repeat_receipt(notice.id)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             is_own = notice.id.sender == self._context.address
             delay_us = SECOND_US if is_own else state.neighbours.draw_volunteer_delay_us()
-            is_held = self.supply_entries(notice, now_us + delay_us, now_us)
+            is_held = self._supply_entries(notice, now_us + delay_us, now_us)
             if is_own and not is_held and notice.kind is NoticeKind.MISSING:
                 state.custody.add_item(Notice(NoticeKind.LOST, notice.id), now_us, now_us)
             if has_audience:

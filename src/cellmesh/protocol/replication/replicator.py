@@ -203,8 +203,8 @@ class Replicator:
         missing_entries = self.state.inbox.missing_entries
         if not missing_entries:
             return
-        before = [missing.id for missing in missing_entries.values()]
+        missing_ids = set(missing_entries)
         for item in batch.items:
             self.intake.merge_item(item, now_us)
-        if before != [missing.id for missing in missing_entries.values()]:
+        if missing_ids != missing_entries.keys():
             self.requester.note_answer(sender, now_us)

@@ -2,7 +2,7 @@
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.mail.inbox import MissingEntry
+from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.replication.log import UNKNOWN, Log
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
@@ -146,14 +146,14 @@ class Requester:
         return Request(server, RequestKind.BLOCKS, tag, number, False, requests_lease)
 
     def _request_entries(self, server: int, now_us: int) -> Request | None:
-        due_entries = sorted(
-            (
-                missing
-                for missing in self._state.inbox.missing_entries.values()
-                if self._get_entry_due_us(missing) <= now_us
-            ),
-            key=lambda missing: (missing.request_count, missing.id),
-        )[:MAX_RANGE_COUNT]
+        by_sender: dict[int, MissingEntry] = {}  # A request has one range for each sender.
+        for missing in sorted(
+            self._state.inbox.missing_entries.values(),
+            key=lambda missing: (missing.request_count, missing.id.sender),
+        ):
+            if self._get_entry_due_us(missing) <= now_us:
+                by_sender.setdefault(missing.id.sender, missing)
+        due_entries = list(by_sender.values())[:MAX_RANGE_COUNT]
         for missing in due_entries:
             missing.request_count += 1
             missing.requested_us = now_us
@@ -170,6 +170,8 @@ class Requester:
 
     @staticmethod
     def _get_entry_due_us(missing: MissingEntry) -> int:
+        if not missing.should_request:
+            return NEVER_US
         retry_us = min(
             ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
         )

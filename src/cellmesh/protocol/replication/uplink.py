@@ -26,9 +26,6 @@ from cellmesh.protocol.wire.frames import (
     BlockId,
     Entry,
     FrameType,
-    Item,
-    Notice,
-    NoticeKind,
     Offer,
     OfferHeader,
 )
@@ -85,24 +82,16 @@ class Uplink:
                 delay_us = self._get_forward_delay_us(is_primary, False)
                 state.custody.add_row(row.address, now_us + delay_us, now_us)
         for item in offer.batch.items:
-            self._intake.merge_item(item, now_us)
+            self._intake.merge_offered_item(item, sender.address, now_us)
             task = state.custody.items.get(item)
             if state.is_sequencer:
-                self.accept_item(item, now_us)
+                self._intake.accept_item(item, now_us)
             elif task is not None and is_ahead and not is_backup:
                 self._stand_down(task, sender, now_us)
             elif (is_primary or is_backup) and (task is None or is_primary):
                 is_message = isinstance(item, Entry) and not item.is_backfill
                 delay_us = self._get_forward_delay_us(is_primary, is_message)
                 state.custody.add_item(item, now_us + delay_us, now_us)
-
-    def accept_item(self, item: Item, now_us: int) -> None:
-        """Queue an item for the next block. The sequencer supplies what it has itself."""
-        is_missing = isinstance(item, Notice) and item.kind is NoticeKind.MISSING
-        if not (
-            isinstance(item, Notice) and is_missing and self._intake.supply_entries(item, 0, now_us)
-        ):
-            self._state.custody.add_item(item, now_us, now_us)
 
     def build_report(self, now_us: int) -> Transmission | None:
         """Return the own row in the shortest frame, if the receivers will have its base."""
@@ -193,7 +182,9 @@ class Uplink:
         return dated_rows
 
     def _is_backup(self, header: OfferHeader, sender: Neighbour, now_us: int) -> bool:
-        state = self._state
+        state, log = self._state, self._state.follower.log
+        if log is None or not (log.is_current and log.is_complete):
+            return False  # It cannot tell what the log lacks, and would forward without end.
         rank = state.get_rank(now_us)
         if self._context.is_repeater:
             return rank < header.rank + (0 if sender.is_repeater else REPEATER_RANK_SLACK)
