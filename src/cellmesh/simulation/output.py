@@ -46,4 +46,9 @@ def create_empty_directory(output_directory: Path) -> None:
 def prepare_output_directory(output_directory: Path, scenario: Scenario) -> None:
     """Write the scenario into a new or empty directory. Of two concurrent runs, one fails here."""
     create_empty_directory(output_directory)
-    write_scenario(scenario, output_directory / SCENARIO_DIRECTORY_NAME)
+    scenario_directory = output_directory / SCENARIO_DIRECTORY_NAME
+    try:
+        scenario_directory.mkdir()
+    except OSError as error:
+        raise InputError(f"cannot create {scenario_directory}: {error.strerror}") from error
+    write_scenario(scenario, scenario_directory)
