@@ -85,7 +85,7 @@ class Owner:
     def adopt_write(self, now_us: int, kind: int, stamp: Stamp, value: Any) -> None:
         """Take back a write of an earlier session that this disk lacks."""
         cell = self.row.cells[kind]
-        if cell is None or (cell.origin is not None and stamp > cell.origin):
+        if cell is None or cell.yields_to(stamp):
             self._store_cell(now_us, kind, value, stamp)
 
     def note_own_row(self, now_us: int, row: Row, is_held_by_peer: bool) -> None:

@@ -189,7 +189,7 @@ class Replica:
             if cell is None or copy is None:
                 continue
             write = record.retained.get(kind)
-            if write is not None and (cell.origin is None or cell.origin >= write.stamp):
+            if write is not None and not cell.yields_to(write.stamp):
                 del record.retained[kind]
             is_new = previous is None or previous.copies[kind] != copy
             if record.is_shown and kind not in record.retained:

@@ -38,11 +38,21 @@ class Stamp(NamedTuple):
     session_id: int
     sequence: int
 
+    def is_later_than(self, other: "Stamp") -> bool:
+        """Two sessions with one epoch have no order, so the owner keeps the value that it has."""
+        if self.session_id == other.session_id:
+            return self.sequence > other.sequence
+        return self.epoch > other.epoch
+
 
 class Cell(NamedTuple):
     sequence: int
     value: Any  # A GridPoint, packed telemetry, or text.
     origin: Stamp | None = None  # Set if the value is republished from an earlier session.
+
+    def yields_to(self, stamp: Stamp) -> bool:
+        """Return whether the write with `stamp`, of an earlier session, is the later of the two."""
+        return self.origin is not None and stamp.is_later_than(self.origin)
 
 
 Cells = tuple[Cell | None, ...]  # Indexed by CellKind.

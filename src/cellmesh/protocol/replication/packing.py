@@ -69,7 +69,7 @@ def _is_item_needed(state: NodeState, item: Item, task: Task, now_us: int) -> bo
     elif isinstance(item, Correction):
         record = state.replica.records[item.address]
         cell = None if record is None else record.row.cells[item.kind]
-        if cell is not None and (cell.origin is None or cell.origin >= item.stamp):
+        if cell is not None and not cell.yields_to(item.stamp):
             return False
     elif (
         isinstance(item, Notice)
