@@ -115,11 +115,8 @@ class Intake:
             state.custody.note_logged(item, now_us)
             if isinstance(item, Notice):
                 self._answer_notice(item, header.weight > 0, now_us)
-            elif isinstance(item, Entry):
-                if item.id.sender == header.sequencer:
-                    self._vouch_for_entry(item, now_us)
-                if item.is_backfill:  # Its sender may have missed the receipt too.
-                    state.inbox.repeat_receipt(item.id)
+            elif isinstance(item, Entry) and item.id.sender == header.sequencer:
+                self._vouch_for_entry(item, now_us)
         if state.is_sequencer:
             return
         if header.requests_echo and state.replica.get_row(header.sequencer) is not None:
