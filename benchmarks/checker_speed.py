@@ -93,7 +93,7 @@ def main() -> None:
         finalized_at = time.perf_counter()
         result = check_run(directory, arguments.job_count)
         checked_at = time.perf_counter()
-        size_bytes = sum(path.stat().st_size for path in directory.glob("history/*"))
+        size_bytes = sum(path.stat().st_size for path in directory.glob("history/**/*.parquet"))
     print(f"{row_count} shown copies, {size_bytes / 1e6:.0f} MB of Parquet")
     print(f"generate and record {recorded_at - started_at:.2f} s")
     print(f"finalize {finalized_at - recorded_at:.2f} s")

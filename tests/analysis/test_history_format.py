@@ -9,7 +9,8 @@ from tests.support.history_builder import HistoryBuilder, create_close_scenario
 
 
 def read_rows(output_directory, table_name):
-    return pq.read_table(output_directory / "history" / f"{table_name}.parquet").to_pylist()
+    name = table_name if table_name == "copies" else f"{table_name}.parquet"
+    return pq.read_table(output_directory / "history" / name).to_pylist()
 
 
 def build_history(output_directory, text="Grüße", shown_s=12, accepting=(1,), heal_s=60):
@@ -50,10 +51,20 @@ def test_plain_parquet_reader_recovers_what_was_recorded(tmp_path):
     assert not (tmp_path / "history" / "parts").exists()
 
 
-def test_hash_ignores_chunk_boundaries_process_count_and_threads(tmp_path):
-    expected = build_history(tmp_path / "first").check().summary["history_sha256"]
-    build_history(tmp_path / "second").finalize(flush_period=1, node_process_count=3, job_count=2)
-    assert check_run(tmp_path / "second", job_count=2).summary["history_sha256"] == expected
+def test_result_ignores_chunk_boundaries_and_job_count(tmp_path):
+    results = []
+    for job_count, flush_period in ((1, None), (3, 7)):
+        builder = HistoryBuilder(tmp_path / str(job_count), create_close_scenario(70))
+        for node in range(70):
+            builder.boot(node, 0)
+        copies = [builder.write(node, 500, 1000 + node, POSITION) for node in range(70)]
+        for node in range(70):
+            builder.show(node, 510 + node, *copies)
+            builder.show(node, 600, (0, POSITION, 1, 1, 1, node % 40))
+        builder.finalize(flush_period=flush_period, job_count=job_count)
+        results.append(check_run(builder.output_directory, job_count))
+    assert results[0] == results[1]
+    assert results[0].summary["safety_violation_counts"] == {"unstored_value": 70}
 
 
 def test_hash_covers_every_table(tmp_path):

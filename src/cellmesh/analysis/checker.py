@@ -47,16 +47,16 @@ def check_run(
     """
     history = History(output_directory)
     run = Run(history)
-    log = ViolationLog()
     readers = ReaderPass(run)
-    readers.process_readers(log, job_count)
-    check_owners(run, readers.first_held_us, log)
+    totals = readers.process_readers(job_count)
+    log = totals.log
+    check_owners(run, totals.first_held_us, log)
     check_messages(run, log)
     outcomes = measure_messages(run, readers.periods)
     message_figures, excluded_shares = summarize_messages(outcomes)
-    staleness = readers.sampler.summarize()
+    staleness = readers.sampler.summarize(totals.samples)
     periods = [period.summarize() for period in readers.periods]
-    record_counts = dict(zip(CELL_KIND_NAMES, readers.new_version_counts.tolist(), strict=True))
+    record_counts = dict(zip(CELL_KIND_NAMES, totals.new_version_counts.tolist(), strict=True))
     record_counts["message"] = sum(len(message.delivered_us) for message in run.ledger.messages)
     airtime = measure_airtime(history, record_counts, log)
     violations = _name_violations(run, log)
@@ -84,7 +84,7 @@ def check_run(
         **_count_requests(history),
         "node_count": history.node_count,
         "node_process_count": history.manifest.node_process_count,
-        "history_sha256": history.compute_sha256(readers.copy_digests),
+        "history_sha256": history.compute_sha256(totals.copy_digests),
         "simulated_time_s": history.end_us / SECOND_US,
     }
     summary_path = output_directory / SUMMARY_FILE_NAME

@@ -1,29 +1,65 @@
-"""An ordered parallel map for work that NumPy and Arrow do outside the interpreter lock."""
+"""A parallel map over forked processes, which share the loaded history without copying it.
 
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
+Threads do not help here: the work is many short NumPy calls (journal/checker-speed.md).
+"""
+
+import multiprocessing
+import signal
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import Any, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-MAX_THREAD_COUNT = 8  # Beyond this, the threads wait for the interpreter lock.
+MAX_PROCESS_COUNT = 10  # Beyond this, merging the results takes longer than the time saved.
 
 
-def map_in_order(
-    function: Callable[[Item], Result], items: Iterable[Item], job_count: int
-) -> Iterator[Result]:
-    """Like `map`, on up to `job_count` threads, with two buffered results for each thread."""
-    thread_count = min(job_count, MAX_THREAD_COUNT)
-    if thread_count <= 1:
-        yield from map(function, items)
-        return
-    with ThreadPoolExecutor(thread_count) as executor:
-        futures: deque[Future[Result]] = deque()
-        for item in items:
-            futures.append(executor.submit(function, item))
-            if len(futures) >= 2 * thread_count:
-                yield futures.popleft().result()
-        for future in futures:
-            yield future.result()
+def _serve_items(
+    function: Callable[[Any], Any], items: Sequence[Any], receiver: Connection, sender: Connection
+) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends its children.
+    receiver.close()  # If the parent dies, the send then fails instead of blocking.
+    with suppress(BrokenPipeError):
+        try:
+            results = [function(item) for item in items]
+        except Exception as error:
+            sender.send(error)
+        else:
+            sender.send(results)
+
+
+def map_in_processes(
+    function: Callable[[Item], Result], items: Sequence[Item], job_count: int
+) -> list[Result]:
+    """Return the results in order. Changes that `function` makes to objects may be lost."""
+    process_count = min(job_count, MAX_PROCESS_COUNT, len(items))
+    if process_count <= 1:
+        return [function(item) for item in items]
+    context = multiprocessing.get_context("fork")
+    workers = []
+    results: list[Any] = [None] * len(items)
+    try:
+        for index in range(process_count):
+            receiver, sender = context.Pipe(duplex=False)
+            arguments = (function, items[index::process_count], receiver, sender)
+            process = context.Process(target=_serve_items, args=arguments)
+            process.start()
+            workers.append((process, receiver))
+            sender.close()
+        for index, (process, receiver) in enumerate(workers):
+            try:
+                outcome = receiver.recv()
+            except EOFError:
+                process.join()
+                outcome = RuntimeError(f"a checker process ended with exitcode={process.exitcode}")
+            if isinstance(outcome, Exception):
+                raise outcome
+            results[index::process_count] = outcome
+    finally:
+        for process, receiver in workers:
+            process.kill()
+            process.join()
+            receiver.close()
+    return results

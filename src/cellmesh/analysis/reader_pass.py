@@ -1,6 +1,7 @@
 """The one pass over the copies table. Readers are independent, so they run in parallel."""
 
-from typing import NamedTuple
+import math
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -9,27 +10,37 @@ from cellmesh.analysis.checks.readers import ShownCopyChecker
 from cellmesh.analysis.history.reading import hash_columns
 from cellmesh.analysis.intervals import NEVER_US, Integers
 from cellmesh.analysis.metrics.convergence import ReaderLags, list_quiet_periods
-from cellmesh.analysis.metrics.staleness import ReaderSamples, StalenessSampler
-from cellmesh.analysis.parallel import map_in_order
+from cellmesh.analysis.metrics.staleness import SampleCounts, StalenessSampler
+from cellmesh.analysis.parallel import MAX_PROCESS_COUNT, map_in_processes
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT
 from cellmesh.analysis.truth.views import ReaderView, ResetIndex
 from cellmesh.analysis.violations import ViolationLog
 
+MIN_READERS_PER_PROCESS = 32
 
-class _ReaderResult(NamedTuple):
-    digest: bytes
-    log: ViolationLog
-    held_ranks: Integers
-    held_times_us: Integers
-    new_version_counts: Integers
-    samples: ReaderSamples
-    lags: list[ReaderLags]
+
+@dataclass(slots=True)
+class ReaderTotals:
+    """The findings of consecutive readers. Lists have an entry for each reader."""
+
+    first_held_us: Integers  # By rank: when a node other than the owner first held it.
+    new_version_counts: Integers = field(default_factory=lambda: np.zeros(KIND_COUNT, np.int64))
+    log: ViolationLog = field(default_factory=ViolationLog)
+    samples: SampleCounts = field(default_factory=SampleCounts)
+    copy_digests: list[bytes] = field(default_factory=list)
+    lags: list[list[ReaderLags]] = field(default_factory=list)  # Then by quiet period.
+
+    def merge(self, later: "ReaderTotals") -> None:
+        np.minimum(self.first_held_us, later.first_held_us, out=self.first_held_us)
+        self.new_version_counts += later.new_version_counts
+        self.log.merge(later.log)
+        self.samples.merge(later.samples)
+        self.copy_digests += later.copy_digests
+        self.lags += later.lags
 
 
 class ReaderPass:
-    """The public attributes hold the totals over all readers after `process_readers`."""
-
     def __init__(self, run: Run) -> None:
         self._run = run
         self._resets = ResetIndex(run.history)
@@ -37,39 +48,41 @@ class ReaderPass:
         self._gone_checker = GoneChecker(run)
         self.sampler = StalenessSampler(run)
         self.periods = list_quiet_periods(run)
-        self.copy_digests: list[bytes] = []
-        self.first_held_us: Integers = np.full(len(run.versions.cells), NEVER_US)  # By rank.
-        self.new_version_counts: Integers = np.zeros(KIND_COUNT, np.int64)
 
-    def process_readers(self, log: ViolationLog, job_count: int) -> None:
+    def process_readers(self, job_count: int) -> ReaderTotals:
+        """Return the totals of all readers, and add their lags to `periods`."""
         readers = range(self._run.history.node_count)
-        for reader, result in enumerate(map_in_order(self._process_reader, readers, job_count)):
-            self.copy_digests.append(result.digest)
-            log.merge(result.log)
-            np.minimum.at(self.first_held_us, result.held_ranks, result.held_times_us)
-            self.new_version_counts += result.new_version_counts
-            self.sampler.add_reader(result.samples)
-            for period, lags in zip(self.periods, result.lags, strict=True):
+        batch_size = max(
+            MIN_READERS_PER_PROCESS, math.ceil(len(readers) / min(job_count, MAX_PROCESS_COUNT))
+        )
+        batches = [readers[start : start + batch_size] for start in readers[::batch_size]]
+        totals, *later_totals = map_in_processes(self._process_batch, batches, job_count)
+        for later in later_totals:
+            totals.merge(later)
+        for reader, reader_lags in enumerate(totals.lags):
+            for period, lags in zip(self.periods, reader_lags, strict=True):
                 period.add_reader_lags(reader, lags)
+        return totals
 
-    def _process_reader(self, reader: int) -> _ReaderResult:
-        """Change no shared state: this runs on several threads."""
-        versions = self._run.versions
-        copies = self._run.history.read_copies(reader)
-        view = ReaderView(reader, copies, versions, self._resets)
-        pairs = self._run.connectivity.compute_pair_intervals(reader)
-        log = ViolationLog()
-        self._copy_checker.check_reader(view, copies, log)
-        self._gone_checker.check_reader(view, pairs, log)
+    def _process_batch(self, readers: range) -> ReaderTotals:
+        totals = ReaderTotals(np.full(len(self._run.versions.cells), NEVER_US))
+        for reader in readers:
+            self._process_reader(reader, totals)
+        totals.samples.compact()
+        return totals
+
+    def _process_reader(self, reader: int, totals: ReaderTotals) -> None:
+        run = self._run
+        copies = run.history.read_copies(reader)
+        totals.copy_digests.append(hash_columns(copies))
+        view = ReaderView(reader, copies, run.versions, self._resets)
+        pairs = run.connectivity.compute_pair_intervals(reader)
+        self._copy_checker.check_reader(view, copies, totals.log)
+        self._gone_checker.check_reader(view, pairs, totals.log)
+        self.sampler.sample_reader(view, pairs.settled, totals.samples)
+        totals.lags.append([p.find_reader_lags(view, pairs.established) for p in self.periods])
+        np.minimum.at(totals.first_held_us, view.held_ranks, view.held_times_us)
         # Each cell's first row is its missing rank, and every later increase is a new version.
         is_increase = np.diff(np.maximum.accumulate(view.ranks), prepend=-1) > 0
         increase_counts = np.bincount(view.cells[is_increase] % KIND_COUNT)
-        return _ReaderResult(
-            hash_columns(copies),
-            log,
-            view.held_ranks,
-            view.held_times_us,
-            increase_counts - self._run.history.node_count,
-            self.sampler.sample_reader(view, pairs.settled),
-            [period.find_reader_lags(view, pairs.established) for period in self.periods],
-        )
+        totals.new_version_counts += increase_counts - run.history.node_count

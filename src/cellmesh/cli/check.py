@@ -16,7 +16,7 @@ from cellmesh.errors import InputError
     type=click.IntRange(min=1),
     default=os.cpu_count() or 1,
     show_default="all cores",
-    help="The most threads to use.",
+    help="The most processes to use.",
 )
 @click.pass_context
 def check_command(context: click.Context, output_directory: Path, job_count: int) -> None:

@@ -1,9 +1,10 @@
 """Converts the recorded parts to the canonically ordered Parquet files."""
 
+import math
 import shutil
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, compress
 from pathlib import Path
 from typing import Any
 
@@ -13,9 +14,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from cellmesh.analysis.history.recorder import get_part_path
 from cellmesh.analysis.history.schema import (
-    CHANNEL_PART_NAME,
     CHUNK_HEADER_STRUCT,
+    COPIES_DIRECTORY_NAME,
     COPY_STRUCT,
     EVENT_COLUMNS,
     FORMAT_VERSION,
@@ -25,8 +27,13 @@ from cellmesh.analysis.history.schema import (
     TEXT_MARKER,
     Copy,
 )
-from cellmesh.analysis.history.tables import TABLE_SCHEMAS, Manifest, get_table_path
-from cellmesh.analysis.parallel import map_in_order
+from cellmesh.analysis.history.tables import (
+    TABLE_SCHEMAS,
+    Manifest,
+    get_copy_table_name,
+    get_table_path,
+)
+from cellmesh.analysis.parallel import map_in_processes
 
 # The layout of `COPY_STRUCT`, as four overlapping 64-bit words that cover all its bytes.
 COPY_WORDS_DTYPE = np.dtype(
@@ -38,8 +45,9 @@ COPY_WORDS_DTYPE = np.dtype(
     }
 )
 HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # 2^64 divided by the golden ratio.
-HASH_SLOTS_PER_VERSION = 16  # About 3% of the versions collide and take the dictionary path.
+HASH_SLOTS_PER_VERSION = 64  # Under 1% of the versions collide and take the dictionary path.
 NODE_BITS = 16
+READERS_PER_FILE = 32
 
 
 class _NodeChunk(msgspec.Struct, array_like=True):
@@ -163,31 +171,52 @@ def _convert_copies(path: Path, index: _PackedCopyIndex) -> _CopyRows:
     )
 
 
-def _write_copies(
-    output_directory: Path, node_paths: dict[int, Path], version_ids: _VersionIds, job_count: int
-) -> None:
-    """Write one row group for each reader that has rows."""
-    index = _PackedCopyIndex(version_ids)
-    schema = TABLE_SCHEMAS["copies"]
-    results = map_in_order(lambda p: _convert_copies(p, index), node_paths.values(), job_count)
-    with pq.ParquetWriter(
-        get_table_path(output_directory, "copies"),
-        schema,
-        compression="zstd",
-        use_dictionary=False,
-        write_statistics=["reader"],
-        write_page_checksum=True,
-        column_encoding=dict.fromkeys(("reader", "time_us", "version_id"), "DELTA_BINARY_PACKED"),
-    ) as writer:
-        for node, rows in zip(node_paths, results, strict=True):
-            row_count = len(rows.times_us)
-            if row_count:
-                rows.version_ids[rows.unresolved_rows] = [
-                    version_ids[copy] for copy in rows.unresolved_copies
-                ]
-                readers = np.full(row_count, node, np.int16)
-                columns = [readers, rows.times_us, rows.version_ids, rows.is_shown]
-                writer.write_table(pa.table(columns, schema=schema), row_group_size=row_count)
+class _CopyWriter:
+    """Writes the copies of `READERS_PER_FILE` readers to each file, with a row group for each."""
+
+    def __init__(self, output_directory: Path, node_count: int, version_ids: _VersionIds) -> None:
+        self._output_directory = output_directory
+        self._version_ids = version_ids
+        self._index = _PackedCopyIndex(version_ids)
+        self.file_count = math.ceil(node_count / READERS_PER_FILE)
+
+    def write_files(self, job_count: int) -> None:
+        """A copy that is in no event has no id yet. It gets one, and its file is written again."""
+        (self._output_directory / HISTORY_DIRECTORY_NAME / COPIES_DIRECTORY_NAME).mkdir()
+        file_indexes = list(range(self.file_count))
+        while file_indexes:
+            results = map_in_processes(self._write_file, file_indexes, job_count)
+            for copy in chain.from_iterable(results):
+                self._version_ids.setdefault(copy, len(self._version_ids))
+            file_indexes = list(compress(file_indexes, results))
+
+    def _write_file(self, file_index: int) -> list[Copy]:
+        """Return the copies that have no id."""
+        schema = TABLE_SCHEMAS["copies"]
+        unknown_copies: dict[Copy, None] = {}
+        with pq.ParquetWriter(
+            get_table_path(self._output_directory, get_copy_table_name(file_index)),
+            schema,
+            compression="zstd",
+            use_dictionary=False,
+            write_statistics=["reader"],
+            write_page_checksum=True,
+            column_encoding=dict.fromkeys(schema.names[:3], "DELTA_BINARY_PACKED"),
+        ) as writer:
+            for node in range(file_index * READERS_PER_FILE, (file_index + 1) * READERS_PER_FILE):
+                path = get_part_path(self._output_directory, node)
+                if not path.exists():
+                    continue
+                rows = _convert_copies(path, self._index)
+                version_ids = [self._version_ids.get(copy, -1) for copy in rows.unresolved_copies]
+                rows.version_ids[rows.unresolved_rows] = version_ids
+                for index in np.flatnonzero(np.array(version_ids) < 0):
+                    unknown_copies[rows.unresolved_copies[index]] = None
+                if row_count := len(rows.times_us):
+                    readers = np.full(row_count, node, np.int16)
+                    columns = [readers, rows.times_us, rows.version_ids, rows.is_shown]
+                    writer.write_table(pa.table(columns, schema=schema), row_group_size=row_count)
+        return list(unknown_copies)
 
 
 def _build_table(table_name: str, rows: Sequence[Sequence[Any]]) -> pa.Table:
@@ -236,17 +265,17 @@ def finalize_history(
     history_directory = output_directory / HISTORY_DIRECTORY_NAME
     parts_directory = history_directory / PARTS_DIRECTORY_NAME
     parts_directory.mkdir(parents=True, exist_ok=True)
-    node_paths = dict(
-        sorted((int(path.name), path) for path in parts_directory.iterdir() if path.name.isdigit())
-    )
+    nodes = sorted(int(path.name) for path in parts_directory.iterdir() if path.name.isdigit())
     version_ids = _VersionIds()
     event_tables = [TABLE_SCHEMAS["events"].empty_table()]
     accepted_keys = [np.empty(0, np.int64)]
-    for node, path in node_paths.items():
+    for node in nodes:
+        path = get_part_path(output_directory, node)
         events, accepted_frame_ids = _convert_events(node, path, version_ids)
         event_tables.append(events)
         accepted_keys.append(np.array(accepted_frame_ids, np.int64) << NODE_BITS | node)
-    _write_copies(output_directory, node_paths, version_ids, job_count)
+    copy_writer = _CopyWriter(output_directory, max(nodes, default=-1) + 1, version_ids)
+    copy_writer.write_files(job_count)
     version_rows = [
         (version_id, *copy[:5], *((None, copy[5]) if isinstance(copy[5], str) else (copy[5], None)))
         for copy, version_id in version_ids.items()
@@ -254,7 +283,9 @@ def finalize_history(
     tables = {
         "events": pa.concat_tables(event_tables),
         "versions": _build_table("versions", version_rows),
-        **_convert_channel_part(parts_directory / CHANNEL_PART_NAME, np.concatenate(accepted_keys)),
+        **_convert_channel_part(
+            get_part_path(output_directory, None), np.concatenate(accepted_keys)
+        ),
     }
     for table_name, table in tables.items():
         path = get_table_path(output_directory, table_name)
@@ -267,6 +298,7 @@ def finalize_history(
         node_process_count,
         promises_enforced,
         is_complete,
+        copy_writer.file_count,
     )
     (history_directory / MANIFEST_FILE_NAME).write_bytes(
         msgspec.json.format(msgspec.json.encode(manifest))

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,7 +20,12 @@ from cellmesh.analysis.history.schema import (
     SCENARIO_DIRECTORY_NAME,
     EventType,
 )
-from cellmesh.analysis.history.tables import TABLE_SCHEMAS, Manifest, get_table_path
+from cellmesh.analysis.history.tables import (
+    TABLE_SCHEMAS,
+    Manifest,
+    get_copy_table_name,
+    get_table_path,
+)
 from cellmesh.errors import InputError
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import to_microseconds
@@ -121,42 +127,43 @@ class History:
         self.frames = _convert_table(self._read_table("frames"))
         self.receptions = _convert_table(self._read_table("receptions"))
         self.actions = [Action(**row) for row in self._read_table("actions").to_pylist()]
-        self._copies_metadata = self._open_table("copies").metadata
-        self._row_groups_by_reader: list[list[int]] = [[] for _ in range(self.node_count)]
         self._validate_indexes()
-        for index in range(self._copies_metadata.num_row_groups):
-            readers = self._copies_metadata.row_group(index).column(0).statistics
-            if readers is None or not 0 <= readers.min == readers.max < self.node_count:
-                raise self._create_error("copies", f"row group {index} is not of one known reader")
-            self._row_groups_by_reader[readers.min].append(index)
+        self._row_groups_by_reader: dict[int, tuple[str, int]] = {}
+        for file_index in range(self.manifest.copy_file_count):
+            self._index_row_groups(get_copy_table_name(file_index))
+
+    def _index_row_groups(self, table_name: str) -> None:
+        with self._open_table(table_name) as file:
+            for index in range(file.num_row_groups):
+                readers = file.metadata.row_group(index).column(0).statistics
+                if (
+                    readers is None
+                    or not 0 <= readers.min == readers.max < self.node_count
+                    or readers.min in self._row_groups_by_reader
+                ):
+                    cause = f"row group {index} is not the only one of one reader"
+                    raise self._create_error(table_name, cause)
+                self._row_groups_by_reader[readers.min] = (table_name, index)
 
     def _create_error(self, table_name: str, cause: object) -> InputError:
         return InputError(f"{get_table_path(self._output_directory, table_name)}: {cause}")
 
-    def _open_table(self, table_name: str, metadata: Any = None) -> pq.ParquetFile:
+    @contextmanager
+    def _open_table(self, table_name: str) -> Iterator[pq.ParquetFile]:
+        path = get_table_path(self._output_directory, table_name)
         try:
-            file = pq.ParquetFile(
-                get_table_path(self._output_directory, table_name),
-                metadata=metadata,
-                page_checksum_verification=True,
-            )
+            with pq.ParquetFile(path, page_checksum_verification=True, pre_buffer=False) as file:
+                if not file.schema_arrow.equals(TABLE_SCHEMAS[table_name.partition("/")[0]]):
+                    raise self._create_error(
+                        table_name, f"the columns are not those of format version {FORMAT_VERSION}"
+                    )
+                yield file
         except (OSError, pa.ArrowException) as error:
             raise self._create_error(table_name, error) from error
-        if metadata is None and not file.schema_arrow.equals(TABLE_SCHEMAS[table_name]):
-            raise self._create_error(
-                table_name, f"the columns are not those of format version {FORMAT_VERSION}"
-            )
-        return file
 
-    def _read_table(self, table_name: str, row_groups: list[int] | None = None) -> pa.Table:
-        metadata = None if row_groups is None else self._copies_metadata
-        with self._open_table(table_name, metadata) as file:
-            try:
-                if row_groups is None:
-                    return file.read(use_threads=False)
-                return file.read_row_groups(row_groups, use_threads=False)
-            except (OSError, pa.ArrowException) as error:
-                raise self._create_error(table_name, error) from error
+    def _read_table(self, table_name: str) -> pa.Table:
+        with self._open_table(table_name) as file:
+            return file.read(use_threads=False)
 
     def _validate_indexes(self) -> None:
         for table_name, nodes in (
@@ -172,7 +179,11 @@ class History:
                 )
 
     def read_copies(self, reader: int) -> Columns:
-        return _convert_table(self._read_table("copies", self._row_groups_by_reader[reader]))
+        if reader not in self._row_groups_by_reader:
+            return _convert_table(TABLE_SCHEMAS["copies"].empty_table())
+        table_name, index = self._row_groups_by_reader[reader]
+        with self._open_table(table_name) as file:
+            return _convert_table(file.read_row_group(index, use_threads=False))
 
     def find_events(self, *event_types: EventType) -> NDArray[np.intp]:
         """Return the rows of `events` with one of the types, by node and then in order."""

@@ -34,14 +34,16 @@ MAX_BUFFERED_RECORD_COUNT = 512
 _pack_copy = COPY_STRUCT.pack
 
 
-def create_part_sink(output_directory: Path, node: int | None) -> ChunkSink:
-    """Return a sink that appends to the part of `node`, or of the channel if `node` is None.
+def get_part_path(output_directory: Path, node: int | None) -> Path:
+    """Return the path of the part of `node`, or of the channel if `node` is None."""
+    name = CHANNEL_PART_NAME if node is None else str(node)
+    return output_directory / HISTORY_DIRECTORY_NAME / PARTS_DIRECTORY_NAME / name
 
-    The sink holds no file descriptor between calls.
-    """
-    parts_directory = output_directory / HISTORY_DIRECTORY_NAME / PARTS_DIRECTORY_NAME
-    parts_directory.mkdir(parents=True, exist_ok=True)
-    path = parts_directory / (CHANNEL_PART_NAME if node is None else str(node))
+
+def create_part_sink(output_directory: Path, node: int | None) -> ChunkSink:
+    """Return a sink that appends to a part. It holds no file descriptor between calls."""
+    path = get_part_path(output_directory, node)
+    path.parent.mkdir(parents=True, exist_ok=True)
 
     def append_chunk(chunk: bytes) -> None:
         with path.open("ab") as file:

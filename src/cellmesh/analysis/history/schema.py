@@ -8,6 +8,7 @@ FORMAT_VERSION = 1
 HISTORY_DIRECTORY_NAME = "history"
 SCENARIO_DIRECTORY_NAME = "scenario"
 PARTS_DIRECTORY_NAME = "parts"  # Inside the history directory, until the history is finalized.
+COPIES_DIRECTORY_NAME = "copies"
 MANIFEST_FILE_NAME = "manifest.json"
 CHANNEL_PART_NAME = "channel"
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 import pyarrow as pa
 
-from cellmesh.analysis.history.schema import HISTORY_DIRECTORY_NAME, PURPOSES
+from cellmesh.analysis.history.schema import COPIES_DIRECTORY_NAME, HISTORY_DIRECTORY_NAME, PURPOSES
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -16,6 +16,7 @@ class Manifest(msgspec.Struct, frozen=True):
     node_process_count: int
     promises_enforced: bool  # False for a baseline, which makes no promise.
     is_complete: bool  # False if the run was interrupted.
+    copy_file_count: int
 
 
 TABLE_SCHEMAS: dict[str, pa.Schema] = {
@@ -87,6 +88,10 @@ TABLE_SCHEMAS: dict[str, pa.Schema] = {
         }
     ),
 }
+
+
+def get_copy_table_name(file_index: int) -> str:
+    return f"{COPIES_DIRECTORY_NAME}/{file_index:02}"
 
 
 def get_table_path(output_directory: Path, table_name: str) -> Path:

@@ -7,7 +7,6 @@ the number of readers.
 
 import math
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
@@ -39,12 +38,42 @@ SAMPLED_KINDS = np.array([POSITION, TELEMETRY, STATUS])
 MAX_BUFFERED_RUN_COUNT = 4_000_000
 
 
-class ReaderSamples(NamedTuple):
-    """Each run shows one rank for a range of samples. A key is rank * key stride + sample."""
+class SampleCounts:
+    """How many readers show each rank at each sample. A key is rank * key stride + sample."""
 
-    start_keys: Integers
-    end_keys: Integers
-    position_p95_s: float  # NaN without samples.
+    def __init__(self) -> None:
+        # After `compact`: at each of the sorted keys, the number of readers changes by the delta.
+        self.keys: Integers = np.empty(0, np.int64)
+        self.deltas: Integers = np.empty(0, np.int64)
+        self.reader_p95_s: list[float] = []  # Of position staleness; NaN without samples.
+        self._runs: list[tuple[Integers, Integers]] = []
+        self._run_count = 0
+        self._changes: list[tuple[Integers, Integers]] = []
+
+    def add_reader(self, start_keys: Integers, end_keys: Integers, p95_s: float) -> None:
+        self.reader_p95_s.append(p95_s)
+        self._runs.append((start_keys, end_keys))
+        self._run_count += len(start_keys)
+        if self._run_count >= MAX_BUFFERED_RUN_COUNT:
+            self.compact()
+
+    def merge(self, later: "SampleCounts") -> None:
+        """Add the compacted counts of the next readers."""
+        self.reader_p95_s += later.reader_p95_s
+        self._changes.append((later.keys, later.deltas))
+
+    def compact(self) -> None:
+        for key_arrays, sign in zip(zip(*self._runs, strict=True), (1, -1), strict=False):
+            keys, counts = np.unique(np.concatenate(key_arrays), return_counts=True)
+            self._changes.append((keys, sign * counts))
+        keys, deltas = map(
+            np.concatenate, zip((self.keys, self.deltas), *self._changes, strict=True)
+        )
+        order = keys.argsort(kind="stable")
+        keys = keys[order]
+        firsts = np.flatnonzero(np.diff(keys, prepend=-1))
+        self.keys, self.deltas = keys[firsts], np.add.reduceat(deltas[order], firsts)
+        self._runs, self._run_count, self._changes = [], 0, []
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,10 +84,6 @@ class StalenessResult:
     timeline_columns: dict[str, Floats]
 
 
-def _count_keys(key_arrays: list[Integers]) -> tuple[Integers, Integers]:
-    return np.unique(np.concatenate([np.empty(0, np.int64), *key_arrays]), return_counts=True)
-
-
 class StalenessSampler:
     def __init__(self, run: Run) -> None:
         self._run = run
@@ -66,12 +91,6 @@ class StalenessSampler:
         end_us = min(history.duration_us, history.end_us)
         self.times_us: Integers = np.arange(history.warmup_us, end_us, SAMPLE_PERIOD_US)
         self._key_stride = len(self.times_us) + 1
-        self._buffered: list[ReaderSamples] = []
-        self._buffered_run_count = 0
-        # At each key, the number of readers that show the rank changes by the delta.
-        self._keys: Integers = np.empty(0, np.int64)
-        self._deltas: Integers = np.empty(0, np.int64)
-        self._reader_p95_s: list[float] = []
 
     def _find_next_samples(self, times_us: Integers) -> Integers:
         """Return the index of the first sample at or after each time."""
@@ -79,7 +98,7 @@ class StalenessSampler:
         samples: Integers = (offsets_us // SAMPLE_PERIOD_US).clip(0, len(self.times_us))
         return samples
 
-    def sample_reader(self, view: ReaderView, settled: IntervalSet) -> ReaderSamples:
+    def sample_reader(self, view: ReaderView, settled: IntervalSet, totals: SampleCounts) -> None:
         history, versions = self._run.history, self._run.versions
         runs = view.find_runs(
             settled.keys,
@@ -103,34 +122,15 @@ class StalenessSampler:
             staleness_us.partition(index)
             p95_s = max(0, staleness_us[index]) / SECOND_US
         start_keys = ranks * self._key_stride + starts
-        return ReaderSamples(start_keys, start_keys + counts, p95_s)
+        totals.add_reader(start_keys, start_keys + counts, p95_s)
 
-    def add_reader(self, samples: ReaderSamples) -> None:
-        """Take the readers in index order."""
-        self._reader_p95_s.append(samples.position_p95_s)
-        self._buffered.append(samples)
-        self._buffered_run_count += len(samples.start_keys)
-        if self._buffered_run_count >= MAX_BUFFERED_RUN_COUNT:
-            self._merge_buffered_runs()
-
-    def _merge_buffered_runs(self) -> None:
-        start_keys, start_counts = _count_keys([samples.start_keys for samples in self._buffered])
-        end_keys, end_counts = _count_keys([samples.end_keys for samples in self._buffered])
-        keys = np.concatenate([self._keys, start_keys, end_keys])
-        order = keys.argsort(kind="stable")
-        keys = keys[order]
-        firsts = np.flatnonzero(np.diff(keys, prepend=-1))
-        deltas = np.concatenate([self._deltas, start_counts, -end_counts])[order]
-        self._keys, self._deltas = keys[firsts], np.add.reduceat(deltas, firsts)
-        self._buffered, self._buffered_run_count = [], 0
-
-    def _list_counts(self, kind: int) -> tuple[Integers, Integers, Integers]:
+    def _list_counts(self, totals: SampleCounts, kind: int) -> tuple[Integers, Integers, Integers]:
         """Return the columns (rank, sample, reader count) for the cells of one kind."""
-        reader_counts = self._deltas.cumsum()
-        cells = self._run.versions.cells[self._keys // self._key_stride]
+        keys, reader_counts = totals.keys, totals.deltas.cumsum()
+        cells = self._run.versions.cells[keys // self._key_stride]
         rows = np.flatnonzero((reader_counts > 0) & (cells % KIND_COUNT == kind))
-        lengths = self._keys[rows + 1] - self._keys[rows]
-        ranks, samples = np.divmod(expand_ranges(self._keys[rows], lengths), self._key_stride)
+        lengths = keys[rows + 1] - keys[rows]
+        ranks, samples = np.divmod(expand_ranges(keys[rows], lengths), self._key_stride)
         return ranks, samples, reader_counts[rows].repeat(lengths)
 
     def _find_moving_owners(self) -> Booleans:
@@ -158,15 +158,15 @@ class StalenessSampler:
         offsets_m = copies_m[:, ranks] - true_m[:, versions.cells[ranks] // KIND_COUNT, samples]
         return np.where(versions.is_missing[ranks], math.inf, np.hypot(*offsets_m))
 
-    def summarize(self) -> StalenessResult:
-        self._merge_buffered_runs()
+    def summarize(self, totals: SampleCounts) -> StalenessResult:
+        totals.compact()
         versions, node_count = self._run.versions, self._run.history.node_count
         figures: Figures = {}
-        node_columns = {"position_staleness_as_reader_p95_s": np.array(self._reader_p95_s)}
+        node_columns = {"position_staleness_as_reader_p95_s": np.array(totals.reader_p95_s)}
         timeline_columns = {"time_s": self.times_us / SECOND_US}
         for kind in SAMPLED_KINDS.tolist():
             name = f"{CELL_KIND_NAMES[kind]}_staleness"
-            ranks, samples, weights = self._list_counts(kind)
+            ranks, samples, weights = self._list_counts(totals, kind)
             staleness_s = (self.times_us[samples] - versions.superseded_us[ranks]).clip(0) / 1e6
             distribution = Samples(staleness_s, weights)
             figures[f"{name}_s"] = distribution.summarize(("p50", "p95", "p999", "max"))
