@@ -9,7 +9,7 @@ from cellmesh.analysis.coverage import compute_coverage
 from cellmesh.analysis.report import formatting, node_map, timeline
 from cellmesh.analysis.report.results import MessageRow, RunResults
 from cellmesh.analysis.report.verdicts import Outcome, judge_promises
-from cellmesh.analysis.violations import ViolationKind
+from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
 from cellmesh.scenario.model import NodeKind
 
 GENERATOR_TAG = '<meta name="generator" content="cellmesh report">'
@@ -119,7 +119,7 @@ def render_report(results: RunResults) -> str:
         settings=scenario.settings,
         summary=results.summary,
         verdicts=judge_promises(results.summary),
-        violations=[v for v in results.violations if v.kind != ViolationKind.LATE_AFTER_DISK_LOSS],
+        violations=[v for v in results.violations if v.kind not in UNAVOIDABLE_KINDS],
         layout=layout,
         nodes=nodes,
         radios=radios,
