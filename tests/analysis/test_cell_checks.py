@@ -94,6 +94,26 @@ def test_republished_value_must_not_displace_a_later_write(history, has_reader_r
     assert count_violations(history) == expected
 
 
+@pytest.mark.parametrize("means", [None, "clock", "epoch", "same boot"])
+def test_displacement_is_unavoidable_only_without_any_means_of_ordering(history, means):
+    history.restart(0, 5, epoch=7)
+    older = history.write(0, 10, "older")
+    if means != "clock":
+        history.add_action(15, "clock_unset", 0)
+    history.restart(0, 20, "wipe", epoch=8 if means == "epoch" else 1)
+    newer = history.write(0, 30, "newer")
+    history.show(1, 31, newer)
+    history.record(0, 32, "cell_acknowledgement", newer)
+    if means != "same boot":
+        history.restart(0, 40)
+    history.start_session(0, 50, epoch=10)
+    history.show(1, 60, history.republish(older, 50))
+    summary = history.check().summary
+    expected = {"acknowledged_write_lost": 1, "later_write_displaced": 1} if means else {}
+    assert summary["safety_violation_counts"] == expected
+    assert summary["unordered_without_clock_count"] == (0 if means else 2)
+
+
 @pytest.mark.parametrize(
     ("field_index", "value"),
     [(0, 2), (0, 900), (1, 9), (2, 5), (3, 5), (4, 99), (5, 78), (5, -1), (5, 2**64), (3, -1)],

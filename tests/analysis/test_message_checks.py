@@ -89,6 +89,38 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidabl
     assert result.exit_status == (not is_unavoidable)
 
 
+@pytest.mark.parametrize("has_clock", [True, False])
+def test_two_held_messages_of_unrelated_disks_order_by_the_clock(history, has_clock):
+    first = history.send(0, 10)
+    history.hold(1, 11, first)
+    if not has_clock:
+        history.add_action(15, "clock_unset", 0)
+    history.restart(0, 20, "wipe")
+    history.deliver(1, 31, history.send(0, 30), first)
+    result = history.check()
+    assert result.summary["unordered_without_clock_count"] == (not has_clock)
+    assert result.exit_status == has_clock
+
+
+@pytest.mark.parametrize(
+    ("is_holder_wiped", "is_noticed"), [(True, True), (True, False), (False, True)]
+)
+def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_wiped, is_noticed):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    history.acknowledge(12, first)
+    history.restart(0, 13)
+    later = history.send(0, 15, "node-1")
+    history.restart(0, 20, "wipe")
+    if is_holder_wiped:
+        history.restart(2, 20, "wipe")
+    if is_noticed:
+        history.notice_gap(1, 30, (*later[:2], 0))
+    history.deliver(1, 30, later)
+    expected = {} if is_holder_wiped and is_noticed else {"loss_without_gap_notice": 1}
+    assert count_violations(history) == expected
+
+
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)

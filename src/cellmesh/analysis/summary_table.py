@@ -4,6 +4,7 @@ from collections import Counter
 
 from cellmesh.analysis.checker import PROMISE_KEYS, CheckResult
 from cellmesh.analysis.metrics.percentiles import Figures
+from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
 
 MAX_PRINTED_COUNT_PER_KIND = 3
 LABEL_WIDTH = 26
@@ -38,8 +39,7 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
             "Messages",
             f"sent {summary['sent_message_count']}  refused {summary['refused_message_count']}  "
             f"skipped {summary['skipped_message_count']}  "
-            f"gap notices {summary['gap_notice_count']}  "
-            f"late after disk loss {summary['late_after_disk_loss_count']}",
+            f"gap notices {summary['gap_notice_count']}",
         ),
         ("Position staleness (s)", _format_percentiles(positions, *staleness_names)),
         ("", _format_percentiles(positions, "moving_p95", "worst_owner_p95", "worst_reader_p95")),
@@ -57,10 +57,10 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
         ("Records per s of air", _format_number(summary["useful_records_per_airtime_s"]["total"])),
         ("Pairs excluded", _format_shares(summary["excluded_share"])),
         ("Safety violations", str(summary["safety_violation_count"])),
+        ("Gone reports", f"false {summary['false_gone_count']}  late {summary['late_gone_count']}"),
         (
-            "Gone reports",
-            f"false {summary['false_gone_count']}  late {summary['late_gone_count']}  "
-            f"shown through a carrier {summary['shown_through_carrier_count']}",
+            "Unavoidable cases",
+            "  ".join(f"{kind} {summary[f'{kind}_count']}" for kind in UNAVOIDABLE_KINDS),
         ),
         ("History SHA-256", summary["history_sha256"]),
     ]

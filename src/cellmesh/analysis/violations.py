@@ -40,10 +40,15 @@ class ViolationKind(StrEnum):
     LATE_GONE = "late_gone"
     LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
     SHOWN_THROUGH_CARRIER = "shown_through_carrier"
+    UNORDERED_WITHOUT_CLOCK = "unordered_without_clock"
 
 
-# These follow from other promises, so they break none. docs/metrics.md explains each.
-UNAVOIDABLE_KINDS = (ViolationKind.LATE_AFTER_DISK_LOSS, ViolationKind.SHOWN_THROUGH_CARRIER)
+# No protocol can avoid these, so they break no promise. docs/metrics.md explains each.
+UNAVOIDABLE_KINDS = (
+    ViolationKind.LATE_AFTER_DISK_LOSS,
+    ViolationKind.SHOWN_THROUGH_CARRIER,
+    ViolationKind.UNORDERED_WITHOUT_CLOCK,
+)
 SEPARATELY_COUNTED_KINDS = (ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE, *UNAVOIDABLE_KINDS)
 
 

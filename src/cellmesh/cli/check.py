@@ -1,6 +1,5 @@
 """`cellmesh check`: repeat the check of a finished run."""
 
-import os
 from pathlib import Path
 
 import click
@@ -14,12 +13,11 @@ from cellmesh.errors import InputError
     "--jobs",
     "job_count",
     type=click.IntRange(min=1),
-    default=os.cpu_count() or 1,
     show_default="all cores",
     help="The most processes to use.",
 )
 @click.pass_context
-def check_command(context: click.Context, output_directory: Path, job_count: int) -> None:
+def check_command(context: click.Context, output_directory: Path, job_count: int | None) -> None:
     """Check the promises and recompute the metrics of the run in OUTPUT_DIRECTORY.
 
     Rewrites summary.json and details/. Exits with 0 if no promise is broken, 1 if one is, and 2
@@ -27,9 +25,10 @@ def check_command(context: click.Context, output_directory: Path, job_count: int
     """
     from cellmesh.analysis.checker import check_run
     from cellmesh.analysis.summary_table import print_result
+    from cellmesh.simulation.runner import count_usable_cores
 
     try:
-        result = check_run(output_directory, job_count)
+        result = check_run(output_directory, job_count or count_usable_cores())
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
     print_result(result)

@@ -5,6 +5,7 @@ from operator import attrgetter
 
 import numpy as np
 
+from cellmesh.analysis.checks.branches import classify_branch_conflict
 from cellmesh.analysis.history.reading import Event
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US
@@ -75,11 +76,13 @@ def _check_inbox_order(run: Run, log: ViolationLog) -> None:
         kind = ViolationKind.MESSAGE_DUPLICATED
         log.add(event.time_us, kind, event.node, message.sender, message.describe())
     for event, message, later_messages, overtaken_us in run.ledger.overtakings:
-        kind = ViolationKind.MESSAGE_REORDERED
-        was_held = message.is_held(event.node, overtaken_us)
-        if not was_held and _is_unknown_to_sender(run, message, later_messages):
-            kind = ViolationKind.LATE_AFTER_DISK_LOSS
-        detail = f"{message.describe()} is delivered after {later_messages[0].describe()}"
+        kind, note, later = ViolationKind.MESSAGE_REORDERED, "", later_messages[0]
+        if _is_unknown_to_sender(run, message, later_messages):
+            if message.is_held(event.node, overtaken_us):
+                kind, note = classify_branch_conflict(run, kind, message.sender, later.sent_us)
+            else:
+                kind = ViolationKind.LATE_AFTER_DISK_LOSS
+        detail = f"{message.describe()} is delivered after {later.describe()}{note}"
         log.add(event.time_us, kind, event.node, message.sender, detail)
 
 
@@ -142,12 +145,22 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
                 and not _is_finally_connected_to_holder(run, message, reader)
             ):
                 continue  # It may still arrive late.
+            if _is_noticed_without_id(run, message, reader):
+                continue
             skipped_us = later_messages[-1].get_resolved_us(reader)
             detail = (
                 f"{message.describe()} never arrives; {later_messages[-1].describe()} "
                 f"does at {format_time(skipped_us)}"
             )
             log.add(skipped_us, ViolationKind.LOSS_WITHOUT_GAP_NOTICE, reader, sender, detail)
+
+
+def _is_noticed_without_id(run: Run, message: Message, reader: int) -> bool:
+    """Once lost disks have taken every copy, any later gap notice for the sender stands for it."""
+    if not message.holdings or message.holdings.keys() != message.lost_disks:
+        return False
+    last_held_us = max(spans[-1][1] for spans in message.holdings.values())
+    return run.ledger.last_gap_notices_us.get((reader, message.sender), -1) >= last_held_us
 
 
 def _is_destroyed(run: Run, message: Message) -> bool:

@@ -6,6 +6,7 @@ from operator import attrgetter
 
 import numpy as np
 
+from cellmesh.analysis.checks.branches import classify_displacement
 from cellmesh.analysis.history.reading import NULL, Event
 from cellmesh.analysis.history.schema import IDENTITY, POSITION, EventType
 from cellmesh.analysis.intervals import Integers
@@ -15,6 +16,7 @@ from cellmesh.analysis.violations import ViolationKind, ViolationLog
 from cellmesh.scenario.geometry import compute_distance_m
 
 POSITION_ROUNDING_M = 0.02  # The history rounds a fix to 1e-7 degrees, about 1 cm, on each axis.
+_LOST = ViolationKind.ACKNOWLEDGED_WRITE_LOST
 
 
 def check_owners(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
@@ -138,21 +140,21 @@ def _check_disks(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
         EventType.SNAPSHOT,
         EventType.RESTORE,
     )
-    for node, node_events in groupby(events, attrgetter("node")):
-        checker.check_node(node, list(node_events))
+    for _, node_events in groupby(events, attrgetter("node")):
+        checker.check_node(list(node_events))
 
 
 class _DiskChecker:
     def __init__(self, run: Run, first_held_us: Integers, log: ViolationLog) -> None:
+        self._run = run
         self._versions = run.versions
-        self._end_us = run.history.end_us
         self._log = log
         self._ranks: list[int] = run.versions.ranks.tolist()
         self._cells: list[int] = run.versions.cells.tolist()
         self._write_ranks: list[int] = run.versions.write_ranks.tolist()
         self._first_held_us: list[int] = first_held_us.tolist()
 
-    def check_node(self, node: int, events: list[Event]) -> None:
+    def check_node(self, events: list[Event]) -> None:
         disk, snapshot = _Disk(), _Disk()
         synced_ranks: set[int] = set()
         for event in events:
@@ -166,21 +168,26 @@ class _DiskChecker:
                 case EventType.CELL_STORED if rank != NULL:
                     acknowledged_rank = disk.acknowledged.get(self._cells[rank], rank)
                     if self._write_ranks[rank] < self._write_ranks[acknowledged_rank]:
+                        kind, note = classify_displacement(
+                            self._run, _LOST, rank, acknowledged_rank
+                        )
                         cause = f"is replaced by the older {self._versions.describe_rank(rank)}"
-                        self._report_loss(disk, node, event.time_us, acknowledged_rank, cause)
+                        self._report_loss(
+                            disk, event.time_us, kind, acknowledged_rank, cause + note
+                        )
                 case EventType.CELL_ACKNOWLEDGED:
                     self._check_acknowledgement(event, rank, synced_ranks)
                     if rank in synced_ranks:
                         cell = self._cells[rank]
                         disk.acknowledged[cell] = max(rank, disk.acknowledged.get(cell, rank))
                 case EventType.CRASH | EventType.STOP:
-                    self._check_durability(disk, node, event.time_us)
+                    self._check_durability(disk, event.time_us)
                 case EventType.SNAPSHOT:
                     snapshot = disk.copy()
                 case EventType.WIPE | EventType.RESTORE:
                     disk = _Disk() if event.type is EventType.WIPE else snapshot.copy()
                     synced_ranks = set(disk.records.values())
-        self._check_durability(disk, node, self._end_us)
+        self._check_durability(disk, self._run.history.end_us)
 
     def _check_acknowledgement(self, event: Event, rank: int, synced_ranks: set[int]) -> None:
         if rank not in synced_ranks:
@@ -192,17 +199,20 @@ class _DiskChecker:
         detail = f"acknowledges {self._versions.describe_version(event.version_id)}"
         self._log.add(event.time_us, kind, event.node, event.node, detail)
 
-    def _check_durability(self, disk: _Disk, node: int, time_us: int) -> None:
+    def _check_durability(self, disk: _Disk, time_us: int) -> None:
         for cell, rank in list(disk.acknowledged.items()):
             if not any(
                 self._cells[other] == cell and self._write_ranks[other] >= self._write_ranks[rank]
                 for other in disk.records.values()
             ):
                 self._report_loss(
-                    disk, node, time_us, rank, "is not on the disk, nor a later write"
+                    disk, time_us, _LOST, rank, "is not on the disk, nor a later write"
                 )
 
-    def _report_loss(self, disk: _Disk, node: int, time_us: int, rank: int, cause: str) -> None:
+    def _report_loss(
+        self, disk: _Disk, time_us: int, kind: ViolationKind, rank: int, cause: str
+    ) -> None:
         del disk.acknowledged[self._cells[rank]]
+        owner = self._cells[rank] // KIND_COUNT
         detail = f"the acknowledged {self._versions.describe_rank(rank)} {cause}"
-        self._log.add(time_us, ViolationKind.ACKNOWLEDGED_WRITE_LOST, node, node, detail)
+        self._log.add(time_us, kind, owner, owner, detail)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellmesh.analysis.checks.branches import classify_displacement
 from cellmesh.analysis.history.reading import Columns
 from cellmesh.analysis.intervals import Integers
 from cellmesh.analysis.truth.run import Run
@@ -56,5 +57,6 @@ class ShownCopyChecker:
             f"shows {versions.describe_rank(rank)} after {versions.describe_rank(previous_rank)}"
         )
         if kind is ViolationKind.LATER_WRITE_DISPLACED:
-            detail += f"; it republishes {versions.describe_rank(versions.write_ranks[rank])}"
+            kind, note = classify_displacement(self._run, kind, rank, previous_rank)
+            detail += f"; it republishes {versions.describe_rank(versions.write_ranks[rank])}{note}"
         log.add(view.times_us[row], kind, view.reader, view.cells[row] // KIND_COUNT, detail)

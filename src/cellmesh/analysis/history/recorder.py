@@ -229,7 +229,6 @@ class ChannelRecorder:
     ) -> None:
         """Record an action that is not part of a node's lifecycle.
 
-        The checker reads `partition`, `heal`, `quiet` and `active`, and `block_link` and
-        `unblock_link`, whose `nodes` are (sender, receiver). It keeps others for reports.
+        For `block_link` and `unblock_link`, `nodes` is (sender, receiver).
         """
         self._actions.append((time_us, action, list(nodes), value))

@@ -97,6 +97,7 @@ class MessageLedger:
         self.reused_keys: list[Message] = []
         self.duplicates: list[tuple[Event, Message]] = []
         self.overtakings: list[Overtaking] = []
+        self.last_gap_notices_us: dict[tuple[int, int], int] = {}  # By (reader, sender).
         self._by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
         disk_events = history.iterate_events(
@@ -194,6 +195,7 @@ class _DiskReplay:
             case EventType.MESSAGE_SENT if message:
                 message.known_predecessors = self._disk.known_own_messages
             case EventType.GAP_NOTICED:
+                self._ledger.last_gap_notices_us[self._node, event.owner] = event.time_us
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:
                         missed.gap_noticed_us.setdefault(self._node, event.time_us)
