@@ -49,7 +49,9 @@ def create_scenario(node_count, period_s, channel_name, seed):
     rng = random.Random(seed)
     coordinates = unproject_points(PROJECTION, draw_layout(rng, node_count))
     nodes = tuple(
-        model.Node(f"node{index}", model.NodeKind.HANDHELD, *coordinates[index], 1.5, 22, ("#all",))
+        model.Node(
+            f"radio{index}", model.NodeKind.HANDHELD, *coordinates[index], 1.5, 22, ("#all",)
+        )
         for index in range(node_count)
     )
     duration_s = model.BOOT_WINDOW_S + TRAFFIC_DURATION_S[period_s]

@@ -4,6 +4,7 @@ Each round changes one option at a time, then adopts the better of the best sing
 improving changes together. SCENARIO is a scenario, or a radio count for generated valleys.
 """
 
+import math
 import statistics
 from collections import defaultdict
 
@@ -15,12 +16,13 @@ from cellmesh.planning.cases import Case, Variant, run_cases
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import NodeKind
 
 # The first value of each option is the starting point.
 SHARED_VALUES = {
     "router_share": (0.5, 0.125, 0.25, 0.35, 0.7, 1),
     "position_interval_s": (300, 30, 60, 120, 900, 3600),
-    "smart_interval_s": (60, 30, 120, 300, 900),
+    "smart_interval_s": (60, 30, 90, 120, 300, 900),
     "smart_distance_m": (0, 100),
     "telemetry_interval_s": (3600, 120),
     "interval_scaling": ("false", "true"),
@@ -64,11 +66,12 @@ def load_scenarios(source, seeds, duration_s):
 
 def measure_settings(protocol, settings_by_name, scenarios, job_count):
     """Return each setting's mean on-time ratio and mean staleness p95."""
+    repeater_count = sum(node.kind is NodeKind.REPEATER for node in scenarios[0].nodes)
     cases = []
     for name, settings in settings_by_name.items():
         options = dict(settings)
-        router_share = float(options.pop("router_share"))
-        variant = Variant(protocol, name, options, router_share)
+        router_count = math.ceil(float(options.pop("router_share")) * repeater_count)
+        variant = Variant(protocol, name, options, router_count)
         cases += [Case(scenario, variant) for scenario in scenarios]
     results = defaultdict(list)
     for result in run_cases(cases, job_count):

@@ -45,7 +45,7 @@ def test_channel_message_is_delivered_once_to_members_only(factory):
     mesh = FloodingMesh(factory, "hrrh", links=dict.fromkeys([(0, 1), (0, 2), (1, 3), (2, 3)], -99))
     message_id = mesh.nodes[0].send_message(0, "#all", "é" * 100)
     assert mesh.nodes[0].get_message_state(message_id) is WriteState.PENDING
-    mesh.nodes[0].send_message(0, "#other", "not for node3")
+    mesh.nodes[0].send_message(0, "#other", "not for radio3")
     mesh.run_for(60)
     assert [mesh.list_texts(index) for index in range(4)] == [[], [], [], ["é" * 100]]
     assert mesh.nodes[0].get_message_state(message_id) is WriteState.ACKNOWLEDGED
@@ -53,16 +53,16 @@ def test_channel_message_is_delivered_once_to_members_only(factory):
 
 def test_direct_message_gets_a_receipt(factory):
     mesh = FloodingMesh(factory, "hrrh")
-    message_id = mesh.nodes[0].send_message(0, "node3", "hello")
+    message_id = mesh.nodes[0].send_message(0, "radio3", "hello")
     mesh.run_for(60)
-    assert MessageDelivered(message_id, "node0", "node3", "hello") in mesh.events[3]
+    assert MessageDelivered(message_id, "radio0", "radio3", "hello") in mesh.events[3]
     assert mesh.list_texts(1) == []
     assert mesh.nodes[0].get_message_state(message_id) is WriteState.DELIVERED
 
 
 def test_direct_message_is_resent_until_its_receipt_arrives(factory):
     mesh = FloodingMesh(factory, "hrh", links={(0, 1): -120}, direct_attempts=4)
-    message_id = mesh.nodes[0].send_message(0, "node2", "hello")
+    message_id = mesh.nodes[0].send_message(0, "radio2", "hello")
     mesh.run_for(20)
     assert mesh.nodes[0].get_message_state(message_id) is WriteState.ACKNOWLEDGED
     mesh.links[1, 2] = -120
@@ -83,10 +83,10 @@ def test_text_is_repeated_until_a_relay_is_heard(factory):
 
 def test_walk_in_becomes_addressable_after_its_identity_is_heard(factory):
     mesh = FloodingMesh(factory, "hrw")
-    with pytest.raises(WriteRefusedError, match="node2"):
-        mesh.nodes[0].send_message(0, "node2", "too early")
+    with pytest.raises(WriteRefusedError, match="radio2"):
+        mesh.nodes[0].send_message(0, "radio2", "too early")
     mesh.run_for(60)
-    mesh.nodes[0].send_message(mesh.now_us, "node2", "welcome")
+    mesh.nodes[0].send_message(mesh.now_us, "radio2", "welcome")
     mesh.run_for(30)
     assert mesh.list_texts(2) == ["welcome"]
 
@@ -171,7 +171,7 @@ def test_invalid_option_is_named(factory, options):
 @given(cut_size=st.integers(1, 60), index=st.integers(0, 20), value=st.integers(0, 255))
 def test_damaged_frame_is_handled_without_an_exception(factory, cut_size, index, value):
     mesh = FloodingMesh(factory, "hr", links={})
-    mesh.nodes[0].send_message(0, "node1", "hello")
+    mesh.nodes[0].send_message(0, "radio1", "hello")
     mesh.run_for(1)
     payload = bytearray(mesh.frames[0].payload)
     payload[index] = value

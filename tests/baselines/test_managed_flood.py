@@ -18,7 +18,7 @@ def flood_text(kinds, links=None, **options):
         ("write_telemetry", (50, 20), [50]),
         ("write_display_name", ("Engine 4",), [102]),
         ("send_message", ("#all", "x" * 40), [62]),
-        ("send_message", ("node1", "x" * 40), [74, 29]),
+        ("send_message", ("radio1", "x" * 40), [74, 29]),
     ],
 )
 def test_frame_sizes_match_the_firmware(method, arguments, expected_sizes):
@@ -50,7 +50,7 @@ def test_routers_precede_clients_and_never_cancel():
 
 def test_only_listed_repeaters_relay_among_muted_clients():
     links = dict.fromkeys([(0, 1), (0, 2), (0, 3)], -120)
-    mesh = flood_text("hhrr", links, radio_role="client_mute", routers="node3")
+    mesh = flood_text("hhrr", links, radio_role="client_mute", routers="radio3")
     assert mesh.list_senders() == [0, 3]
 
 
@@ -71,7 +71,7 @@ def test_second_direct_message_follows_the_next_hop_and_floods_when_it_fails():
 
     def list_relays(text):
         mesh.frames.clear()
-        mesh.nodes[0].send_message(mesh.now_us, "node3", text)
+        mesh.nodes[0].send_message(mesh.now_us, "radio3", text)
         mesh.run_for(60)
         return {frame.sender for frame in mesh.frames if text.encode() in frame.payload} - {0}
 

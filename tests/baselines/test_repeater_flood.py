@@ -40,7 +40,7 @@ def test_second_direct_message_is_source_routed_and_floods_when_the_path_fails()
 
     def list_senders(text):
         mesh.frames.clear()
-        mesh.nodes[0].send_message(mesh.now_us, "node4", text)
+        mesh.nodes[0].send_message(mesh.now_us, "radio4", text)
         mesh.run_for(60)
         return mesh.list_senders()
 

@@ -23,13 +23,13 @@ class SentFrame(NamedTuple):
 class FloodingMesh:
     """`kinds` has one letter per node: h for handheld, r for repeater, w for walk-in handheld.
 
-    `links` maps node pairs to RSSI, and is a chain by default. Node N is named "nodeN".
+    `links` maps node pairs to RSSI, and is a chain by default. Node N is named "radioN".
     """
 
     def __init__(self, factory, kinds, links=None, **options):
         enrolments = [
             Enrolment(
-                f"node{index}",
+                f"radio{index}",
                 NodeKind.REPEATER if kind == "r" else NodeKind.HANDHELD,
                 () if kind == "r" else ("#all",),
                 kind != "w",

@@ -59,11 +59,9 @@ class Point:
     def load_factor(self) -> float:
         return compute_load_factor(self.on_time_ratio, self.staleness_p95_s)
 
-    @property
     def is_within_limits(self) -> bool:
         return self.load_factor <= 1
 
-    @property
     def keeps_staleness_promise(self) -> bool:
         return self.max_staleness_s <= PROMISED_STALENESS_S
 
@@ -77,13 +75,15 @@ class Curve:
     @property
     def capacity(self) -> int:
         """The most radios that are within both limits, or 0."""
-        return max((each.radio_count for each in self.points if each.is_within_limits), default=0)
+        return self.find_max_radio_count(Point.is_within_limits)
 
     @property
     def promise_capacity(self) -> int:
         """The most radios at which no copy is more than 60 s stale, or 0."""
-        points = (point for point in self.points if point.keeps_staleness_promise)
-        return max((point.radio_count for point in points), default=0)
+        return self.find_max_radio_count(Point.keeps_staleness_promise)
+
+    def find_max_radio_count(self, is_met: Callable[[Point], bool]) -> int:
+        return max((point.radio_count for point in self.points if is_met(point)), default=0)
 
 
 class CapacitySearch:

@@ -30,16 +30,13 @@ class Variant:
     protocol: str
     name: str = "default"
     options: Mapping[str, str] = field(default_factory=dict, hash=False)
-    router_share: float = 1  # Of the repeaters, best first; see `rank_repeaters`.
+    router_count: int | None = None  # Only so many repeaters route; see `rank_repeaters`.
 
     def resolve_options(self, scenario: Scenario) -> dict[str, str]:
-        if self.router_share == 1:
+        if self.router_count is None:
             return dict(self.options)
-        names = rank_repeaters(scenario)
         row = io.StringIO()
-        csv.writer(row, lineterminator="").writerow(
-            names[: math.ceil(self.router_share * len(names))]
-        )
+        csv.writer(row, lineterminator="").writerow(rank_repeaters(scenario)[: self.router_count])
         return {**self.options, "routers": row.getvalue()}
 
 
@@ -58,6 +55,7 @@ class CaseResult(NamedTuple):
     case: Case
     options: dict[str, str]  # With these, `cellmesh run` repeats the case.
     summary: dict[str, Any]
+    exit_status: int  # That of `cellmesh run`.
 
     def get_percentile(self, key: str, percentile: str) -> float:
         """Return a figure of the summary: infinity for null, and NaN if it has no samples."""
@@ -116,9 +114,9 @@ def write_results(path: Path, results: Iterable[CaseResult], **conclusions: obje
 def _run_case(case: Case, output_directory: Path, sender: Connection) -> None:
     options = case.variant.resolve_options(case.scenario)
     setup = RunSetup(case.scenario, case.variant.protocol, options)
-    summary = run_scenario(setup, output_directory).summary
+    result = run_scenario(setup, output_directory)
     shutil.rmtree(output_directory)
-    sender.send((options, summary))
+    sender.send((options, result.summary, result.exit_status))
 
 
 def _wait_for_result(running: dict[Any, tuple[Case, int]]) -> CaseResult:

@@ -1,0 +1,56 @@
+"""`cellmesh compare`: every protocol on one scenario."""
+
+from pathlib import Path
+
+import click
+
+from cellmesh.cli import experiment
+from cellmesh.cli.client_text import escape_text, format_table
+from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
+
+
+@click.command("compare")
+@click.argument("scenario_source", metavar="[SCENARIO]", required=False)
+@experiment.output_option
+@experiment.protocol_option
+@seed_option
+@without_option
+@click.option("--duration", "duration_s", type=float, metavar="SECONDS", help="Replace duration_s.")
+@experiment.jobs_option
+def compare_command(
+    scenario_source: str | None,
+    output_directory: Path | None,
+    protocols: tuple[str, ...],
+    seed: int | None,
+    name_lists: tuple[str, ...],
+    duration_s: float | None,
+    job_count: int | None,
+) -> None:
+    """Run every protocol on a scenario, and show each flooding baseline at its best.
+
+    SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
+
+    The exit status is as for `cellmesh run`. The baselines' violations do not affect it.
+    """
+    from cellmesh.planning.cases import write_results
+    from cellmesh.planning.charts import draw_comparison
+    from cellmesh.planning.comparison import measure_variants, select_rows
+    from cellmesh.planning.tables import list_comparison_rows
+    from cellmesh.planning.variants import list_comparison_variants
+    from cellmesh.simulation.runner import count_usable_cores
+
+    scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
+    variants = {protocol: list_comparison_variants(protocol, scenario) for protocol in protocols}
+    with experiment.open_experiment(output_directory, f"compare-{scenario.name}") as directory:
+        job_count = job_count or count_usable_cores()
+        results = measure_variants(scenario, variants, job_count, experiment.print_progress)
+        write_results(directory / experiment.RESULTS_FILE_NAME, results)
+
+        rows = select_rows(results)
+        title = (
+            f"{escape_text(scenario.name)}: {len(scenario.nodes)} nodes, "
+            f"{scenario.settings.duration_s:g} s, seed {scenario.settings.seed}"
+        )
+        draw_comparison(directory / experiment.CHART_FILE_NAME, title, rows)
+        text = f"{title}\n{format_table(list_comparison_rows(rows))}"
+        experiment.finish_experiment(directory, text, results)

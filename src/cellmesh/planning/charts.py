@@ -1,0 +1,103 @@
+"""The PNG charts of the comparison and of the capacity search."""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullFormatter, PercentFormatter
+
+from cellmesh.node.protocols import PROTOCOLS
+from cellmesh.planning.capacity import MAX_STALENESS_P95_S, MIN_ON_TIME_RATIO, Curve
+from cellmesh.planning.comparison import Row
+from cellmesh.planning.tables import format_ratio, format_seconds
+
+# From Okabe and Ito's palette for colour-blind readers.
+COLORS = dict(zip(PROTOCOLS, ("#0072b2", "#56b4e9", "#d55e00", "#e69f00"), strict=True))
+WIDTH_INCHES = 11
+DOTS_PER_INCH = 110
+ON_TIME_TITLE = "Messages delivered within 60 s"
+STALENESS_TITLE = "Position staleness, 95th percentile"
+
+
+def draw_comparison(path: Path, title: str, rows: Sequence[Row]) -> None:
+    figure = _create_figure(title, 1.2 + 0.45 * len(rows))
+    results = [row.result for row in rows]
+    panels = (
+        (ON_TIME_TITLE, [result.on_time_ratio for result in results], format_ratio),
+        (
+            "Message delay, 99th percentile",
+            [result.get_percentile("message_delay_s", "p99") for result in results],
+            format_seconds,
+        ),
+        (STALENESS_TITLE, [result.position_staleness_p95_s for result in results], format_seconds),
+    )
+    for axes, (panel_title, values, format_value) in zip(
+        figure.subplots(1, len(panels), sharey=True), panels, strict=True
+    ):
+        # An infinite value fills the panel with a hatched bar.
+        longest = max(filter(math.isfinite, values), default=0) or 1
+        longest *= 1.5 if math.inf in values else 1
+        bars = axes.barh(
+            [row.label for row in rows],
+            [0 if math.isnan(value) else min(value, longest) for value in values],
+            color=[COLORS[result.case.variant.protocol] for result in results],
+            hatch=["//" if math.isinf(value) else "" for value in values],
+            edgecolor="white",
+        )
+        axes.bar_label(bars, [format_value(value) for value in values], padding=4)
+        axes.set(xlim=(0, 1.3 * longest), xticks=[], ylim=(len(rows) - 0.5, -0.5))
+        axes.set_title(panel_title, loc="left", fontsize=11)
+        axes.tick_params(left=False)
+        axes.spines[["top", "right", "bottom"]].set_visible(False)
+    figure.savefig(path)
+
+
+def draw_capacity(path: Path, title: str, curves: Sequence[Curve]) -> None:
+    figure = _create_figure(title, 4.6)
+    staleness_axes, on_time_axes = figure.subplots(1, 2)
+    for index, curve in enumerate(curves):
+        zorder = 2 + len(curves) - index  # Where curves coincide, the first is visible.
+        radio_counts = [point.radio_count for point in curve.points]
+        color = COLORS[curve.protocol]
+        face_colors = [color if point.is_within_limits() else "white" for point in curve.points]
+        label = f"{curve.protocol}: {curve.capacity or 'none'}"
+        for axes, values in (
+            (staleness_axes, [point.staleness_p95_s for point in curve.points]),
+            (on_time_axes, [point.on_time_ratio for point in curve.points]),
+        ):
+            axes.plot(radio_counts, values, color=color, label=label, zorder=zorder)
+            axes.scatter(radio_counts, values, c=face_colors, edgecolors=color, zorder=zorder)
+    _format_curve_axes(staleness_axes, f"{STALENESS_TITLE}, s", MAX_STALENESS_P95_S, "120 s")
+    _format_curve_axes(on_time_axes, ON_TIME_TITLE, MIN_ON_TIME_RATIO, "99%")
+    # Far beyond the limits, only the direction of a curve matters.
+    staleness_axes.set_ylim(0, 2.5 * MAX_STALENESS_P95_S)
+    on_time_axes.set_ylim(0.9, 1.003)
+    on_time_axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
+    figure.legend(
+        *staleness_axes.get_legend_handles_labels(),
+        title="The most radios within both limits (filled markers)",
+        loc="outside lower center",
+        ncols=len(curves),
+        frameon=False,
+    )
+    figure.savefig(path)
+
+
+def _create_figure(title: str, height_inches: float) -> Figure:
+    figure = Figure((WIDTH_INCHES, height_inches), DOTS_PER_INCH, layout="constrained")
+    figure.suptitle(title, parse_math=False, fontweight="bold")
+    return figure
+
+
+def _format_curve_axes(axes: Axes, title: str, limit: float, limit_text: str) -> None:
+    axes.set_title(title, loc="left", fontsize=11)
+    axes.set(xscale="log", xlabel="Radios")
+    axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    axes.xaxis.set_major_formatter("{x:g}")
+    axes.xaxis.set_minor_formatter(NullFormatter())
+    axes.axhline(limit, color="gray", linestyle="--", linewidth=1)
+    axes.text(1.01, limit, limit_text, transform=axes.get_yaxis_transform(), va="center")
+    axes.grid(alpha=0.25)
+    axes.spines[["top", "right"]].set_visible(False)

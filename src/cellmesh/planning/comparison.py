@@ -1,0 +1,54 @@
+"""Every protocol on one scenario, each baseline at its best."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
+from cellmesh.scenario.model import Scenario
+
+
+class Row(NamedTuple):
+    label: str
+    result: CaseResult
+
+
+def measure_variants(
+    scenario: Scenario,
+    variants: Mapping[str, Sequence[Variant]],
+    job_count: int,
+    report_result: Callable[[CaseResult], None],
+) -> list[CaseResult]:
+    """Return the results in the order of `variants`, which maps each protocol to its own."""
+    cases = [Case(scenario, variant) for each in variants.values() for variant in each]
+    results = {}
+    for result in run_cases(cases, job_count):
+        results[result.case.variant] = result
+        report_result(result)
+    return [results[case.variant] for case in cases]
+
+
+def select_rows(results: Sequence[CaseResult]) -> list[Row]:
+    """Return one row for a protocol with one variant, and else its best for each kind of traffic.
+
+    A baseline delivers the most messages when it sends few positions, so no one setting is its
+    best. Ties go to the variant that is better at the other kind.
+    """
+    rows = []
+    for protocol in dict.fromkeys(result.case.variant.protocol for result in results):
+        candidates = [result for result in results if result.case.variant.protocol == protocol]
+        for_messages = min(candidates, key=_compute_costs)
+        for_positions = min(candidates, key=lambda result: _compute_costs(result)[::-1])
+        if len(candidates) == 1:
+            rows.append(Row(protocol, for_messages))
+        elif for_messages is for_positions:
+            rows.append(Row(f"{protocol}, best", for_messages))
+        else:
+            rows.append(Row(f"{protocol}, best for messages", for_messages))
+            rows.append(Row(f"{protocol}, best for positions", for_positions))
+    return rows
+
+
+def _compute_costs(result: CaseResult) -> list[float]:
+    costs = (1 - result.on_time_ratio, result.position_staleness_p95_s)
+    return [math.inf if math.isnan(cost) else cost for cost in costs]

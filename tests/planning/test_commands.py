@@ -1,0 +1,72 @@
+"""`cellmesh compare` and `cellmesh capacity`, on real but tiny simulations."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+PNG_SIGNATURE = b"\x89PNG"
+
+
+def run_cellmesh(*arguments):
+    command = [sys.executable, "-m", "cellmesh", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def read_results(directory):
+    return json.loads((directory / "results.json").read_text())
+
+
+def test_compare_writes_a_table_a_chart_and_cases_that_run_repeats(tmp_path):
+    scenario = tmp_path / "price $5_$"  # Invalid as matplotlib's mathtext.
+    generator_options = ["--radios", 8, "--repeaters", 6, "--messages-per-hour", 200]
+    run_cellmesh("generate", scenario, *generator_options, "--duration-s", 500, "--warmup-s", 360)
+    output_directory = tmp_path / "comparison"
+    protocols = ["--protocol", "cells", "--protocol", "flood-repeaters"]
+    process = run_cellmesh(
+        "compare", scenario, *protocols, "--output", output_directory, "--jobs", 2
+    )
+
+    assert process.returncode == 0, process.stderr
+    assert (output_directory / "table.txt").read_text() in process.stdout
+    assert "\ncells " in process.stdout
+    assert "\nflood-repeaters, best" in process.stdout
+    assert (output_directory / "chart.png").read_bytes().startswith(PNG_SIGNATURE)
+    case = read_results(output_directory)["cases"][-1]
+    assert case["safety_violation_count"] > 0  # Reported, without failing the command.
+    assert len(case["options"]["routers"].split(",")) == 5
+
+    options = [f"--option={key}={value}" for key, value in case["options"].items()]
+    run_options = ["--in-process", "--protocol", case["protocol"], "--output", tmp_path / "run"]
+    run_cellmesh("run", scenario, *run_options, *options)
+    summary = json.loads((tmp_path / "run" / "summary.json").read_text())
+    assert summary["history_sha256"] == case["history_sha256"]
+
+
+def test_capacity_reports_the_largest_size_within_the_limits(tmp_path):
+    options = ["--radios", "4,3", "--seeds", 1, "--duration", 1200, "--jobs", 2]
+    process = run_cellmesh("capacity", "--protocol", "cells", *options, "--output", tmp_path)
+
+    assert process.returncode == 0, process.stderr
+    assert "cells: 4 (the largest size tried)" in process.stdout
+    assert read_results(tmp_path)["capacity"] == {"cells": 4}
+    assert (tmp_path / "chart.png").read_bytes().startswith(PNG_SIGNATURE)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["compare", "no-such-scenario"], "no-such-scenario"),
+        (["compare", "crew"], "not empty"),
+        (["capacity", "--radios", "10,x"], "'10,x' is not a comma-separated list"),
+        (["capacity", "--radios", "10,1000"], "radio_count=1000"),
+        (["capacity", "--duration", "0"], "duration_s=0"),
+    ],
+)
+def test_bad_input_is_refused_before_any_run(tmp_path, arguments, expected_message):
+    (tmp_path / "table.txt").write_text("earlier")
+    process = run_cellmesh(*arguments, "--output", tmp_path)
+    assert process.returncode == 2
+    assert expected_message in process.stderr
+    assert (tmp_path / "table.txt").read_text() == "earlier"
