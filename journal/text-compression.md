@@ -36,7 +36,7 @@ After freezing, the scenarios' 1,154 distinct texts took 2.54 bits per character
 - **22 kB of field messages:** 0.34 bits on field text, the largest single gain. They cost Russian
   0.24 bits, because their entries displace foreign ones.
 - **Context 5 against 3:** 0.21 bits on English. A wrong guess: longer contexts were expected to
-  help every language, but Russian is best at 3. The size limit then leaves more room for entries,
+  help every language, but Russian is best at 3. Probably the size limit then keeps more entries,
   and pruned Kneser-Ney falls back on low orders that were not estimated for that use.
 - **590 kB against 150 kB:** 0.13 bits on field text, under one byte a message. Firmware with little
   flash could take the small model as another version.
