@@ -72,25 +72,28 @@ class Intake:
                 state.owner.note_session(now_us, item.stamp.epoch, item.stamp.session_id)
                 state.owner.adopt_write(now_us, item.kind, item.stamp, item.value)
 
-    def merge_offered_item(self, item: Item, offerer: int, now_us: int) -> None:
-        """As sequencer, also answer an entry that the heads cover and custody would drop."""
+    def merge_offered_item(self, item: Item, now_us: int) -> None:
         state = self._state
-        if state.is_sequencer and isinstance(item, Entry) and state.is_entry_logged(item.id):
-            if state.rings.get_whole_entry(item.id) is None:  # A later entry overtook it.
-                state.custody.add_item(replace(item, is_backfill=True), now_us, now_us)
-            elif (
-                offerer == item.id.sender
-                and not item.is_backfill
-                and not state.custody.is_recently_logged(item, now_us)
-                and state.rings.sync_entry(item.id)
-            ):
-                state.custody.add_item(Notice(NoticeKind.HELD, item.id), now_us, now_us)
+        if (
+            state.is_sequencer
+            and isinstance(item, Entry)
+            and state.rings.get_whole_entry(item.id) is None
+            and state.is_entry_logged(item.id)
+        ):  # A later entry overtook it, so the heads cover it although no block had it.
+            state.custody.add_item(replace(item, is_backfill=True), now_us, now_us)
         self.merge_item(item, now_us)
 
     def accept_item(self, item: Item, now_us: int) -> None:
         """As sequencer, queue an item for the next block, or what answers it."""
         state = self._state
-        if isinstance(item, Notice) and item.kind is NoticeKind.MISSING:
+        if isinstance(item, Entry) and not item.is_backfill and state.is_entry_logged(item.id):
+            # Its carriers missed the block, and retry until they get an answer.
+            if item in state.custody.items or state.custody.is_recently_logged(item, now_us):
+                return
+            if item.id.sender == self._context.address or not state.rings.sync_entry(item.id):
+                return
+            item = Notice(NoticeKind.HELD, item.id)
+        elif isinstance(item, Notice) and item.kind is NoticeKind.MISSING:
             if self._supply_entries(item, 0, now_us):
                 return
             missing = state.inbox.missing_entries.get(item.id)
@@ -188,6 +191,8 @@ class Intake:
             state.inbox.repeat_receipt(notice.id)
         elif notice.kind is NoticeKind.HELD:
             state.inbox.repeat_receipt(notice.id)
+            if (entry := state.rings.get_whole_entry(notice.id)) is not None:
+                state.custody.note_logged(entry, now_us)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             is_own = notice.id.sender == self._context.address
             delay_us = SECOND_US if is_own else state.neighbours.draw_volunteer_delay_us()

@@ -186,6 +186,8 @@ class Sequencer:
         state = self._state
         if state.owner.row.is_ended:
             return not state.is_row_unlogged(state.owner.row)
+        if deputy.heard_us < self.term_start_us:
+            return False  # It may be the sequencer whose silence started this term.
         score = state.neighbours.compute_score()
         if score < REPEATER_BASE_SCORE <= deputy.score:
             return True

@@ -82,7 +82,7 @@ class Uplink:
                 delay_us = self._get_forward_delay_us(is_primary, False)
                 state.custody.add_row(row.address, now_us + delay_us, now_us)
         for item in offer.batch.items:
-            self._intake.merge_offered_item(item, sender.address, now_us)
+            self._intake.merge_offered_item(item, now_us)
             task = state.custody.items.get(item)
             if state.is_sequencer:
                 self._intake.accept_item(item, now_us)

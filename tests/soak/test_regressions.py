@@ -1,0 +1,78 @@
+"""Failures that the fault search found, each reduced to its cause."""
+
+import random
+
+import pytest
+
+from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.effects import GapNoticed
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.values import CellKind
+from tests.support.inbox import read_texts
+
+
+def restart_node(mesh, node, *disk_actions):
+    for action in ("crash", *disk_actions, "start"):
+        mesh.apply_action(action, [node])
+
+
+def create_incompressible_text(size_bytes):
+    return "".join(random.Random(size_bytes).choices("~|{}^`\\[]<>", k=size_bytes))
+
+
+def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+    mesh.apply_action("partition", ["ana"])
+    frames = mesh.capture_frames()
+    lost_id = mesh.send_message("ana", "ben", create_incompressible_text(100))
+    mesh.send_message("ana", "ben", text := create_incompressible_text(200))
+    mesh.wait_until(lambda: any(len(frame.payload) > 200 for frame in frames), 120)
+    mesh.apply_action("crash", ["ana"])
+    mesh.inject_frame("ridge", max((frame.payload for frame in frames), key=len))
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == [text], 480)
+    gap = mesh.read_inbox("ben")[0].event
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+    assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("boot_count", range(1, 5))
+def test_value_written_after_a_wipe_wins_over_one_with_an_equal_epoch(start_mesh, boot_count):
+    mesh = start_mesh()
+    mesh.write_cell("ana", StatusWrite("old"))
+    mesh.advance(60)
+    mesh.apply_action("partition", ["ana"])
+    for _ in range(boot_count):  # Each boot draws another session id.
+        restart_node(mesh, "ana", "wipe")
+    mesh.write_cell("ana", StatusWrite("new"))
+    restart_node(mesh, "ana")
+    mesh.apply_action("heal")
+    assert mesh.finish().violations == []
+    for reader in ("ana", "ben"):
+        assert mesh.read_cell(reader, "ana", CellKind.STATUS).value == "new"
+
+
+def test_message_follows_those_that_its_wiped_sender_has_since_heard_of(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("partition", ["ben", "cho", "ridge"])
+    mesh.apply_action("partition", ["ana", "ben"])
+    first_id = mesh.send_message("ana", "cho", "first")
+    mesh.wait_until(lambda: mesh.get_message_state(first_id) is WriteState.ACKNOWLEDGED, 180)
+    mesh.apply_action("partition", ["ana", "cho", "ridge"])
+    restart_node(mesh, "ana", "wipe")
+    mesh.advance(150)
+    mesh.send_message("ana", "ridge", "opens a stream that has no link")
+    mesh.advance(60)
+    mesh.apply_action("partition", ["ana", "ben", "ridge"])
+    mesh.advance(240)
+    mesh.send_message("ana", "cho", "last")
+    mesh.advance(30)
+    mesh.apply_action("heal")
+    assert mesh.finish().violations == []
+    assert read_texts(mesh, "cho") == ["first", "last"]
+
+
+def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["ana", "ben"])
+    message_id = mesh.send_message("ana", "ben", "on our own")
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)

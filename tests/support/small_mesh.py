@@ -1,0 +1,38 @@
+"""A pytest fixture for in-process tests of both cells protocols."""
+
+import pytest
+
+from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.case import PROTOCOLS
+
+SETTLING_TIME_S = 300
+
+
+@pytest.fixture(params=PROTOCOLS)
+def start_mesh(request, tmp_path_factory):
+    """Return a settled mesh of "ridge", a repeater, and radios within 1 km of each other.
+
+    Periodic writes stop after two minutes. Walk-in radios are off until the test starts them.
+    """
+
+    def start(radio_names=("ana", "ben", "cho"), walk_in_names=(), duration_s=900):
+        nodes = [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())]
+        for index, name in enumerate((*radio_names, *walk_in_names)):
+            latitude, longitude = 45 + index % 16 * 0.0004, -120 + index // 16 % 16 * 0.0005
+            on_roster = index < len(radio_names)
+            nodes.append(
+                Node(name, NodeKind.HANDHELD, latitude, longitude, 1.5, 22, ("#all",), on_roster)
+            )
+        settings = Settings(warmup_s=SETTLING_TIME_S, duration_s=duration_s)
+        events = [Event(120, Action.QUIET)]
+        if walk_in_names:
+            walk_ins = tuple(range(1 + len(radio_names), len(nodes)))
+            events.append(Event(settings.end_s + 1, Action.START, walk_ins))
+        scenario = Scenario("field", settings, tuple(nodes), events=tuple(events))
+        mesh = Simulation(RunSetup(scenario, request.param), tmp_path_factory.mktemp("run"))
+        mesh.advance(SETTLING_TIME_S)
+        return mesh
+
+    return start

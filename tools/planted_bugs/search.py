@@ -1,0 +1,89 @@
+"""Measures how many seeds `cellmesh soak` needs to find each planted bug.
+
+Run `python -m tools.planted_bugs.search` in the repository. Each bug is applied to a temporary
+copy of the source. A seed that also fails without the bug does not count as finding it.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
+from pathlib import Path
+
+import click
+
+from cellmesh.simulation.runner import count_usable_cores
+from tools.planted_bugs.bugs import PLANTED_BUGS, PlantedBug
+
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
+
+
+def get_target_path(source_directory: Path, bug: PlantedBug) -> Path:
+    return source_directory / "cellmesh" / "protocol" / bug.path
+
+
+def plant_bug(source_directory: Path, bug: PlantedBug) -> None:
+    path = get_target_path(source_directory, bug)
+    text = path.read_text(encoding="utf-8")
+    if bug.original not in text:
+        raise click.ClickException(f"{bug.path} does not contain {bug.original!r}")
+    path.write_text(text.replace(bug.original, bug.replacement), encoding="utf-8")
+
+
+def find_first_failure(
+    source_directory: Path, first_seed: int, last_seed: int
+) -> tuple[int, list[str]] | None:
+    """Return the first failing seed and its kinds of finding."""
+    options = f"--seed {first_seed} --seeds {last_seed - first_seed + 1} --jobs 1 --max-failures 1"
+    process = subprocess.run(
+        [sys.executable, "-m", "cellmesh", "soak", *options.split()],
+        env={**os.environ, "PYTHONPATH": str(source_directory)},
+        capture_output=True,
+        text=True,
+    )
+    if match := re.search(r"^FAILED seed (\d+)", process.stdout, re.MULTILINE):
+        return int(match[1]), re.findall(r"^  \d+ x (.+?):", process.stdout, re.MULTILINE)
+    if process.returncode:
+        raise click.ClickException(f"cellmesh soak failed: {process.stderr}")
+    return None
+
+
+@cache
+def is_clean_seed(source_directory: Path, seed: int) -> bool:
+    return find_first_failure(source_directory, seed, seed) is None
+
+
+def search_bug(clean_directory: Path, max_seed_count: int, bug: PlantedBug) -> str:
+    """Return a row of a Markdown table."""
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        source_directory = shutil.copytree(clean_directory, Path(temporary_directory) / "src")
+        plant_bug(source_directory, bug)
+        seed = 0
+        while seed < max_seed_count and (
+            failure := find_first_failure(source_directory, seed + 1, max_seed_count)
+        ):
+            seed, kinds = failure
+            if is_clean_seed(clean_directory, seed):
+                return f"| {bug.name} | {seed} | {', '.join(f'`{kind}`' for kind in kinds)} |"
+    return f"| {bug.name} | not in {max_seed_count} | |"
+
+
+@click.command()
+@click.option("--seeds", "max_seed_count", type=click.IntRange(1), default=1000, show_default=True)
+@click.option("--jobs", "job_count", type=click.IntRange(1), default=count_usable_cores)
+@click.option("--match", "name_part", default="", help="Only the bugs whose name contains this.")
+def main(max_seed_count: int, job_count: int, name_part: str) -> None:
+    click.echo("| Planted bug | Seeds to find it | Found as |\n|---|---|---|")
+    bugs = [bug for bug in PLANTED_BUGS if name_part in bug.name]
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(job_count) as executor:
+        clean_directory = shutil.copytree(SOURCE_DIRECTORY, Path(directory) / "src")
+        for row in executor.map(partial(search_bug, clean_directory, max_seed_count), bugs):
+            click.echo(row)
+
+
+if __name__ == "__main__":
+    main()
