@@ -76,3 +76,14 @@ def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):
     mesh.apply_action("partition", ["ana", "ben"])
     message_id = mesh.send_message("ana", "ben", "on our own")
     mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
+
+
+def test_restarted_recipient_supplies_a_message_that_only_it_holds(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["cho"])
+    mesh.send_message("ana", "#all", "one holder")
+    mesh.wait_until(lambda: read_texts(mesh, "ben"), 60)
+    mesh.apply_action("crash", ["ana", "ridge"])
+    restart_node(mesh, "ben")
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: read_texts(mesh, "cho") == ["one holder"], 240)

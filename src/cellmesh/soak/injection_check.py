@@ -4,45 +4,51 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 
-from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.history.reading import Event, History
 from cellmesh.analysis.history.schema import INJECTED_SENDER, EventType
 from cellmesh.soak.findings import Finding
+
+
+class EventIndex:
+    def __init__(self, history: History, event_type: EventType) -> None:
+        self._events: defaultdict[int, list[Event]] = defaultdict(list)
+        for event in history.iterate_events(event_type):
+            self._events[event.node].append(event)
+
+    def find_latest(self, node: int, time_us: int) -> Event:
+        events = self._events[node]
+        return events[bisect_right(events, time_us, key=lambda event: event.time_us) - 1]
 
 
 def check_injected_frames(history: History) -> Iterator[Finding]:
     """A replay is detectable if the receiver accepted that or a later frame of its sender.
 
-    Only acceptances since the receiver's last boot count.
+    Only acceptances since the receiver's last boot count, and only those whose epoch is at least
+    the replay's. After the sender lost its disk, an old frame with a higher epoch than any that
+    the receiver knows is byte for byte what a new boot could send.
     """
-    frame_ids, senders, ends_us, payloads = (
-        history.frames[name].tolist() for name in ("frame_id", "sender", "end_us", "payload")
-    )
-    frames = dict(zip(frame_ids, zip(senders, ends_us, payloads, strict=True), strict=True))
-    originals = {
-        payload: (sender, frame_id)
-        for frame_id, (sender, _, payload) in frames.items()
-        if sender != INJECTED_SENDER
-    }
-    boot_times_us = defaultdict(list)
-    for row in history.find_events(EventType.BOOT):
-        boot_times_us[history.events["node"][row]].append(history.events["time_us"][row])
-    newest_accepted: dict[tuple[int, int, int], int] = {}  # By (receiver, boot number, sender).
+    columns = (history.frames[name].tolist() for name in ("sender", "start_us", "payload"))
+    frames = dict(zip(history.frames["frame_id"].tolist(), zip(*columns, strict=True), strict=True))
+    original_ids = {frame[2]: key for key, frame in frames.items() if frame[0] != INJECTED_SENDER}
+    boots = EventIndex(history, EventType.BOOT)
+    sessions = EventIndex(history, EventType.SESSION_STARTED)
+    # (receiver, its boot time, sender) -> epoch -> the newest accepted frame id.
+    accepted_ids: defaultdict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)
     receptions = history.receptions
     accepted = (receptions[name][receptions["is_accepted"]] for name in ("frame_id", "receiver"))
     for frame_id, receiver in zip(*(column.tolist() for column in accepted), strict=True):
-        sender, end_us, payload = frames[frame_id]
-        original_id = frame_id
-        if sender == INJECTED_SENDER:
-            prefix = f"{end_us / 1e6:.3f} s {history.scenario.nodes[receiver].name} accepted"
-            if payload not in originals:
-                yield Finding("corrupt_frame_accepted", f"{prefix} {payload.hex()}")
-                continue
-            sender, original_id = originals[payload]
-        key = (receiver, bisect_right(boot_times_us[receiver], end_us), sender)
-        newest_id = newest_accepted.get(key, -1)
-        if original_id != frame_id and original_id <= newest_id:
-            yield Finding(
-                "replay_accepted",
-                f"{prefix} frame_id={original_id} after frame_id={newest_id} of sender={sender}",
-            )
-        newest_accepted[key] = max(newest_id, original_id)
+        _, time_us, payload = frames[frame_id]
+        prefix = f"{time_us / 1e6:.3f} s {history.scenario.nodes[receiver].name} accepted"
+        if payload not in original_ids:
+            yield Finding("corrupt_frame_accepted", f"{prefix} {payload.hex()}")
+            continue
+        original_id = original_ids[payload]
+        sender, sent_us, _ = frames[original_id]
+        epoch = sessions.find_latest(sender, sent_us).epoch
+        newest_ids = accepted_ids[receiver, boots.find_latest(receiver, time_us).time_us, sender]
+        if original_id < frame_id and any(
+            other_epoch >= epoch and other_id >= original_id
+            for other_epoch, other_id in newest_ids.items()
+        ):
+            yield Finding("replay_accepted", f"{prefix} frame_id={original_id} of {sender=} again")
+        newest_ids[epoch] = max(newest_ids.get(epoch, -1), original_id)

@@ -136,8 +136,8 @@ class Inbox:
             sender_name = self._directory.get_name(stream.sender)
             recipient_name = self._recipient_names[entry.recipient]
             context.emit_event(MessageDelivered(entry.id, sender_name, recipient_name, text))
+            self._rings.store_body(stream, entry)  # It shares the sync of the inbox entry.
             if entry.recipient == context.address:
-                self._rings.sync_entry(entry.id)
                 self.receipts.append(Notice(NoticeKind.RECEIPT, entry.id))
         stream.cursor = entry.id.number
 

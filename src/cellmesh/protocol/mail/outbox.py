@@ -96,7 +96,7 @@ class Outbox:
             self._context.emit_event(ReceiptReceived(message_id))
 
     def list_unconfirmed_entries(self, now_us: int) -> list[Entry]:
-        """Return the acknowledged direct messages whose receipt is overdue."""
+        """Return the acknowledged direct messages whose receipt is overdue, longest first."""
         entries = []
         for message_id, state in self.states.items():
             if state is not WriteState.ACKNOWLEDGED:
@@ -106,7 +106,7 @@ class Outbox:
                 first_query = (now_us + FIRST_QUERY_DELAY_US, FIRST_QUERY_DELAY_US)
                 if self._query_times_us.setdefault(message_id, first_query)[0] <= now_us:
                     entries.append(entry)
-        return entries
+        return sorted(entries, key=lambda entry: self._query_times_us[entry.id])
 
     def note_query(self, message_id: MessageId, now_us: int) -> None:
         if message_id in self._query_times_us:

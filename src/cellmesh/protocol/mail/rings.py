@@ -121,12 +121,16 @@ class Rings:
         if stream is None or entry is None:
             return False
         if message_id.number not in stream.synced_numbers:
-            stream.synced_numbers.add(message_id.number)
+            self.store_body(stream, entry)
             self.save_streams(message_id.sender, is_deferred=False)
-            if entry.recipient != PREFACE_RECIPIENT:
-                record = (entry.recipient, entry.body)
-                self._context.store_record(_get_entry_key(message_id), record, message_id)
         return True
+
+    def store_body(self, stream: Stream, entry: Entry) -> None:
+        """The caller saves the sender's streams in the same sync. They include the prefaces."""
+        if entry.id.number not in stream.synced_numbers and entry.recipient != PREFACE_RECIPIENT:
+            record = (entry.recipient, entry.body)
+            self._context.store_record(_get_entry_key(entry.id), record, entry.id)
+        stream.synced_numbers.add(entry.id.number)
 
     def save_streams(self, sender: int, is_deferred: bool) -> None:
         records = [

@@ -19,6 +19,7 @@ RADIO_ROW_GRACE_US = 100 * SECOND_US
 REWRITE_TICK_COUNT = 5
 ESCALATION_REQUEST_COUNT = 2
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
+MAX_QUERY_COUNT = 4  # In one audit.
 
 
 class Audit:
@@ -34,9 +35,10 @@ class Audit:
         self._audit_rows(log, now_us)
         self._audit_entries(now_us)
         self._announce_missing_entries(now_us)
-        for entry in state.outbox.list_unconfirmed_entries(now_us):
-            if state.replica.is_alive(entry.recipient):
-                state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+        entries = state.outbox.list_unconfirmed_entries(now_us)
+        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        for entry in entries[:MAX_QUERY_COUNT]:
+            state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
 
     def _audit_rows(self, log: Log, now_us: int) -> None:
         state = self._state
