@@ -13,6 +13,7 @@ from cellmesh.protocol.values import CellCopy, MessageId
 SECOND_US = 1_000_000
 NEVER_US = 1 << 62
 DISTANT_PAST_US = -NEVER_US
+SYNC_DURATION_US = 10_000
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 1

@@ -1,7 +1,6 @@
 """The cells protocol behind the node interface."""
 
-from cellmesh.protocol.access.contention import ContentionAccess
-from cellmesh.protocol.access.method import AccessMethod
+from cellmesh.protocol.access.switch import Access
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.replica import get_cell_views
 from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY, RowDelta
@@ -42,7 +41,7 @@ class CellNode:
         self._state = NodeState(self._context)
         self._replicator = Replicator(self._state)
         self._transmitter = Transmitter(self._state)
-        self._access: AccessMethod = ContentionAccess(self._replicator, self._transmitter)
+        self._access = Access(self._replicator, self._transmitter)
         self._now_us = 0
         self._audit_us = self._draw_audit_delay_us()
         self._shutdown_deadline_us = NEVER_US
@@ -95,7 +94,11 @@ class CellNode:
         state.replica.note_evidence(frame.sender, sent_us, now_us)
         log = state.follower.log
         if isinstance(body, BlockFrame) and log and body.block.header.id.log_id == log.log_id:
-            self._access.note_block_frame(body, sender, is_new_block, now_us)
+            self._access.note_block_frame(body, sender, is_new_block, len(payload), arrival_us)
+        elif isinstance(body, Offer):
+            self._access.note_offer(body, frame.sender, len(payload))
+        elif self._access.is_deadline_fixed and isinstance(body, RowDelta):
+            return True
         earliest_us = min(self.next_deadline_us, arrival_us + self.reaction_delay_us)
         self._update_deadline()
         self.next_deadline_us = max(self.next_deadline_us, earliest_us)
@@ -125,6 +128,7 @@ class CellNode:
         for entry in entries:
             self._state.custody.add_own_entry(entry, now_us)
         self._state.unaudited_senders.add(self._context.address)
+        self._access.note_message(now_us)
         self._update_deadline()
         return entries[-1].id
 

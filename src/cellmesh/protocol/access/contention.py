@@ -8,14 +8,20 @@ traffic is clocked by blocks: when congestion stops the blocks, it stops too.
 from collections.abc import Callable
 from typing import NamedTuple
 
+from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.pace import CONTENTION_BLOCK_INTERVAL_US
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    MESSAGE_SLOT_COUNT,
+    BlockFrame,
+    BlockRole,
+    Entry,
+)
 
 # Each sense misses a busy channel with a probability near 0.1, so several are needed.
 SENSE_COUNT = 3
@@ -26,8 +32,8 @@ MAX_DEFERRAL_US = 3 * SECOND_US
 MIN_ROW_BLOCK_INTERVAL_US = 5 * SECOND_US
 # A reader that missed a block with a message learns of it from the next one.
 FOLLOW_UP_INTERVAL_US = 3 * SECOND_US
-PROBE_DELAY_US = CONTENTION_BLOCK_INTERVAL_US + 2 * SECOND_US
 MIN_REPORT_MARGIN_DB = 4
+OPEN_PART_MARGIN_SLOT_COUNT = 2  # No frame starts this close to the next round.
 LOAD_SAMPLE_INTERVAL_S = 0.4
 TARGET_LOAD = 0.6  # The share of time that the channel is busy at the sequencer.
 LOAD_GAIN_PER_S = 0.04
@@ -41,14 +47,19 @@ class Activity(NamedTuple):
 
 
 class ContentionAccess:
-    reaction_delay_us = 20_000
-
-    def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
+    def __init__(
+        self,
+        replicator: Replicator,
+        transmitter: Transmitter,
+        flooding: BlockFlooding,
+        conductor: Conductor,
+    ) -> None:
         self._replicator = replicator
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
-        self._flooding = BlockFlooding(replicator)
+        self._flooding = flooding
+        self._conductor = conductor
         self._backoff_end_us = 0
         self._is_backing_off = False
         self._remaining_sense_count = 0
@@ -56,6 +67,7 @@ class ContentionAccess:
         self._last_block_airtime_us = 0
         self._request_hold_us = 0
         self._probe_spread_us = 0
+        self._opening_jitter_us = 0
         self._background_hold_us = 0
         self._load_sample_us = 0
         self._is_sampling = False
@@ -71,9 +83,19 @@ class ContentionAccess:
         due_us = max(
             min(each.due_us for each in self._list_activities(now_us)), self._backoff_end_us
         )
+        due_us = self._postpone_to_open_part(max(due_us, now_us, self._transmitter.idle_us))
         if self._state.is_sequencer:
-            due_us = min(due_us, self._load_sample_us)
-        return max(due_us, self._transmitter.idle_us)
+            due_us = min(due_us, max(self._load_sample_us, self._transmitter.idle_us))
+        return due_us
+
+    def _postpone_to_open_part(self, time_us: int) -> int:
+        """In a deep mesh's rounds, the slots at the start belong to the radios."""
+        pace = self._state.pace
+        if pace.schedule is None or pace.round_us is None or time_us >= NEVER_US:
+            return time_us
+        start_us = pace.get_round_start_us(time_us + OPEN_PART_MARGIN_SLOT_COUNT * pace.slot_us)
+        open_us = start_us + (pace.schedule.message_slot + MESSAGE_SLOT_COUNT) * pace.slot_us
+        return time_us if time_us >= open_us else open_us + self._opening_jitter_us
 
     def handle_timer(self, now_us: int) -> None:
         self._replicator.server.drop_expired_jobs(now_us)
@@ -82,7 +104,7 @@ class ContentionAccess:
         windows_s = [
             each.window_s for each in self._list_activities(now_us) if each.due_us <= now_us
         ]
-        if not windows_s or now_us < self._backoff_end_us:
+        if not windows_s or self._postpone_to_open_part(max(now_us, self._backoff_end_us)) > now_us:
             self._is_sampling = self._context.effects.sense_carrier = True
         elif min(windows_s) > PROMPT_WINDOW_S and not self._is_backing_off:
             # One frame can make many nodes due at the same instant.
@@ -108,6 +130,9 @@ class ContentionAccess:
                 now_us < job.due_us + MAX_DEFERRAL_US for job in self._replicator.server.jobs
             )
         self._remaining_sense_count -= 1
+        self._opening_jitter_us = self._context.draw_delay_us(0, 0.6)
+        if self._state.pace.is_polled:
+            activities = []
         self._is_backing_off = is_busy
         if is_busy or not activities:
             self._remaining_sense_count = 0
@@ -123,10 +148,7 @@ class ContentionAccess:
         else:
             self._backoff_end_us = now_us + self._context.draw_delay_us(0.5, 1.5)
 
-    def note_block_frame(
-        self, frame: BlockFrame, sender: Neighbour, is_new: bool, now_us: int
-    ) -> None:
-        self._flooding.note_block_frame(frame, sender, is_new, now_us)
+    def note_block_frame(self, frame: BlockFrame, is_new: bool, now_us: int) -> None:
         if is_new:
             crowd_s = self._get_crowd_s()
             spread_s = 0.5 if frame.role is BlockRole.REPLY else crowd_s / 2
@@ -134,13 +156,16 @@ class ContentionAccess:
             self._probe_spread_us = self._context.draw_delay_us(0, 6 * crowd_s)
             # Leave the channel to the relays, and spread the frames that waited for a block.
             hold_us = now_us + self._context.draw_delay_us(0.5, 1.5 + crowd_s)
-            if now_us > self._background_hold_us + PROBE_DELAY_US or self._is_backing_off:
+            if (
+                now_us > self._background_hold_us + self._get_probe_delay_us()
+                or self._is_backing_off
+            ):
                 self._background_hold_us = max(self._background_hold_us, hold_us)
 
     def _get_crowd_s(self) -> float:
         """Return a backoff window for a frame that many neighbours may send at once."""
         neighbours = self._state.neighbours
-        if self._context.is_repeater:
+        if self._context.is_repeater or self._state.pace.round_us is not None:
             return 1 + neighbours.repeater_count / 8
         roster_size = len(self._context.network.roster)
         return 1.5 + max(len(neighbours.table) / 8, roster_size / self._context.options.crowd)
@@ -157,15 +182,23 @@ class ContentionAccess:
             return [takeover]
         crowd_s = self._get_crowd_s()
         offer_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
+        request_us = self._get_request_due_us()
+        if state.pace.round_us is not None and not self._context.is_repeater:
+            # Its own traffic goes in the slots; here it only forwards.
+            request_us = NEVER_US
+            offer_us = min((task.due_us for task in state.custody.rows.values()), default=NEVER_US)
+            entry_us = state.custody.get_forwarded_entry_due_us()
+        else:
+            entry_us = state.custody.get_entry_due_us()
         if not state.owner.row.is_ended:
             offer_us = max(offer_us, self._background_hold_us)
-            if max(offer_us, now_us) > log.newest_arrival_us + PROBE_DELAY_US:
+            if max(offer_us, now_us) > log.newest_arrival_us + self._get_probe_delay_us():
                 offer_us = NEVER_US
         return [
-            Activity(state.custody.get_entry_due_us(), 0.4, self._build_offer),
+            Activity(entry_us, 0.4, self._build_offer),
             reply,
             takeover,
-            Activity(self._get_request_due_us(), crowd_s / 2, self._build_request),
+            Activity(request_us, crowd_s / 2, self._build_request),
             Activity(offer_us, crowd_s, self._build_offer),
         ]
 
@@ -187,6 +220,10 @@ class ContentionAccess:
     def _build_block(self, now_us: int) -> Transmission | None:
         replicator, sequencer = self._replicator, self._replicator.sequencer
         was_active = sequencer.is_active
+        mode = self._conductor.choose_mode(now_us)
+        if mode:
+            return self._conductor.build_polled_block(None, now_us)
+        self._conductor.prepare_unpolled_block(mode, now_us)
         if was_active:
             self._adapt_report_delay(now_us - sequencer.last_block_us)
         self._load_samples = []
@@ -243,12 +280,15 @@ class ContentionAccess:
             return report
         return uplink.build_offer(now_us, MAX_FRAME_SIZE_BYTES, has_own_row=has_own_row)
 
+    def _get_probe_delay_us(self) -> int:
+        return self._state.pace.block_interval_us + 2 * SECOND_US
+
     def _get_probe_us(self) -> int:
         log = self._state.follower.log
         return (
             NEVER_US
             if log is None
-            else log.newest_arrival_us + PROBE_DELAY_US + self._probe_spread_us
+            else log.newest_arrival_us + self._get_probe_delay_us() + self._probe_spread_us
         )
 
     def _get_request_due_us(self) -> int:

@@ -91,6 +91,8 @@ class BlockFlooding:
             due_us = now_us + self._context.draw_delay_us(0.03, 0.4)
             self._server.schedule_block(block_id, role, due_us, NO_OVERHEARD_LIMIT)
             return
+        if state.pace.is_polled:
+            return
         is_chain = neighbours.repeater_count <= MAX_CHAIN_NEIGHBOUR_COUNT
         if self._context.is_repeater:
             if frame.role is BlockRole.REPLY and not is_chain:

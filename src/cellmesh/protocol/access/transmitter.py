@@ -1,9 +1,8 @@
 """Hands frames to the host, one at a time, and charges their airtime."""
 
+from cellmesh.protocol.context import SYNC_DURATION_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.state import NodeState
-
-SYNC_ALLOWANCE_US = 10_000
 
 
 class Transmitter:
@@ -18,6 +17,6 @@ class Transmitter:
         airtime_us = context.radio.airtime_us[len(transmission.payload)]
         context.effects.transmission = transmission
         self._state.duty.charge_airtime(airtime_us, now_us)
-        sync_us = SYNC_ALLOWANCE_US if context.effects.records else 0
+        sync_us = SYNC_DURATION_US if context.effects.records else 0
         self.idle_us = now_us + sync_us + airtime_us + 2 * context.radio.turnaround_us
         return True

@@ -16,6 +16,7 @@ class Task:
     attempt_count: int = 0
     overheard_count: int = 0
     is_forced: bool = False  # Send it although the log's tables have it.
+    is_named: bool = False  # The sender named this node as its next hop.
     is_own: bool = False  # An unacknowledged entry of this node; it is never dropped.
 
 
@@ -32,7 +33,7 @@ class Custody:
         task.due_us = min(task.due_us, due_us)
         return task
 
-    def add_item(self, item: Item, due_us: int, now_us: int) -> None:
+    def add_item(self, item: Item, due_us: int, now_us: int, is_named: bool = False) -> None:
         """Ignore an item that was just logged. Beyond `MAX_ITEM_COUNT`, its origin must retry."""
         task = self.items.get(item)
         if task is None:
@@ -40,6 +41,7 @@ class Custody:
                 return
             task = self.items[item] = Task(due_us, now_us)
         task.due_us = min(task.due_us, due_us)
+        task.is_named |= is_named
         task.is_forced |= isinstance(item, Entry) and item.is_backfill
 
     def is_recently_logged(self, item: Item, now_us: int) -> bool:
@@ -64,6 +66,16 @@ class Custody:
     def get_entry_due_us(self) -> int:
         return min(
             (task.due_us for item, task in self.items.items() if is_urgent(item, task)),
+            default=NEVER_US,
+        )
+
+    def get_forwarded_entry_due_us(self) -> int:
+        return min(
+            (
+                task.due_us
+                for item, task in self.items.items()
+                if is_urgent(item, task) and not task.is_own
+            ),
             default=NEVER_US,
         )
 

@@ -10,7 +10,7 @@ from cellmesh.protocol.wire.frames import Block, BlockHeader, BlockId
 MAX_LOG_COUNT = 6
 MAX_ANCESTOR_DEPTH = 3
 FRESH_BLOCK_AGE_US = 90 * SECOND_US
-STALL_TIMEOUT_US = 150 * SECOND_US
+STALL_TIMEOUT_US = 300 * SECOND_US
 MIN_REPLAY_BLOCK_COUNT = 4
 OWNERS_PER_REPLAY_BLOCK = 10  # A snapshot of this many owners is about as large as a block.
 
@@ -51,7 +51,7 @@ class Follower:
             return False
         current = log.newest_header
         interval_us = self._pace.block_interval_us
-        silence_us = interval_us * 3 // 2 if self._pace.round_us else interval_us * 5 // 2
+        silence_us = interval_us * 3 // 2 if self._pace.is_polled else interval_us * 5 // 2
         is_silent = now_us - log.newest_arrival_us > silence_us
         is_appointed = current.is_handover and header.sequencer == current.deputy
         return is_silent or is_appointed or self._get_priority(header) > self._get_priority(current)
@@ -95,11 +95,13 @@ class Follower:
 
     def _advance_log(self, log: Log, now_us: int, depth: int) -> list[DatedRow]:
         dated_rows = []
-        if log.position is None and 0 in log.blocks:
+        if log.newest_header.is_blank and not log.is_current:
+            log.start_empty(log.newest_number)
+        elif log.position is None and 0 in log.blocks:
             parent_id = self._get_parent(log)
             parent = None if parent_id is None else self.logs.get(parent_id.log_id)
             if parent_id is None:
-                log.start_empty()
+                log.start_empty(0)
             elif parent is None or depth == 0:
                 log.start_unknown()
             else:

@@ -110,8 +110,8 @@ class Log:
     def get_block(self, number: int) -> Block:
         return decode_block(self._network, self.blocks[number].data)
 
-    def start_empty(self) -> None:
-        self._start_tables(-1, [None] * MAX_NODE_COUNT, [()] * MAX_NODE_COUNT)
+    def start_empty(self, first_number: int) -> None:
+        self._start_tables(first_number - 1, [None] * MAX_NODE_COUNT, [()] * MAX_NODE_COUNT)
 
     def start_unknown(self) -> None:
         """Apply the newest unbroken run of blocks to unknown tables; snapshots fill in the rest."""
@@ -178,6 +178,10 @@ class Log:
     def has_recent_row(self, address: int) -> bool:
         """Return whether the address's row came from a recent block of this log."""
         return any(address in undo.rows for undo in self._undos.values())
+
+    @property
+    def is_blank(self) -> bool:
+        return self._is_complete and not any(self.rows) and not any(self.heads)
 
     def count_unknown_entries(self) -> int:
         return self.rows.count(UNKNOWN) + self.heads.count(UNKNOWN)

@@ -12,6 +12,7 @@ ROUTE_REFRESH_US = 4 * SECOND_US
 MARGIN_SMOOTHING = 0.4
 REPEATER_POWER_ADVANTAGE_DB = 5
 FAILURE_PENALTY_DB = 5
+MARGIN_DECAY_DB_PER_S = 0.04
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
 LINK_COSTS = ((10, 2), (6, 3), (3, 5), (0, 8))
 WEAK_LINK_COST = 14
@@ -29,6 +30,7 @@ class Neighbour:
     rank: int = MAX_RANK
     rank_us: int = DISTANT_PAST_US
     score: int = 0
+    needy_us: int = DISTANT_PAST_US  # When it last sent a request.
     failure_count: int = 0  # Unanswered requests and offers since the last answer.
 
 
@@ -99,6 +101,19 @@ class Neighbours:
                 default=(MAX_RANK, None),
             )
         return self._route
+
+    def choose_forwarder(self, now_us: int) -> Neighbour | None:
+        """Return the best repeater, other than the sequencer, that reaches the sequencer."""
+        return max(
+            (each for each in self.table.values() if each.is_repeater and 0 < each.rank <= 3),
+            key=lambda each: self.estimate_margin_db(each, now_us) - 4 * each.rank,
+            default=None,
+        )
+
+    def estimate_margin_db(self, neighbour: Neighbour, now_us: int) -> float:
+        """Return the two-way margin, less an allowance for movement since it was measured."""
+        age_s = (now_us - neighbour.heard_us) / SECOND_US
+        return self.get_two_way_margin_db(neighbour) - MARGIN_DECAY_DB_PER_S * age_s
 
     def get_two_way_margin_db(self, neighbour: Neighbour) -> float:
         margin_db = neighbour.margin_db - FAILURE_PENALTY_DB * neighbour.failure_count

@@ -20,13 +20,14 @@ from cellmesh.protocol.wire.frames import (
     Block,
     BlockFrame,
     BlockRole,
+    FrameType,
     Offer,
     Request,
     Snapshot,
 )
 
 # The largest block leaves room for the frame header of any relay, at any age.
-MAX_BLOCK_SIZE_BYTES = 236
+MAX_BLOCK_SIZE_BYTES = 232
 PUSH_INTERVAL_US = 8 * SECOND_US
 
 
@@ -60,6 +61,7 @@ class Replicator:
         elif isinstance(body, BlockFrame):
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
+            sender.needy_us = now_us
             self.requester.note_request(body, now_us)
             self.server.receive_request(body, sender.address, sender.margin_db, now_us)
         elif isinstance(body, Snapshot):
@@ -68,6 +70,11 @@ class Replicator:
             self._receive_entries(body, sender, now_us)
         if state.is_sequencer and isinstance(body, RowDelta | Offer):
             self.sequencer.note_owner(sender.address, now_us)
+            if not sender.is_repeater:
+                is_escalated = isinstance(body, Offer) and body.header.is_escalated
+                self.sequencer.note_attempt(
+                    is_escalated or frame.frame_type == FrameType.LATE_REPORT
+                )
         self.intake.send_replies(now_us)
         return is_new_block
 
@@ -123,7 +130,8 @@ class Replicator:
         if not is_new:
             return False
         if is_followed or frame.role is BlockRole.REPLY:
-            self.requester.note_answer(sender, now_us)
+            is_newest = header.id == log.newest_header.id and is_followed
+            self.requester.note_answer(sender, now_us, is_bulk=not is_newest)
         elif frame.age_us < FRESH_BLOCK_AGE_US:
             self._push_followed_log(now_us)
         self._apply_block(block, created_us, now_us)
@@ -201,8 +209,6 @@ class Replicator:
 
     def _receive_entries(self, batch: Batch, sender: Neighbour, now_us: int) -> None:
         missing_entries = self.state.inbox.missing_entries
-        if not missing_entries:
-            return
         missing_ids = set(missing_entries)
         for item in batch.items:
             self.intake.merge_item(item, now_us)

@@ -1,8 +1,11 @@
 """Asks one neighbour at a time for what this node lacks: blocks, table snapshots and entries."""
 
+from dataclasses import replace
+
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.mail.recipients import list_team_mates
 from cellmesh.protocol.replication.log import UNKNOWN, Log
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
@@ -22,7 +25,10 @@ MAX_RANGE_COUNT = 12
 ENTRY_GRACE_US = 8 * SECOND_US
 ENTRY_RETRY_US = 6 * SECOND_US
 MAX_ENTRY_RETRY_US = 120 * SECOND_US
-MARGIN_DECAY_DB_PER_S = 0.04
+# A neighbour that has just asked for a block probably lacks the same ones.
+NEEDY_PENALTY_DB = 20
+NEEDY_TIMEOUT_US = 20 * SECOND_US
+GUESSED_MARGIN_DB = 25
 USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
 OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
 
@@ -40,8 +46,17 @@ class Requester:
         self._state = state
         self._context = state.context
         self._awaited_server: int | None = None
+        self._is_bulk_awaited = False
+        self._request_count = self._context.address
+        self._team_addresses = list_team_mates(self._context.network, self._context.member)
+        self._is_stream_awaited = False
+        self.stream_us = DISTANT_PAST_US  # When a frame of a requested stream last arrived.
         self.failure_count = 0  # Consecutive unanswered requests.
         self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
+
+    @property
+    def is_awaiting(self) -> bool:
+        return self._awaited_server is not None
 
     def note_request(self, request: Request, now_us: int) -> None:
         follower = self._state.follower
@@ -50,7 +65,12 @@ class Requester:
             if request.start == (missing[0].number if missing else follower.log.newest_number + 1):
                 self.overheard_us = now_us
 
-    def note_answer(self, server: Neighbour, now_us: int) -> None:
+    def note_answer(self, server: Neighbour, now_us: int, is_bulk: bool = True) -> None:
+        """Take note of a frame that brought something that this node lacked."""
+        if is_bulk:
+            self.stream_us = now_us if self._is_stream_awaited else DISTANT_PAST_US
+        elif self._is_bulk_awaited:
+            return
         if server.address == self._awaited_server:
             server.failure_count = 0
         self._awaited_server = None
@@ -81,7 +101,7 @@ class Requester:
             state.neighbours.note_failure(self._awaited_server)
             self.failure_count += 1
             self._awaited_server = None
-        server = server or self.choose_server(now_us, prefers_repeater=True)
+        server = server or self.choose_server(now_us)
         if server is None:
             return None
         request = self._choose_request(
@@ -93,31 +113,53 @@ class Requester:
             request = self._request_next_block(log, server.address, requests_lease)
         else:
             self._awaited_server = server.address
+            self._request_count += 1
+            is_next_block = request.kind is RequestKind.BLOCKS and request.start > log.newest_number
+            self._is_bulk_awaited = not is_next_block
+            self._is_stream_awaited = request.has_more
         is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
+        if request.kind is not RequestKind.ENTRIES and self.failure_count:
+            request = replace(request, is_open=True)
         body = encode_request(request)
         return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)
 
-    def choose_server(self, now_us: int, prefers_repeater: bool) -> Neighbour | None:
+    def choose_server(self, now_us: int) -> Neighbour | None:
         """Prefer a strong link, and without rounds a neighbour that is nearer the sequencer."""
-        neighbours, is_scheduled = self._state.neighbours, self._state.pace.round_us is not None
+        neighbours, is_scheduled = self._state.neighbours, self._state.pace.is_polled
         _, parent = neighbours.get_route(now_us)
 
         def rate_server(neighbour: Neighbour) -> float:
-            margin_db = neighbours.get_two_way_margin_db(neighbour)
-            margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - neighbour.heard_us) / SECOND_US
+            margin_db = neighbours.estimate_margin_db(neighbour, now_us)
+            margin_db -= NEEDY_PENALTY_DB * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
             if is_scheduled:
-                return margin_db - (0 if prefers_repeater else 15) * neighbour.is_repeater
+                return (
+                    margin_db
+                    - self._context.options.repeater_server_penalty_db * neighbour.is_repeater
+                )
             margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
             return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
 
-        return max(neighbours.table.values(), key=rate_server, default=None)
+        server = max(neighbours.table.values(), key=rate_server, default=None)
+        if is_scheduled and (server is None or rate_server(server) < GUESSED_MARGIN_DB):
+            return self._guess_team_mate(now_us) or server
+        return server
+
+    def _guess_team_mate(self, now_us: int) -> Neighbour | None:
+        """Members of a small channel are often close, before this node has heard from them."""
+        addresses = [a for a in self._team_addresses if a not in self._state.neighbours.table]
+        if not addresses or self.failure_count % 2:
+            return None
+        if sum(a in self._state.neighbours.table for a in self._team_addresses) > len(addresses):
+            return None
+        address = addresses[self._request_count % len(addresses)]
+        return Neighbour(address, False, GUESSED_MARGIN_DB, now_us)
 
     def _choose_request(
         self, log: Log, server: int, is_next_block_due: bool, requests_lease: bool, now_us: int
     ) -> Request | None:
         if missing := self._state.follower.list_missing_blocks():
             log_id, number = missing[0]
-            has_more = (log_id, number + 1) in missing
+            has_more = len(missing) > 2 and (log_id, number + 1) in missing
             return Request(
                 server, RequestKind.BLOCKS, get_log_tag(log_id), number, has_more, requests_lease
             )

@@ -17,7 +17,7 @@ from cellmesh.protocol.replication.packing import (
 )
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.bits import BitWriter
+from cellmesh.protocol.wire.bits import BitWriter, count_bytes
 from cellmesh.protocol.wire.frame_codec import encode_block_header
 from cellmesh.protocol.wire.frames import (
     BLOCK_NUMBER_BITS,
@@ -37,6 +37,10 @@ MAX_REPORT_DELAY_US = 1500 * SECOND_US
 INITIAL_DELAY_PER_OWNER_US = 1_500_000
 UNLOADED_OWNER_COUNT = 16
 COMPACT_ROW_SIZE_BITS = 22
+# A large mesh's first blocks carry no rows, so that the nodes still booting need no repair.
+BLANK_BLOCK_COUNT = 7
+BLANK_OWNER_COUNT = 44
+LATE_SHARE_SMOOTHING = 0.08
 
 
 class Sequencer:
@@ -51,8 +55,11 @@ class Sequencer:
         self._has_repeaters = any(member.kind is NodeKind.REPEATER for member in roster.values())
         loaded_count = max(0, len(roster) - UNLOADED_OWNER_COUNT)
         self.report_delay_us = INITIAL_DELAY_PER_OWNER_US * loaded_count
+        self._blank_block_count = BLANK_BLOCK_COUNT if len(roster) > BLANK_OWNER_COUNT else 0
+        self.late_share = 0.0  # Of the radios' frames, those that follow failed attempts.
         self.last_block_us = -NEVER_US
         self.unsent_size_bits = 0
+        self.oversized_bytes = 0  # The largest record that needs most of a block and is unsent.
         self.row_load = 0.0  # The last block's rows, in units of a compact row.
 
     @property
@@ -80,14 +87,18 @@ class Sequencer:
         if not log.is_complete:
             return log.newest_arrival_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
-            timeout_us = interval_us * 3 // 2 if state.pace.round_us else interval_us * 3
+            timeout_us = interval_us * 3 // 2 if state.pace.is_polled else interval_us * 3
             return log.newest_arrival_us + (0 if header.is_handover else timeout_us)
-        spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
+        if not state.pace.is_polled:
+            spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
         hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
         return log.newest_arrival_us + 3 * interval_us + hop_allowance_us + spread_us
 
     def note_owner(self, address: int, now_us: int) -> None:
         self._served_us[address] = now_us
+
+    def note_attempt(self, is_late: bool) -> None:
+        self.late_share += LATE_SHARE_SMOOTHING * (is_late - self.late_share)
 
     def write_block(self, now_us: int, max_size_bytes: int) -> BitWriter:
         """Encode the next block. A node that is not the sequencer starts a new log with it."""
@@ -99,6 +110,8 @@ class Sequencer:
         state.own_log_id = block_id.log_id
         deputy = self._choose_deputy(now_us)
         is_handover = deputy is not None and self._should_hand_over(deputy, now_us)
+        log = state.follower.log
+        is_blank = log is None or (block_id.number <= self._blank_block_count and log.is_blank)
         header = BlockHeader(
             block_id,
             parent,
@@ -107,12 +120,15 @@ class Sequencer:
             None if deputy is None else deputy.address,
             is_handover,
             self._should_request_echo(now_us),
+            is_blank,
             self.report_delay_us,
         )
         writer = encode_block_header(header)
         builder = BatchBuilder(self._context.network, 8 * max_size_bytes - writer.size_bits)
         if block_id.number > 0:
-            self._fill_batch(builder, now_us)
+            self._fill_batch(
+                builder, not is_blank or block_id.number == self._blank_block_count, now_us
+            )
         writer.append_writer(builder.encode())
         self.last_block_us = now_us
         return writer
@@ -120,7 +136,7 @@ class Sequencer:
     def change_report_delay(self, step_us: int) -> None:
         self.report_delay_us = min(max(self.report_delay_us + step_us, 0), MAX_REPORT_DELAY_US)
 
-    def _fill_batch(self, builder: BatchBuilder, now_us: int) -> None:
+    def _fill_batch(self, builder: BatchBuilder, has_rows: bool, now_us: int) -> None:
         state = self._state
         drop_finished_tasks(state, now_us)
         packing = Packing()
@@ -128,14 +144,16 @@ class Sequencer:
             if not task.is_own:
                 task.due_us = min(task.due_us, now_us)
         pack_entries(state, builder, packing, list_due_items(state, now_us, is_urgent_kind=True))
-        if state.publisher.get_due_us() <= now_us:
+        if has_rows and state.publisher.get_due_us() <= now_us:
             pack_own_row(state, builder, packing, now_us)
-        pack_background(state, builder, packing, now_us, now_us)
+        if has_rows:
+            pack_background(state, builder, packing, now_us, now_us)
         for _, task in packing.item_tasks:
             task.attempt_count += 1
             task.due_us = now_us + OWN_ENTRY_RETRY_US * min(task.attempt_count, 6)
         self.row_load = builder.row_size_bits / COMPACT_ROW_SIZE_BITS
         self.unsent_size_bits = builder.refused_size_bits
+        self.oversized_bytes = count_bytes(builder.oversized_bits)
 
     def _has_retired(self, header: BlockHeader) -> bool:
         return header.is_handover and header.deputy != self._context.address

@@ -3,14 +3,14 @@
 from dataclasses import dataclass, replace
 
 from cellmesh.protocol.cells.rows import MAX_TICK_US, Row
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, SYNC_DURATION_US
 from cellmesh.protocol.effects import Purpose, Transmission
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.log import UNKNOWN, Log
 from cellmesh.protocol.replication.requester import get_log_tag, get_session_tag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.bits import BitWriter
+from cellmesh.protocol.wire.bits import BitWriter, count_bytes
 from cellmesh.protocol.wire.frame_codec import (
     MAX_SNAPSHOT_RECORD_COUNT,
     SNAPSHOT_HEADER_SIZE_BITS,
@@ -22,6 +22,7 @@ from cellmesh.protocol.wire.frame_codec import (
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     AgedRow,
+    Block,
     BlockId,
     BlockRole,
     Entry,
@@ -33,6 +34,9 @@ from cellmesh.protocol.wire.item_codec import write_heads
 from cellmesh.protocol.wire.row_codec import encode_row
 
 MAX_JOB_COUNT = 8
+MIN_REPLY_SIZE_BYTES = 70
+REPLY_OVERHEAD_BYTES = 21
+STREAM_FRAME_COUNT = 6
 JOB_TIMEOUT_US = 10 * SECOND_US
 LEASE_DURATION_US = 240 * SECOND_US
 LEASE_WARNING_US = 90 * SECOND_US
@@ -48,6 +52,7 @@ class Job:
     role: BlockRole = BlockRole.REPLY
     overheard_limit: int = 1  # The job is dropped after this many overheard copies of its block.
     is_repeat: bool = False
+    frame_count: int = 1
 
 
 class Server:
@@ -61,8 +66,11 @@ class Server:
         self, request: Request, requester: int, margin_db: float, now_us: int
     ) -> None:
         if request.server != self._context.address:
-            return
-        if self._state.duty.get_balance_us(now_us) <= 0:
+            if not (request.is_open and self._should_volunteer(request, margin_db)):
+                return
+            request = replace(request, requests_lease=False)
+        duty = self._state.duty
+        if duty.get_balance_us(now_us) <= 0 or (request.has_more and not duty.has_reserve(now_us)):
             return
         if request.requests_lease:
             self.lease_expiry_us = now_us + LEASE_DURATION_US
@@ -76,6 +84,18 @@ class Server:
             request = replace(request, log_tag=get_log_tag(log.log_id), start=log.newest_number)
         due_us = now_us + self._context.draw_delay_us(0.02, 0.15)
         self._add_job(Job(request, requester, margin_db, due_us))
+
+    def _should_volunteer(self, request: Request, margin_db: float) -> bool:
+        options = self._context.options
+        if self.jobs or (request.kind is RequestKind.BLOCKS and self._find_block(request) is None):
+            return False
+        least_margin_db = options.open_margin_db - 10 * self._context.is_repeater
+        probability = options.open_probability / (1 + (request.kind is not RequestKind.BLOCKS))
+        return (
+            self._state.pace.is_polled
+            and margin_db >= least_margin_db
+            and self._context.rng.random() < probability
+        )
 
     def schedule_block(
         self, block_id: BlockId, role: BlockRole, due_us: int, overheard_limit: int
@@ -100,7 +120,15 @@ class Server:
         self.jobs = [job for job in self.jobs if job.overheard_limit]
 
     def drop_expired_jobs(self, now_us: int) -> None:
-        self.jobs = [job for job in self.jobs if now_us - job.due_us < JOB_TIMEOUT_US]
+        """In polled rounds a requester asks again when a reply is possible, except in a stream."""
+        pace = self._state.pace
+        timeout_us = pace.block_interval_us * 3 // 4 if pace.is_polled else JOB_TIMEOUT_US
+        self.jobs = [
+            job
+            for job in self.jobs
+            if now_us - job.due_us
+            < timeout_us * (2 if job.frame_count > 1 or job.role is not BlockRole.REPLY else 1)
+        ]
 
     def get_lease_role(self, now_us: int) -> BlockRole | None:
         if now_us >= self.lease_expiry_us or self._state.duty.get_balance_us(now_us) <= 0:
@@ -109,6 +137,15 @@ class Server:
             not self._state.duty.has_reserve(now_us)
         )
         return BlockRole.EXPIRING_LEASE if is_expiring else BlockRole.LEASE
+
+    def measure_reply(self, job: Job) -> int:
+        """Return the least frame size in bytes that the reply needs."""
+        log = self._find_block(job.request) if job.request.kind is RequestKind.BLOCKS else None
+        return (
+            MIN_REPLY_SIZE_BYTES
+            if log is None
+            else len(log.blocks[job.request.start].data) + REPLY_OVERHEAD_BYTES
+        )
 
     def build_reply(
         self, job: Job, now_us: int, max_size_bytes: int, power_reduction_db: int = 0
@@ -132,6 +169,8 @@ class Server:
             log = self._find_block(request)
             if log is None:
                 return None
+            if request.start + 1 < log.newest_number:
+                self._continue_job(job, request.start + 1, now_us)
             return self.build_block_frame(log, request.start, job.role, now_us, power_reduction_db)
         overhead_bytes = envelope.get_overhead_bytes(is_short=False)
         size_bits = 8 * (max_size_bytes - overhead_bytes)
@@ -141,8 +180,8 @@ class Server:
             body = self._encode_entries(job, size_bits) or self._encode_entries(job, limit_bits)
         else:
             frame_type = FrameType.SNAPSHOT
-            body = self._encode_snapshot(request, size_bits, now_us) or self._encode_snapshot(
-                request, limit_bits, now_us
+            body = self._encode_snapshot(job, size_bits, now_us) or self._encode_snapshot(
+                job, limit_bits, now_us
             )
         if body is None:
             return None
@@ -152,7 +191,10 @@ class Server:
         self, log: Log, number: int, role: BlockRole, now_us: int, power_reduction_db: int = 0
     ) -> Transmission | None:
         state, stored = self._state, log.blocks[number]
-        body = encode_block_prefix(role, state.get_rank(now_us), now_us - stored.created_us)
+        sync_us = SYNC_DURATION_US if self._context.effects.records else 0
+        schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.SECOND_PASS)
+        age_us = now_us - stored.created_us
+        body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule)
         body.write_bytes(stored.data)
         if role is BlockRole.REPLY:
             body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
@@ -166,6 +208,41 @@ class Server:
             now_us, FrameType.BLOCK, body, power_reduction_db=power_reduction_db
         )
 
+    def build_pass(self, block: Block, role: BlockRole, now_us: int) -> Transmission | None:
+        log_id, number = block.header.id
+        log = self._state.follower.logs.get(log_id)
+        return None if log is None else self.build_block_frame(log, number, role, now_us)
+
+    def build_message_pass(self, block: Block, now_us: int) -> Transmission:
+        body = self._encode_messages(block)
+        return self._state.envelope.seal_frame(now_us, FrameType.ENTRIES, body)
+
+    def measure_message_pass(self, block: Block) -> int:
+        overhead_bytes = self._state.envelope.get_overhead_bytes(is_short=False)
+        return overhead_bytes + count_bytes(self._encode_messages(block).size_bits)
+
+    def _encode_messages(self, block: Block) -> BitWriter:
+        builder = BatchBuilder(self._context.network, 8 * len(block.data))
+        for item in block.batch.items:
+            if isinstance(item, Entry) and not item.is_backfill:
+                builder.add_item(item)
+        return builder.encode()
+
+    def _continue_job(self, job: Job, start: int, now_us: int) -> None:
+        """Stream a few frames for one request."""
+        if (
+            job.request.has_more
+            and job.frame_count < STREAM_FRAME_COUNT
+            and self._state.duty.has_reserve(now_us)
+        ):
+            due_us = now_us + (
+                0 if self._state.pace.is_polled else self._context.draw_delay_us(3, 5)
+            )
+            request = replace(job.request, start=start)
+            self._add_job(
+                replace(job, request=request, due_us=due_us, frame_count=job.frame_count + 1)
+            )
+
     def _add_job(self, job: Job) -> None:
         self.jobs.append(job)
         del self.jobs[:-MAX_JOB_COUNT]
@@ -176,8 +253,8 @@ class Server:
                 return log
         return None
 
-    def _encode_snapshot(self, request: Request, size_bits: int, now_us: int) -> BitWriter | None:
-        log = self._state.follower.log
+    def _encode_snapshot(self, job: Job, size_bits: int, now_us: int) -> BitWriter | None:
+        request, log = job.request, self._state.follower.log
         if log is None or log.position is None or log.position < 0:
             return None
         if get_log_tag(log.log_id) != request.log_tag:
@@ -202,6 +279,8 @@ class Server:
             end += 1
         if end == request.start:
             return None
+        if end < MAX_NODE_COUNT:
+            self._continue_job(job, end, now_us)
         block_id = BlockId(log.log_id, log.position)
         return encode_snapshot(request.kind, block_id, request.start, end, records)
 

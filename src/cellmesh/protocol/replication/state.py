@@ -29,7 +29,7 @@ class NodeState:
         self.rings = Rings(context, self.directory)
         self.inbox = Inbox(context, self.directory, self.rings)
         self.outbox = Outbox(context, self.owner, self.directory, self.rings)
-        self.pace = Pace()
+        self.pace = Pace(context.radio)
         self.follower = Follower(context, self.directory, self.pace)
         self.neighbours = Neighbours(context, self.directory)
         self.publisher = Publisher(context, self.owner)

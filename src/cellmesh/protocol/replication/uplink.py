@@ -20,7 +20,12 @@ from cellmesh.protocol.replication.packing import (
 )
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.frame_codec import BLOCK_ID_BITS, encode_offer, encode_offer_header
+from cellmesh.protocol.wire.frame_codec import (
+    BLOCK_ID_BITS,
+    MAX_BACKLOG_SIZE_BITS,
+    encode_offer,
+    encode_offer_header,
+)
 from cellmesh.protocol.wire.frames import (
     MAX_RANK,
     BlockId,
@@ -31,7 +36,8 @@ from cellmesh.protocol.wire.frames import (
 )
 from cellmesh.protocol.wire.row_codec import encode_delta
 
-ESCALATION_ATTEMPT_COUNT = 3
+ESCALATION_ATTEMPT_COUNT = 2
+DESPERATE_RANK = 40  # Radios forward for a sender of this rank although repeaters are near.
 ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
@@ -66,7 +72,9 @@ class Uplink:
             state.neighbours.note_rank(sender, header.rank, now_us)
         is_primary = state.is_sequencer or header.next_hop == self._context.address
         is_backup = not is_primary and self._is_backup(header, sender, now_us)
-        is_ahead = not is_primary and header.rank <= state.get_rank(now_us)
+        is_ahead = not is_primary and (
+            header.rank <= state.get_rank(now_us) or (state.pace.is_polled and sender.is_repeater)
+        )
         for row, evidence_us in self._list_rows(offer, sent_us, is_primary or is_backup):
             self._intake.merge_row(row, evidence_us, now_us, is_held_by_peer=True)
             task = state.custody.rows.get(row.address)
@@ -88,10 +96,10 @@ class Uplink:
                 self._intake.accept_item(item, now_us)
             elif task is not None and is_ahead and not is_backup:
                 self._stand_down(task, sender, now_us)
-            elif (is_primary or is_backup) and (task is None or is_primary):
+            elif (is_primary or is_backup) and (task is None or is_primary or state.pace.is_polled):
                 is_message = isinstance(item, Entry) and not item.is_backfill
                 delay_us = self._get_forward_delay_us(is_primary, is_message)
-                state.custody.add_item(item, now_us + delay_us, now_us)
+                state.custody.add_item(item, now_us + delay_us, now_us, is_primary)
 
     def build_report(self, now_us: int) -> Transmission | None:
         """Return the own row in the shortest frame, if the receivers will have its base."""
@@ -99,9 +107,11 @@ class Uplink:
         base = publisher.base_row
         if base is None or not state.can_use_short_header(now_us):
             return None
+        is_late = publisher.attempt_count >= ESCALATION_ATTEMPT_COUNT
+        frame_type = FrameType.LATE_REPORT if is_late else FrameType.REPORT
         body = encode_delta(compute_delta(base, publisher.refresh_row(now_us)))
         publisher.note_sent(now_us, self._get_row_timeout_us(publisher.attempt_count, now_us))
-        return state.envelope.seal_frame(now_us, FrameType.REPORT, body, True, base)
+        return state.envelope.seal_frame(now_us, frame_type, body, True, base)
 
     def build_offer(
         self,
@@ -111,27 +121,41 @@ class Uplink:
         has_own_row: bool,
         has_entries: bool = True,
         has_background: bool = True,
+        is_poll_answer: bool = False,
     ) -> Transmission | None:
         state = self._state
         drop_finished_tasks(state, now_us)
         due_by_us = now_us + self._get_lookahead_us()
         entry_tasks = list_due_items(state, due_by_us, is_urgent_kind=True) if has_entries else []
-        attempt_count = max(
-            [
-                state.publisher.attempt_count if has_own_row else 0,
-                *(task.attempt_count for _, task in entry_tasks),
-                *(t.attempt_count for t in state.custody.items.values() if t.due_us <= now_us),
-                *(t.attempt_count for t in state.custody.rows.values() if t.due_us <= now_us),
+        if is_poll_answer:
+            # A message is handed in by two collectors, in case the sequencer missed the first.
+            entry_tasks += [
+                (item, task)
+                for item, task in state.custody.items.items()
+                if is_urgent(item, task)
+                and task.due_us > due_by_us
+                and (task.overheard_count, task.attempt_count) == (1, 0)
             ]
+        attempt_count = (
+            0
+            if is_poll_answer
+            else max(
+                [
+                    state.publisher.attempt_count if has_own_row else 0,
+                    *(task.attempt_count for _, task in entry_tasks),
+                    *(t.attempt_count for t in state.custody.items.values() if t.due_us <= now_us),
+                    *(t.attempt_count for t in state.custody.rows.values() if t.due_us <= now_us),
+                ]
+            )
         )
-        header = self._create_header(attempt_count, now_us)
+        header = self._create_header(attempt_count, bool(entry_tasks), now_us)
         is_short = state.can_use_short_header(now_us) and not (
-            header.is_escalated and attempt_count % 2
+            attempt_count >= 3 and attempt_count % 2
         )
         size_bits = 8 * (max_size_bytes - state.envelope.get_overhead_bytes(is_short))
         builder = BatchBuilder(
             self._context.network,
-            size_bits - encode_offer_header(header).size_bits,
+            size_bits - encode_offer_header(header).size_bits - MAX_BACKLOG_SIZE_BITS,
             (self._context.address, state.owner.row.session_id),
             BLOCK_ID_BITS,
         )
@@ -141,7 +165,7 @@ class Uplink:
             pack_own_row(state, builder, packing, now_us)
         if has_background:
             pack_background(state, builder, packing, due_by_us, now_us)
-        if not builder.record_count:
+        if not (builder.record_count or is_poll_answer):
             return None
         self._note_attempt(packing, now_us)
         if attempt_count >= 2 and header.next_hop is not None:
@@ -151,13 +175,17 @@ class Uplink:
         body = encode_offer(header, builder, base)
         return state.envelope.seal_frame(now_us, FrameType.OFFER, body, is_short)
 
-    def _create_header(self, attempt_count: int, now_us: int) -> OfferHeader:
+    def _create_header(self, attempt_count: int, has_entries: bool, now_us: int) -> OfferHeader:
         state = self._state
         rank, parent = state.neighbours.get_route(now_us)
         is_escalated = attempt_count >= ESCALATION_ATTEMPT_COUNT
         if is_escalated:
             rank += ESCALATION_RANK_STEP * (attempt_count - ESCALATION_ATTEMPT_COUNT + 1)
         next_hop = None if parent is None or parent.rank == 0 else parent.address
+        if state.pace.is_polled and parent and parent.is_repeater and not self._context.is_repeater:
+            # Every repeater collects; one is named to forward a message that no poll takes.
+            forwarder = state.neighbours.choose_forwarder(now_us) if has_entries else None
+            next_hop = None if forwarder is None else forwarder.address
         is_candidate = self._context.is_repeater or not state.neighbours.repeater_count
         has_reserve = is_candidate and state.duty.has_reserve(now_us)
         is_ready = has_reserve and state.follower.log is not None and state.follower.log.is_complete
@@ -186,9 +214,11 @@ class Uplink:
         if log is None or not (log.is_current and log.is_complete):
             return False  # It cannot tell what the log lacks, and would forward without end.
         rank = state.get_rank(now_us)
+        if self._context.is_repeater and state.pace.is_polled:
+            return not sender.is_repeater or (header.next_hop is not None and rank < header.rank)
         if self._context.is_repeater:
             return rank < header.rank + (0 if sender.is_repeater else REPEATER_RANK_SLACK)
-        is_needed = header.is_escalated or not state.neighbours.repeater_count
+        is_needed = header.rank >= DESPERATE_RANK or not state.neighbours.repeater_count
         return (
             is_needed
             and rank < header.rank
@@ -220,6 +250,10 @@ class Uplink:
 
     def _get_message_timeout_us(self) -> int:
         """A loaded sequencer collects messages for longer before it sends a block."""
+        if (round_us := self._state.pace.round_us) is not None and (
+            self._state.pace.is_polled or not self._context.is_repeater
+        ):
+            return round_us * 2 // 3
         load_allowance_us = min(self._state.publisher.report_delay_us // 30, 7 * SECOND_US)
         return self._context.draw_delay_us(2, 3) + load_allowance_us
 
@@ -230,14 +264,14 @@ class Uplink:
     def _get_forward_delay_us(self, is_primary: bool, is_message: bool) -> int:
         if not is_primary:
             return self._get_backup_delay_us(is_message)
-        if is_message or self._state.is_sequencer:
+        if is_message or self._state.is_sequencer or self._state.pace.is_polled:
             return 0
         aggregation_s = 1.5 + self._state.publisher.report_delay_us / SECOND_US / 20
         return self._context.draw_delay_us(0.2, aggregation_s)
 
     def _get_backup_delay_us(self, is_message: bool) -> int:
         state = self._state
-        if state.is_sequencer:
+        if state.is_sequencer or (state.pace.is_polled and self._context.is_repeater):
             return 0
         if is_message:
             return self._get_message_timeout_us() // 2 + state.neighbours.draw_volunteer_delay_us()
@@ -246,11 +280,20 @@ class Uplink:
 
     def _get_end_to_end_timeout_us(self, now_us: int) -> int:
         state = self._state
+        if state.pace.is_polled:
+            return state.pace.block_interval_us * max(2, state.get_rank(now_us) // 3) // 2
         hop_allowance_us = min(state.get_rank(now_us), 60) * SECOND_US
         return 8 * SECOND_US + hop_allowance_us + state.publisher.report_delay_us // 8
 
     def _get_row_timeout_us(self, attempt_count: int, now_us: int) -> int:
         """Back off only after several attempts: the first failures are ordinary collisions."""
+        pace = self._state.pace
+        if pace.schedule is not None and pace.is_polled:
+            factor = min(max(1, attempt_count - 2), MAX_BACKOFF_FACTOR)
+            round_count = pace.schedule.retry_round_count * factor
+            if self._state.publisher.base_row is None:
+                round_count *= 2
+            return pace.block_interval_us * (2 * round_count - 1) // 2
         factor = min(max(1, attempt_count), MAX_BACKOFF_FACTOR)
         delay_us = self._state.publisher.report_delay_us
         return factor * (self._context.draw_delay_us(6, 9) + delay_us // 3)

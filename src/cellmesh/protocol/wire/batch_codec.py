@@ -63,6 +63,7 @@ class BatchBuilder:
         self._delta_section_size_bits = COUNT_ORDER + 1
         self.record_count = 0
         self.refused_size_bits = 0
+        self.oversized_bits = 0  # The largest refused record that takes over half of the batch.
         self._whole_row_size_bits = 0
 
     @property
@@ -109,6 +110,8 @@ class BatchBuilder:
     def _add_encoded_item(self, writer: BitWriter) -> bool:
         if self.size_bits + writer.size_bits > self._max_size_bits:
             self.refused_size_bits += writer.size_bits
+            if 2 * writer.size_bits > self._max_size_bits:
+                self.oversized_bits = max(self.oversized_bits, writer.size_bits)
             return False
         self._items.append_writer(writer)
         self.record_count += 1

@@ -18,7 +18,7 @@ from cellmesh.protocol.effects import Purpose, Transmission
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, count_bytes
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_data, encrypt_data
-from cellmesh.protocol.wire.frames import EpochFloor, FrameType
+from cellmesh.protocol.wire.frames import REPORT_TYPES, EpochFloor, FrameType
 from cellmesh.protocol.wire.row_codec import SESSION_ID_BITS
 
 COUNTER_UNIT_US = 250_000
@@ -139,7 +139,7 @@ class Envelope:
         prefix = int.from_bytes(payload[:SHORT_HEADER_SIZE_BYTES])
         frame_type, sender = prefix >> 20 & 7, prefix >> SHORT_COUNTER_BITS & MAX_NODE_COUNT - 1
         known = self._get_known_session(sender, arrival_us)
-        base = self._get_report_base(sender) if frame_type == FrameType.REPORT else None
+        base = self._get_report_base(sender) if frame_type in REPORT_TYPES else None
         if is_long := payload[0] >> 7:
             header = payload[:LONG_HEADER_SIZE_BYTES]
             counter, session_id = divmod(int.from_bytes(header), 1 << SESSION_ID_BITS)

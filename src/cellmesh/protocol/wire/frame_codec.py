@@ -22,6 +22,7 @@ from cellmesh.protocol.wire.frames import (
     LOG_TAG_BITS,
     MAX_RANK,
     MAX_SCORE,
+    REPORT_TYPES,
     SESSION_TAG_BITS,
     Batch,
     Block,
@@ -35,10 +36,12 @@ from cellmesh.protocol.wire.frames import (
     OfferHeader,
     Request,
     RequestKind,
+    Schedule,
     Snapshot,
 )
 from cellmesh.protocol.wire.item_codec import read_heads
 from cellmesh.protocol.wire.row_codec import read_age, read_delta, read_row, write_age
+from cellmesh.protocol.wire.schedule_codec import read_schedule, write_schedule
 
 BLOCK_ID_BITS = LOG_ID_BITS + BLOCK_NUMBER_BITS
 REPORT_DELAY_UNIT_US = 2 * SECOND_US
@@ -46,6 +49,9 @@ SNAPSHOT_HEADER_SIZE_BITS = 1 + BLOCK_ID_BITS + 2 * ADDRESS_BITS + 7
 MAX_SNAPSHOT_RECORD_COUNT = 127
 SNAPSHOT_GAP_ORDER = 0
 RANGE_GAP_ORDER = 4
+BACKLOG_UNIT_BYTES = 12
+MAX_BACKLOG = 14
+MAX_BACKLOG_SIZE_BITS = 7
 
 FrameBody = RowDelta | Offer | BlockFrame | Request | Snapshot | Batch
 
@@ -81,6 +87,7 @@ def encode_block_header(header: BlockHeader) -> BitWriter:
     _write_optional_address(writer, header.deputy)
     writer.write_flag(header.is_handover)
     writer.write_flag(header.requests_echo)
+    writer.write_flag(header.is_blank)
     write_age(writer, header.report_delay_us, REPORT_DELAY_UNIT_US)
     writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
     return writer
@@ -96,6 +103,7 @@ def decode_block(network: Network, data: bytes) -> Block:
         reader.read_bits(ADDRESS_BITS),
         reader.read_bits(4),
         _read_optional_address(reader),
+        reader.read_flag(),
         reader.read_flag(),
         reader.read_flag(),
         read_age(reader, REPORT_DELAY_UNIT_US),
@@ -114,12 +122,17 @@ def measure_block(network: Network, data: bytes) -> dict[Purpose, int]:
     return writer.purpose_sizes_bits
 
 
-def encode_block_prefix(role: BlockRole, rank: int, age_us: int) -> BitWriter:
+def encode_block_prefix(
+    role: BlockRole, rank: int, age_us: int, schedule: Schedule | None
+) -> BitWriter:
     """Encode the part of a block frame that changes at each hop, padded to whole bytes."""
     writer = BitWriter()
     writer.write_bits(role, 3)
     writer.write_bits(rank, MAX_RANK.bit_length())
     write_age(writer, age_us, SECOND_US)
+    writer.write_flag(schedule is not None)
+    if schedule is not None:
+        write_schedule(writer, schedule)
     writer.write_bits(0, -writer.size_bits % 8)
     writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
     return writer
@@ -131,7 +144,9 @@ def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
         raise MalformedFrameError(f"unknown block role={role}")
     rank = reader.read_bits(MAX_RANK.bit_length())
     age_us = read_age(reader, SECOND_US)
-    return BlockFrame(BlockRole(role), rank, age_us, decode_block(network, reader.read_remainder()))
+    schedule = read_schedule(reader) if reader.read_flag() else None
+    block = decode_block(network, reader.read_remainder())
+    return BlockFrame(BlockRole(role), rank, age_us, schedule, block)
 
 
 def encode_offer_header(header: OfferHeader) -> BitWriter:
@@ -150,6 +165,8 @@ def encode_offer(header: OfferHeader, builder: BatchBuilder, base: BlockId | Non
     if builder.has_deltas:
         assert base is not None
         _write_block_id(writer, base)
+    backlog = -(-builder.refused_size_bits // (8 * BACKLOG_UNIT_BYTES))
+    writer.write_unsigned(min(backlog, MAX_BACKLOG))
     return writer
 
 
@@ -161,7 +178,8 @@ def _read_offer(reader: BitReader, network: Network, sender: int, session_id: in
         reader.read_flag(),
     )
     batch = read_batch(reader, network, (sender, session_id))
-    return Offer(header, _read_block_id(reader) if batch.deltas else None, batch)
+    base = _read_block_id(reader) if batch.deltas else None
+    return Offer(header, base, batch, BACKLOG_UNIT_BYTES * reader.read_unsigned(0, MAX_BACKLOG))
 
 
 def encode_request(request: Request) -> BitWriter:
@@ -182,6 +200,7 @@ def encode_request(request: Request) -> BitWriter:
         writer.write_bits(request.start, BLOCK_NUMBER_BITS)
         writer.write_flag(request.has_more)
         writer.write_flag(request.requests_lease)
+        writer.write_flag(request.is_open)
     writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
     return writer
 
@@ -190,7 +209,9 @@ def _read_request(reader: BitReader) -> Request:
     server, kind = reader.read_bits(ADDRESS_BITS), RequestKind(reader.read_bits(2))
     if kind is not RequestKind.ENTRIES:
         log_tag, start = reader.read_bits(LOG_TAG_BITS), reader.read_bits(BLOCK_NUMBER_BITS)
-        return Request(server, kind, log_tag, start, reader.read_flag(), reader.read_flag())
+        return Request(
+            server, kind, log_tag, start, reader.read_flag(), reader.read_flag(), reader.read_flag()
+        )
     needs_all_bodies = reader.read_flag()
     ranges = []
     sender = -1
@@ -248,7 +269,7 @@ def decode_body(
 ) -> FrameBody:
     reader = BitReader(data)
     body: FrameBody
-    if frame_type == FrameType.REPORT:
+    if frame_type in REPORT_TYPES:
         body = read_delta(reader, sender)
     elif frame_type == FrameType.OFFER:
         body = _read_offer(reader, network, sender, session_id)

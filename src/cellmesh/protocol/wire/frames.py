@@ -12,10 +12,14 @@ MAX_FRAME_SIZE_BYTES = 255
 MAX_RANK = 127
 MAX_SCORE = 127
 LOG_ID_BITS = 24
-LOG_TAG_BITS = 7
+LOG_TAG_BITS = 6
 BLOCK_NUMBER_BITS = 10
 SESSION_TAG_BITS = 8
 MAX_HEAD_COUNT = 6
+MESSAGE_SLOT_COUNT = 2
+PHASE_STEPS_PER_SLOT = 96
+# The largest sizes with equal airtime at spreading factor 11, where a step is 5.5 bytes.
+POLL_SIZES_BYTES = tuple(22 + 11 * index // 2 for index in range(32))
 
 # Recipient codes other than addresses; see `cellmesh.protocol.mail.recipients`.
 PREFACE_RECIPIENT = -1
@@ -28,7 +32,11 @@ class FrameType(IntEnum):
     BLOCK = 2
     REQUEST = 3
     SNAPSHOT = 4
-    ENTRIES = 5  # Ring entries, in reply to a request.
+    ENTRIES = 5  # Ring entries, in reply to a request or in a message pass.
+    LATE_REPORT = 6  # A report after two failed attempts: a sign of congestion.
+
+
+REPORT_TYPES = (FrameType.REPORT, FrameType.LATE_REPORT)
 
 
 class StreamHead(NamedTuple):
@@ -125,6 +133,7 @@ class BlockHeader:
     deputy: int | None  # The node that takes over first.
     is_handover: bool  # The deputy writes the next block.
     requests_echo: bool  # The sequencer asks for proof that another node holds its row.
+    is_blank: bool  # The tables are empty before this block.
     report_delay_us: int  # How long an owner lets a changed position wait.
 
 
@@ -147,11 +156,35 @@ class BlockRole(IntEnum):
     REPLY = 6
 
 
+class Poll(NamedTuple):
+    address: int
+    size_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
+class Schedule:
+    """The layout of the next round, in slots. See `cellmesh.protocol.access.rounds`."""
+
+    slot_count: int
+    message_slot: int
+    wide_slot_count: int = 0  # Pairs of slots, just before the message slots, for longer frames.
+    is_polled: bool = False
+    gather_end_slot: int = 0
+    repair_slot_count: int = 0  # In a repair round, the slots after the first are for replies.
+    repair_period: int = 1  # Rounds from one repair round to the next.
+    repair_countdown: int = 0  # Rounds before the next repair round.
+    retry_round_count: int = 1  # Rounds that a report may take to reach the log.
+    relays: tuple[tuple[int, ...], ...] = ()  # The passes that follow this frame's original.
+    polls: tuple[Poll, ...] = ()
+    phase: int = 0  # From the request of this frame to the round's start, in steps.
+
+
 @dataclass(frozen=True, slots=True)
 class BlockFrame:
     role: BlockRole
     rank: int
     age_us: int
+    schedule: Schedule | None
     block: Block
 
 
@@ -168,6 +201,7 @@ class Offer:
     header: OfferHeader
     base: BlockId | None  # The block after which the log held the bases of the deltas.
     batch: Batch
+    backlog_bytes: int  # What did not fit.
 
 
 class RequestKind(IntEnum):
@@ -191,6 +225,7 @@ class Request:
     start: int = 0  # A block number or an address.
     has_more: bool = False  # What follows is missing too.
     requests_lease: bool = False
+    is_open: bool = False  # Earlier requests failed, so near neighbours may answer too.
     ranges: tuple[MissingRange, ...] = ()
     needs_all_bodies: bool = False
 

@@ -1,0 +1,224 @@
+"""Rounds: shared slots for radios, then gathering and relay passes by the repeaters.
+
+    | requests | reports ... | messages | polls ... | forwards | block | relay passes |
+    ^ anchor
+
+Many radios send in one slot, and each repeater captures the nearest. Neighbours answer requests
+at reduced power during the reports and polls. In a deep mesh there are no polls or passes: the
+time after the message slots goes to forwarders, which use carrier sense.
+"""
+
+import bisect
+from collections.abc import Callable
+
+from cellmesh.protocol.access.conductor import Conductor
+from cellmesh.protocol.access.flooding import BlockFlooding
+from cellmesh.protocol.access.planner import FORWARD_WAIT_SENSE_COUNT, PASS_GAP_US
+from cellmesh.protocol.access.slots import SlotSender
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.replication.custody import is_urgent
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.pace import GUARD_US
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import (
+    MESSAGE_SLOT_COUNT,
+    BlockFrame,
+    BlockRole,
+    Schedule,
+)
+
+LATE_TOLERANCE_US = 25_000  # A later timer, after a pause for example, skips its transmission.
+PASS_ROLES = (BlockRole.ORIGINAL, BlockRole.FIRST_PASS, BlockRole.SECOND_PASS)
+MIN_SENSES_AFTER_BUSY = 3
+TAKEOVER_SENSE_COUNT = 16
+FORWARD_SLOT_COUNT = 4
+# A forwarder that the sequencer might not sense would collide with the block.
+MIN_FORWARD_MARGIN_DB = 8
+
+Action = Callable[[int], object]
+
+
+class RoundAccess:
+    def __init__(
+        self,
+        replicator: Replicator,
+        transmitter: Transmitter,
+        flooding: BlockFlooding,
+        conductor: Conductor,
+    ) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._pace = replicator.state.pace
+        self._transmitter = transmitter
+        self._flooding = flooding
+        self._conductor = conductor
+        self.slots = SlotSender(replicator, transmitter, flooding, self._add_action)
+        self._agenda: list[tuple[int, Action]] = []
+        self._round_start_us = -NEVER_US  # Of the last round whose agenda was made.
+        self._gather_end_us = 0
+        self._remaining_sense_count = 0  # Consecutive idle senses before a forward or a block.
+        self._sense_deadline_us = 0
+        self._is_taking_over = False
+        self._can_forward = False  # The node knows when this round's polls end.
+
+    @property
+    def is_sensing(self) -> bool:
+        return self._remaining_sense_count > 0
+
+    def get_deadline_us(self, now_us: int) -> int:
+        if self.is_sensing:
+            return NEVER_US
+        next_start_us = self._get_next_round_start_us(now_us)
+        return min(self._agenda[0][0], next_start_us) if self._agenda else next_start_us
+
+    def handle_timer(self, now_us: int) -> None:
+        if self.is_sensing:
+            return
+        if (start_us := self._get_next_round_start_us(now_us)) <= now_us:
+            self._open_round(start_us)
+        effects = self._context.effects
+        while self._agenda and self._agenda[0][0] <= now_us and not effects.sense_carrier:
+            time_us, action = self._agenda.pop(0)
+            is_idle = self._transmitter.idle_us <= now_us + GUARD_US
+            if is_idle and now_us - time_us <= LATE_TOLERANCE_US:
+                action(now_us)
+
+    def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
+        self._remaining_sense_count -= 1
+        is_active = self._replicator.sequencer.is_active
+        anchor_us = self._round_start_us + self._pace.block_interval_us
+        if not self._pace.is_polled:
+            self._remaining_sense_count = 0
+        elif is_active or self._is_taking_over:
+            if is_busy:
+                # A successor takes any frame for the sequencer's, which it may have failed to hear.
+                self._remaining_sense_count = is_active * FORWARD_WAIT_SENSE_COUNT
+            if (is_active or not is_busy) and (
+                not self._remaining_sense_count
+                or now_us >= self._gather_end_us + FORWARD_SLOT_COUNT * self._pace.slot_us
+            ):
+                self._remaining_sense_count = 0
+                self._send_block(anchor_us, now_us)
+        elif now_us >= self._sense_deadline_us or not self._has_unforwarded_message():
+            self._remaining_sense_count = 0
+        elif is_busy:
+            self._remaining_sense_count = MIN_SENSES_AFTER_BUSY + self._context.rng.randrange(2)
+        elif not self._remaining_sense_count:
+            airtime_us = self._context.radio.airtime_us
+            size_bytes = bisect.bisect_right(airtime_us, self._sense_deadline_us - now_us) - 1
+            offer = self._replicator.uplink.build_offer(
+                now_us, size_bytes, has_own_row=False, has_background=False
+            )
+            self._transmitter.transmit(offer, now_us)
+        self._context.effects.sense_carrier = self.is_sensing
+
+    def note_block_frame(
+        self, frame: BlockFrame, sender: Neighbour, is_new: bool, size_bytes: int, now_us: int
+    ) -> None:
+        schedule, log = frame.schedule, self._state.follower.log
+        if schedule is None or log is None or frame.block.header.id != log.newest_header.id:
+            return
+        if frame.role in PASS_ROLES and schedule.is_polled:
+            self._sense_deadline_us = 0
+            if is_new:
+                self._schedule_relay(frame, schedule, size_bytes, now_us)
+
+    def _add_action(self, time_us: int, action: Action) -> None:
+        self._agenda.append((time_us, action))
+        self._agenda.sort(key=lambda planned: planned[0])
+
+    def _get_next_round_start_us(self, now_us: int) -> int:
+        """Return the start of the first round that has no agenda yet."""
+        round_us = self._pace.round_us
+        if round_us is None:
+            return NEVER_US
+        start_us = max(self._pace.get_round_start_us(now_us), self._pace.anchor_us)
+        return start_us + round_us if start_us - self._round_start_us < round_us // 2 else start_us
+
+    def _open_round(self, start_us: int) -> None:
+        schedule, slot_us = self._pace.schedule, self._pace.slot_us
+        assert schedule is not None
+        self._round_start_us = start_us
+        self._agenda = []
+        self.slots.plan_round(schedule, start_us)
+        if not schedule.is_polled:
+            return
+        time_us = start_us + (schedule.message_slot + MESSAGE_SLOT_COUNT) * slot_us
+        is_current = abs(start_us - self._pace.anchor_us) < slot_us
+        if is_current and schedule.polls:
+            for poll in schedule.polls:
+                if poll.address == self._context.address:
+                    self.slots.plan_poll(time_us, poll.size_bytes)
+                time_us += self._context.radio.airtime_us[poll.size_bytes] + GUARD_US
+        else:
+            time_us = start_us + schedule.gather_end_slot * slot_us
+            is_current = (
+                is_current
+                and schedule.gather_end_slot == schedule.message_slot + MESSAGE_SLOT_COUNT
+            )
+        self._gather_end_us = time_us
+        self._can_forward = is_current
+        if self._context.is_repeater or self._state.is_sequencer:
+            self._add_action(time_us, self._end_gathering)
+
+    def _has_unforwarded_message(self) -> bool:
+        return any(
+            is_urgent(item, task)
+            and (task.is_named or task.is_own)
+            and task.due_us <= self._gather_end_us
+            for item, task in self._state.custody.items.items()
+        )
+
+    def _end_gathering(self, now_us: int) -> None:
+        """Repeaters forward the messages that no poll took; the sequencer waits for silence."""
+        sequencer = self._replicator.sequencer
+        self._is_taking_over = sequencer.get_takeover_us() <= now_us
+        if sequencer.is_active:
+            self._remaining_sense_count = FORWARD_WAIT_SENSE_COUNT
+        elif self._is_taking_over:
+            self._remaining_sense_count = TAKEOVER_SENSE_COUNT + self._context.rng.randrange(8)
+        elif (
+            self._can_forward
+            and self._has_unforwarded_message()
+            and self.slots.get_sequencer_margin_db() >= MIN_FORWARD_MARGIN_DB
+        ):
+            self._remaining_sense_count = 1 + self._context.rng.randrange(4)
+            self._sense_deadline_us = now_us + FORWARD_SLOT_COUNT * self._pace.slot_us
+        self._context.effects.sense_carrier = self.is_sensing
+
+    def _send_block(self, anchor_us: int, now_us: int) -> None:
+        mode = self._conductor.choose_mode(now_us)
+        if mode:
+            self._transmitter.transmit(
+                self._conductor.build_polled_block(anchor_us, now_us), now_us
+            )
+        else:
+            self._conductor.prepare_unpolled_block(mode, now_us)
+
+    def _schedule_relay(
+        self, frame: BlockFrame, schedule: Schedule, size_bytes: int, now_us: int
+    ) -> None:
+        """Block passes follow each other; the remaining relay sets send its messages alone."""
+        server, block, options = self._replicator.server, frame.block, self._context.options
+        airtime_us = self._context.radio.airtime_us
+        time_us = now_us + PASS_GAP_US - self._context.radio.turnaround_us
+        for index, relays in enumerate(schedule.relays[frame.role :], start=frame.role):
+            is_block_pass = index < options.pass_count
+            if self._context.address in relays and self._state.duty.get_balance_us(now_us) > 0:
+                role = PASS_ROLES[min(index + 1, len(PASS_ROLES) - 1)]
+                self._add_action(
+                    time_us,
+                    lambda now_us, role=role, is_block_pass=is_block_pass: (
+                        self._transmitter.transmit(  # type: ignore[misc]
+                            server.build_pass(block, role, now_us)
+                            if is_block_pass
+                            else server.build_message_pass(block, now_us),
+                            now_us,
+                        )
+                    ),
+                )
+                return
+            pass_size_bytes = size_bytes if is_block_pass else server.measure_message_pass(block)
+            time_us += airtime_us[pass_size_bytes] + PASS_GAP_US
