@@ -97,6 +97,8 @@ class CellNode:
             self._access.note_block_frame(body, sender, is_new_block, len(payload), arrival_us)
         elif isinstance(body, Offer):
             self._access.note_offer(body, frame.sender, len(payload))
+        elif isinstance(body, Request):
+            self._access.note_request(now_us)
         elif self._access.is_deadline_fixed and isinstance(body, RowDelta):
             return True
         earliest_us = min(self.next_deadline_us, arrival_us + self.reaction_delay_us)

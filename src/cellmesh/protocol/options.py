@@ -9,18 +9,18 @@ import msgspec
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     access: Literal["rounds", "contention"] = "rounds"
     repair_period: int = 0
-    wide_per_slot: float = 2.5
+    wide_per_slot: float = 3.5
     wide_cost: float = 2.2
     backlog_target: float = 30
-    min_overlap_db: float = 22
+    min_overlap_db: float = 25
     request_backoff: float = 0.8
     max_demand: float = 255
     wide_backoff: float = 0.6
     harmless_db: float = -3
-    startup_slot_count: int = 45
-    open_margin_db: float = 22
-    open_probability: float = 0.35
-    max_delay_per_owner: float = 0.8
+    startup_slot_count: int = 44
+    open_margin_db: float = 28
+    open_probability: float = 0.25
+    max_delay_per_owner: float = 0.95
     slot_count: int = 0
     uplink_slot_count: int = 0
     pass_count: int = 2
@@ -38,7 +38,6 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     late_gain: float = 4
     stream_request_probability: float = 0.15
     poll_slack: float = 1.0
-    report_attempt_count: int = 4
     radio_target_db: float = 42
     flood_count: float = 6
     crowd: float = 10

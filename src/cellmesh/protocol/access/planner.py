@@ -25,7 +25,6 @@ MIN_BLOCK_FRAME_SIZE_BYTES = 80
 MIN_REPAIR_SIZE_BYTES = 92
 LIST_SIZE_BYTES = 12  # A reply carries no relays and polls.
 DEMAND_SMOOTHING = 0.2
-INITIAL_DELAY_PER_OWNER_US = 450_000
 
 
 class Planner:
@@ -41,6 +40,7 @@ class Planner:
         self._demand_bytes = 120.0
         self._recent_sizes_bytes = deque([MIN_BLOCK_FRAME_SIZE_BYTES], maxlen=8)
         self._row_rate = 0.0
+        self._is_starting = False
         self._repair_countdown = 0
         self._wide_rate = 0.0
 
@@ -83,22 +83,20 @@ class Planner:
         radio, slot_us = state.context.radio, state.pace.slot_us
         self._round_count += 1
         collector_count = len(self.polling.collectors)
-        slot_count = options.slot_count or min(30 + collector_count // 7, 36)
+        slot_count = options.slot_count or min(32 + collector_count // 12, 36)
         expected_count = self._count_expected_sessions(now_us)
-        is_starting = expected_count > len(state.context.network.roster) // 20
+        is_starting = expected_count > len(state.context.network.roster) // 16
+        self._is_starting = is_starting
         if is_starting:
             slot_count = options.startup_slot_count
-        message_slot = 1 + (options.uplink_slot_count or (10 if collector_count < 15 else 9))
+        message_slot = 1 + (options.uplink_slot_count or (13 if collector_count < 15 else 9))
         self._recent_sizes_bytes.append(max(block_size_bytes, MIN_REPAIR_SIZE_BYTES))
         repair_us = radio.airtime_us[max(self._recent_sizes_bytes) - LIST_SIZE_BYTES] + GUARD_US
         repair_slot_count = min(-(-repair_us // slot_us), message_slot - 2, 7)
         repair_period = options.repair_period or (3 if collector_count < 15 else 4)
         self._repair_countdown = (self._repair_countdown - 1) % repair_period
-        wide_rate = self._wide_rate + expected_count / 6
-        wide_slot_count = min(
-            max(int(wide_rate / options.wide_per_slot), self._repair_countdown % 2),
-            (message_slot - 3) // 2,
-        )
+        wide_slot_count = 1 + int(self._wide_rate / options.wide_per_slot)
+        wide_slot_count = min(wide_slot_count + 3 * is_starting, (message_slot - 2) // 2)
         frame_size_bytes = min(
             max(int(self._demand_bytes * options.block_slack), reserved_size_bytes),
             MAX_FRAME_SIZE_BYTES,
@@ -146,6 +144,8 @@ class Planner:
             else -1,
             (sequencer.late_share - options.late_share) * options.late_gain,
         )
+        if self._is_starting:
+            return
         round_us = schedule.slot_count * self._state.pace.slot_us
         scale_us = max(round_us, sequencer.report_delay_us // 10)
         step_us = options.delay_gain * min(excess, 1) * scale_us
@@ -158,12 +158,20 @@ class Planner:
 
     def limit_report_delay(self) -> None:
         """Rounds carry several times what carrier sense does."""
-        limit_us = INITIAL_DELAY_PER_OWNER_US * len(self._state.context.network.roster)
+        limit_us = int(self._options.max_delay_per_owner * SECOND_US) * len(
+            self._state.context.network.roster
+        )
         self._sequencer.report_delay_us = min(self._sequencer.report_delay_us, limit_us)
 
     def _count_expected_sessions(self, now_us: int) -> int:
         """Count the roster members that a young mesh has yet to log, with a wide frame each."""
-        if now_us > STARTUP_US:
+        if (
+            now_us
+            > self._options.max_delay_per_owner
+            * SECOND_US
+            * len(self._state.context.network.roster)
+            + 150 * SECOND_US
+        ):
             return 0
         return sum(
             self._state.replica.records[address] is None

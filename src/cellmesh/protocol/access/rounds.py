@@ -9,11 +9,12 @@ time after the message slots goes to forwarders, which use carrier sense.
 """
 
 import bisect
-from collections.abc import Callable
 
+from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding
 from cellmesh.protocol.access.planner import FORWARD_WAIT_SENSE_COUNT, PASS_GAP_US
+from cellmesh.protocol.access.repair_slots import RepairSlots
 from cellmesh.protocol.access.slots import SlotSender
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US
@@ -36,8 +37,6 @@ FORWARD_SLOT_COUNT = 4
 # A forwarder that the sequencer might not sense would collide with the block.
 MIN_FORWARD_MARGIN_DB = 8
 
-Action = Callable[[int], object]
-
 
 class RoundAccess:
     def __init__(
@@ -54,8 +53,9 @@ class RoundAccess:
         self._transmitter = transmitter
         self._flooding = flooding
         self._conductor = conductor
-        self.slots = SlotSender(replicator, transmitter, flooding, self._add_action)
-        self._agenda: list[tuple[int, Action]] = []
+        self._agenda = Agenda()
+        self.slots = SlotSender(replicator, transmitter, self._agenda)
+        self.repair_slots = RepairSlots(replicator, transmitter, flooding, self._agenda)
         self._round_start_us = -NEVER_US  # Of the last round whose agenda was made.
         self._gather_end_us = 0
         self._remaining_sense_count = 0  # Consecutive idle senses before a forward or a block.
@@ -71,7 +71,7 @@ class RoundAccess:
         if self.is_sensing:
             return NEVER_US
         next_start_us = self._get_next_round_start_us(now_us)
-        return min(self._agenda[0][0], next_start_us) if self._agenda else next_start_us
+        return min(self._agenda.next_time_us, next_start_us)
 
     def handle_timer(self, now_us: int) -> None:
         if self.is_sensing:
@@ -79,8 +79,8 @@ class RoundAccess:
         if (start_us := self._get_next_round_start_us(now_us)) <= now_us:
             self._open_round(start_us)
         effects = self._context.effects
-        while self._agenda and self._agenda[0][0] <= now_us and not effects.sense_carrier:
-            time_us, action = self._agenda.pop(0)
+        while self._agenda.next_time_us <= now_us and not effects.sense_carrier:
+            time_us, action = self._agenda.pop_action()
             is_idle = self._transmitter.idle_us <= now_us + GUARD_US
             if is_idle and now_us - time_us <= LATE_TOLERANCE_US:
                 action(now_us)
@@ -125,10 +125,6 @@ class RoundAccess:
             if is_new:
                 self._schedule_relay(frame, schedule, size_bytes, now_us)
 
-    def _add_action(self, time_us: int, action: Action) -> None:
-        self._agenda.append((time_us, action))
-        self._agenda.sort(key=lambda planned: planned[0])
-
     def _get_next_round_start_us(self, now_us: int) -> int:
         """Return the start of the first round that has no agenda yet."""
         round_us = self._pace.round_us
@@ -141,8 +137,8 @@ class RoundAccess:
         schedule, slot_us = self._pace.schedule, self._pace.slot_us
         assert schedule is not None
         self._round_start_us = start_us
-        self._agenda = []
-        self.slots.plan_round(schedule, start_us)
+        self._agenda.clear_actions()
+        self.slots.plan_round(schedule, self.repair_slots.plan_round(schedule, start_us), start_us)
         if not schedule.is_polled:
             return
         time_us = start_us + (schedule.message_slot + MESSAGE_SLOT_COUNT) * slot_us
@@ -161,7 +157,7 @@ class RoundAccess:
         self._gather_end_us = time_us
         self._can_forward = is_current
         if self._context.is_repeater or self._state.is_sequencer:
-            self._add_action(time_us, self._end_gathering)
+            self._agenda.add_action(time_us, self._end_gathering)
 
     def _has_unforwarded_message(self) -> bool:
         return any(
@@ -182,7 +178,7 @@ class RoundAccess:
         elif (
             self._can_forward
             and self._has_unforwarded_message()
-            and self.slots.get_sequencer_margin_db() >= MIN_FORWARD_MARGIN_DB
+            and self._state.get_sequencer_margin_db() >= MIN_FORWARD_MARGIN_DB
         ):
             self._remaining_sense_count = 1 + self._context.rng.randrange(4)
             self._sense_deadline_us = now_us + FORWARD_SLOT_COUNT * self._pace.slot_us
@@ -208,7 +204,7 @@ class RoundAccess:
             is_block_pass = index < options.pass_count
             if self._context.address in relays and self._state.duty.get_balance_us(now_us) > 0:
                 role = PASS_ROLES[min(index + 1, len(PASS_ROLES) - 1)]
-                self._add_action(
+                self._agenda.add_action(
                     time_us,
                     lambda now_us, role=role, is_block_pass=is_block_pass: (
                         self._transmitter.transmit(  # type: ignore[misc]

@@ -12,8 +12,8 @@ from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer
 
 SCHEDULE_TIMEOUT_US = 100 * SECOND_US
 PROMPT_REACTION_US = 20_000
-# A radio in polled rounds acts on a frame no sooner than in the next round.
-POLLED_RADIO_REACTION_US = 2 * SECOND_US
+# A radio in polled rounds answers a request during the polls, after the report slots.
+POLLED_RADIO_REACTION_US = 1_500_000
 
 
 class Access:
@@ -65,7 +65,10 @@ class Access:
         method.handle_carrier_sense(now_us, is_busy)
 
     def note_message(self, now_us: int) -> None:
-        self._rounds.slots.plan_new_message(now_us)
+        self._rounds.slots.plan_messages(now_us)
+
+    def note_request(self, now_us: int) -> None:
+        self._rounds.repair_slots.plan_overlapped_reply(now_us)
 
     def note_offer(self, offer: Offer, sender: int, size_bytes: int) -> None:
         self._conductor.note_offer(offer, sender, size_bytes)

@@ -17,6 +17,7 @@ REPEATER_ROW_GRACE_US = 60 * SECOND_US
 RADIO_ROW_GRACE_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
+VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio audits.
 ESCALATION_REQUEST_COUNT = 2
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
 MAX_QUERY_COUNT = 4  # In one audit.
@@ -32,13 +33,23 @@ class Audit:
         state, log = self._state, self._state.follower.log
         if log is None or not log.is_current:
             return
-        self._audit_rows(log, now_us)
-        self._audit_entries(now_us)
+        if self._is_volunteer():
+            self._audit_rows(log, now_us)
+            self._audit_entries(now_us)
         self._announce_missing_entries(now_us)
         entries = state.outbox.list_unconfirmed_entries(now_us)
         entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
         for entry in entries[:MAX_QUERY_COUNT]:
             state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+
+    def _is_volunteer(self) -> bool:
+        """Where repeaters hold much the same, few of the many radios need to audit."""
+        state = self._state
+        neighbours = state.neighbours
+        if state.context.is_repeater or state.is_sequencer or not neighbours.repeater_count:
+            return True
+        crowd_size = len(neighbours.table) + 4 * (neighbours.repeater_count - 1)
+        return state.context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2
 
     def _audit_rows(self, log: Log, now_us: int) -> None:
         state = self._state

@@ -4,8 +4,8 @@ from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK_US, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 
-HEARTBEAT_INTERVAL_US = 240 * SECOND_US
-MAX_HEARTBEAT_INTERVAL_US = 400 * SECOND_US
+HEARTBEAT_INTERVAL_US = 270 * SECOND_US
+MAX_HEARTBEAT_INTERVAL_US = 570 * SECOND_US
 TELEMETRY_DELAY_FACTOR = 4
 
 

@@ -118,7 +118,7 @@ class Requester:
             self._is_bulk_awaited = not is_next_block
             self._is_stream_awaited = request.has_more
         is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
-        if request.kind is not RequestKind.ENTRIES and self.failure_count:
+        if request.kind is not RequestKind.ENTRIES and self.failure_count >= 2:
             request = replace(request, is_open=True)
         body = encode_request(request)
         return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)

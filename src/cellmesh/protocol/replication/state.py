@@ -1,5 +1,7 @@
 """The components of one node's replicated state, and the queries that span several of them."""
 
+import math
+
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.cells.rows import Row
@@ -48,6 +50,12 @@ class NodeState:
 
     def get_rank(self, now_us: int) -> int:
         return 0 if self.is_sequencer else self.neighbours.get_route(now_us)[0]
+
+    def get_sequencer_margin_db(self) -> float:
+        """Return the margin with which the sequencer hears this node at full power."""
+        log, table = self.follower.log, self.neighbours.table
+        sequencer = None if log is None else table.get(log.newest_header.sequencer)
+        return -math.inf if sequencer is None else self.neighbours.get_two_way_margin_db(sequencer)
 
     def can_use_short_header(self, now_us: int) -> bool:
         """Short headers need receivers that have this session from the log."""

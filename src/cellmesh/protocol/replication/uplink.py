@@ -211,14 +211,19 @@ class Uplink:
 
     def _is_backup(self, header: OfferHeader, sender: Neighbour, now_us: int) -> bool:
         state, log = self._state, self._state.follower.log
+        if self._context.is_repeater and state.pace.is_polled and not sender.is_repeater:
+            return True
         if log is None or not (log.is_current and log.is_complete):
             return False  # It cannot tell what the log lacks, and would forward without end.
         rank = state.get_rank(now_us)
         if self._context.is_repeater and state.pace.is_polled:
-            return not sender.is_repeater or (header.next_hop is not None and rank < header.rank)
+            return header.next_hop is not None and rank < header.rank
         if self._context.is_repeater:
             return rank < header.rank + (0 if sender.is_repeater else REPEATER_RANK_SLACK)
-        is_needed = header.rank >= DESPERATE_RANK or not state.neighbours.repeater_count
+        is_needed = (
+            header.rank >= DESPERATE_RANK * (1 + state.pace.is_polled)
+            or not state.neighbours.repeater_count
+        )
         return (
             is_needed
             and rank < header.rank
