@@ -44,6 +44,8 @@ relaxed case is still counted and printed under its own key.
 4. **Every acknowledged message was expected to get its own gap notice.** When wipes destroy every
    copy, nobody can name its session. Any later notice for that sender now stands for it.
 5. **One unavoidable order violation was expected; there are more.** Two branches of one disk that
-   never hear each other have no order that frames or disks could reveal. Exempting all such cases
-   would be simple, but a working wall clock does order them, and a user then really sees an older
-   status replace a newer one. They are exempt only after a clock fault on that node.
+   never hear each other have no order that frames or disks could reveal. The first version exempted them
+   only after a clock fault on that node, since a working wall clock does order them. But a node
+   cannot know that its clock works, and letting the clock overrule epochs would make an ordinary
+   restore unsafe under a stepped clock. They are now exempt whatever the clock. The cost is real: an
+   older value can replace a newer one there.

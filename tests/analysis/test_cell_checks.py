@@ -94,12 +94,10 @@ def test_republished_value_must_not_displace_a_later_write(history, has_reader_r
     assert count_violations(history) == expected
 
 
-@pytest.mark.parametrize("means", [None, "clock", "epoch", "same boot"])
+@pytest.mark.parametrize("means", [None, "epoch", "same boot"])
 def test_displacement_is_unavoidable_only_without_any_means_of_ordering(history, means):
     history.restart(0, 5, epoch=7)
     older = history.write(0, 10, "older")
-    if means != "clock":
-        history.add_action(15, "clock_unset", 0)
     history.restart(0, 20, "wipe", epoch=8 if means == "epoch" else 1)
     newer = history.write(0, 30, "newer")
     history.show(1, 31, newer)
@@ -111,7 +109,7 @@ def test_displacement_is_unavoidable_only_without_any_means_of_ordering(history,
     summary = history.check().summary
     expected = {"acknowledged_write_lost": 1, "later_write_displaced": 1} if means else {}
     assert summary["safety_violation_counts"] == expected
-    assert summary["unordered_without_clock_count"] == (0 if means else 2)
+    assert summary["unordered_after_disk_loss_count"] == (0 if means else 2)
 
 
 @pytest.mark.parametrize(

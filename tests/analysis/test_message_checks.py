@@ -57,18 +57,18 @@ def test_order_spans_sessions(history, has_sender_restarted):
 
 
 @pytest.mark.parametrize(
-    ("case", "is_unavoidable"),
+    ("case", "expected_kind"),
     [
-        ("wipe", True),
-        ("older snapshot", True),
-        ("snapshot has it", False),
-        ("sender recovered it", False),
-        ("reader held it", False),
-        ("reader lost it too", True),
-        ("overtaken within its session", False),
+        ("wipe", "late_after_disk_loss"),
+        ("older snapshot", "late_after_disk_loss"),
+        ("snapshot has it", "message_reordered"),
+        ("sender recovered it", "message_reordered"),
+        ("reader held it", "unordered_after_disk_loss"),
+        ("reader lost it too", "late_after_disk_loss"),
+        ("overtaken within its session", "message_reordered"),
     ],
 )
-def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidable):
+def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind):
     first = history.send(0, 10)
     history.hold(2, 11, first)
     history.acknowledge(12, first)
@@ -83,23 +83,8 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidabl
         history.restart(1, 25, "wipe")
     history.deliver(1, 31, history.send(0, 30))
     history.deliver(1, 40, first)
-    result = history.check()
-    assert result.summary["late_after_disk_loss_count"] == is_unavoidable
-    assert [v.kind for v in result.violations] == ([] if is_unavoidable else ["message_reordered"])
-    assert result.exit_status == (not is_unavoidable)
-
-
-@pytest.mark.parametrize("has_clock", [True, False])
-def test_two_held_messages_of_unrelated_disks_order_by_the_clock(history, has_clock):
-    first = history.send(0, 10)
-    history.hold(1, 11, first)
-    if not has_clock:
-        history.add_action(15, "clock_unset", 0)
-    history.restart(0, 20, "wipe")
-    history.deliver(1, 31, history.send(0, 30), first)
-    result = history.check()
-    assert result.summary["unordered_without_clock_count"] == (not has_clock)
-    assert result.exit_status == has_clock
+    assert history.check().exit_status == (expected_kind == "message_reordered")
+    assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
 
 
 @pytest.mark.parametrize(

@@ -40,14 +40,14 @@ class ViolationKind(StrEnum):
     LATE_GONE = "late_gone"
     LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
     SHOWN_THROUGH_CARRIER = "shown_through_carrier"
-    UNORDERED_WITHOUT_CLOCK = "unordered_without_clock"
+    UNORDERED_AFTER_DISK_LOSS = "unordered_after_disk_loss"
 
 
-# No protocol can avoid these, so they break no promise. docs/metrics.md explains each.
+# These break no promise. docs/metrics.md explains why each is unavoidable.
 UNAVOIDABLE_KINDS = (
     ViolationKind.LATE_AFTER_DISK_LOSS,
     ViolationKind.SHOWN_THROUGH_CARRIER,
-    ViolationKind.UNORDERED_WITHOUT_CLOCK,
+    ViolationKind.UNORDERED_AFTER_DISK_LOSS,
 )
 SEPARATELY_COUNTED_KINDS = (ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE, *UNAVOIDABLE_KINDS)
 

@@ -5,7 +5,6 @@ from operator import attrgetter
 
 import numpy as np
 
-from cellmesh.analysis.checks.branches import classify_branch_conflict
 from cellmesh.analysis.history.reading import Event
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US
@@ -76,13 +75,13 @@ def _check_inbox_order(run: Run, log: ViolationLog) -> None:
         kind = ViolationKind.MESSAGE_DUPLICATED
         log.add(event.time_us, kind, event.node, message.sender, message.describe())
     for event, message, later_messages, overtaken_us in run.ledger.overtakings:
-        kind, note, later = ViolationKind.MESSAGE_REORDERED, "", later_messages[0]
-        if _is_unknown_to_sender(run, message, later_messages):
-            if message.is_held(event.node, overtaken_us):
-                kind, note = classify_branch_conflict(run, kind, message.sender, later.sent_us)
-            else:
-                kind = ViolationKind.LATE_AFTER_DISK_LOSS
-        detail = f"{message.describe()} is delivered after {later.describe()}{note}"
+        if not _is_unknown_to_sender(run, message, later_messages):
+            kind = ViolationKind.MESSAGE_REORDERED
+        elif message.is_held(event.node, overtaken_us):
+            kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS  # See branches.py.
+        else:
+            kind = ViolationKind.LATE_AFTER_DISK_LOSS
+        detail = f"{message.describe()} is delivered after {later_messages[0].describe()}"
         log.add(event.time_us, kind, event.node, message.sender, detail)
 
 

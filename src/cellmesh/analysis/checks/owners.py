@@ -168,13 +168,9 @@ class _DiskChecker:
                 case EventType.CELL_STORED if rank != NULL:
                     acknowledged_rank = disk.acknowledged.get(self._cells[rank], rank)
                     if self._write_ranks[rank] < self._write_ranks[acknowledged_rank]:
-                        kind, note = classify_displacement(
-                            self._run, _LOST, rank, acknowledged_rank
-                        )
+                        kind = classify_displacement(self._run, _LOST, rank, acknowledged_rank)
                         cause = f"is replaced by the older {self._versions.describe_rank(rank)}"
-                        self._report_loss(
-                            disk, event.time_us, kind, acknowledged_rank, cause + note
-                        )
+                        self._report_loss(disk, event.time_us, kind, acknowledged_rank, cause)
                 case EventType.CELL_ACKNOWLEDGED:
                     self._check_acknowledgement(event, rank, synced_ranks)
                     if rank in synced_ranks:

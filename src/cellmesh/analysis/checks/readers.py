@@ -57,6 +57,6 @@ class ShownCopyChecker:
             f"shows {versions.describe_rank(rank)} after {versions.describe_rank(previous_rank)}"
         )
         if kind is ViolationKind.LATER_WRITE_DISPLACED:
-            kind, note = classify_displacement(self._run, kind, rank, previous_rank)
-            detail += f"; it republishes {versions.describe_rank(versions.write_ranks[rank])}{note}"
+            kind = classify_displacement(self._run, kind, rank, previous_rank)
+            detail += f"; it republishes {versions.describe_rank(versions.write_ranks[rank])}"
         log.add(view.times_us[row], kind, view.reader, view.cells[row] // KIND_COUNT, detail)

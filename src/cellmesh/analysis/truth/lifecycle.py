@@ -1,4 +1,4 @@
-"""When each node was running, paused, shut down, or without its disk or clock."""
+"""When each node was running, paused, shut down, or without its disk."""
 
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
@@ -66,15 +66,6 @@ class Lifecycle:
                 self.disk_loss_times_us[node].append(time_us)
         self.running = running.build_set()
         self.active = active.build_set()
-        self._first_clock_fault_us = {
-            node: action.time_us
-            for action in reversed(history.actions)
-            if action.action in ("clock_step", "clock_unset")
-            for node in action.nodes
-        }
-
-    def has_had_clock_fault(self, node: int, time_us: int) -> bool:
-        return self._first_clock_fault_us.get(node, NEVER_US) <= time_us
 
     def has_lost_disk(self, node: int, start_us: int, end_us: int) -> bool:
         return any(start_us <= time_us <= end_us for time_us in self.disk_loss_times_us[node])
