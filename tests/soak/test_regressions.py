@@ -21,7 +21,9 @@ def create_incompressible_text(size_bytes):
 
 
 def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mesh):
-    mesh = start_mesh(duration_s=1200)
+    mesh = start_mesh()  # It ends before "ana" must be gone by the frames that it really sent.
+    mesh.write_cell("ana", StatusWrite("heard"))
+    mesh.advance(20)
     mesh.apply_action("partition", ["ana"])
     frames = mesh.capture_frames()
     lost_id = mesh.send_message("ana", "ben", create_incompressible_text(100))
