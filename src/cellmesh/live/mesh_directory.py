@@ -54,8 +54,7 @@ class StoredMesh:
 class TimeCheckpoint:
     """The mesh time before which the scenario has been played.
 
-    It is overwritten in place, within one sector, and not synced: after a power loss it may be
-    as old as the operating system's write-back delay.
+    It is overwritten in place, within one sector, so a power loss leaves an old or a new value.
     """
 
     def __init__(self, directory: DataDirectory) -> None:
@@ -74,6 +73,9 @@ class TimeCheckpoint:
     def write_time_us(self, time_us: int) -> None:
         with self._path.open("r+b", buffering=0) as file:
             file.write(self.encode_time(time_us))
+
+    def sync(self) -> None:
+        sync_path(self._path)
 
 
 @contextlib.contextmanager

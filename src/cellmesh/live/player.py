@@ -23,6 +23,11 @@ class ScenarioPlayer:
         self._workload = Workload(scenario, is_endless=True, start_us=self.start_us)
         self._router = router
         self._checkpoint = checkpoint
+        self._scripted_times_us = {
+            to_microseconds(row.time_s)
+            for rows in (scenario.messages, scenario.events)
+            for row in rows
+        }
         unstarted_nodes = set(scenario.initially_stopped_nodes)
         for event in scenario.events:
             if to_microseconds(event.time_s) >= self.start_us:
@@ -48,7 +53,9 @@ class ScenarioPlayer:
 
     def _play_instant(self) -> None:
         time_us = self._workload.next_time_us
-        self._checkpoint.write_time_us(time_us + 1)  # First, so that nothing is played twice.
+        self._checkpoint.write_time_us(time_us + 1)
+        if time_us in self._scripted_times_us:  # Only a periodic write may be played twice.
+            self._checkpoint.sync()
         while self._workload.next_time_us == time_us:
             for item in self._workload.pop_items():
                 if isinstance(item, ScheduledWrite):
