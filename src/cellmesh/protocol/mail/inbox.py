@@ -56,13 +56,31 @@ class Inbox:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
 
-    def note_announcement(self, notice: Notice, now_us: int) -> None:
-        """Take a MISSING or LOST notice from a log that reaches other nodes."""
-        if (missing := self.missing_entries.get(notice.id)) is not None:
+    def note_announcement(self, notice: Notice, is_conclusive: bool, now_us: int) -> None:
+        """Take a MISSING or LOST notice from the log.
+
+        It is conclusive if the log reaches other nodes and this node has all its earlier blocks.
+        """
+        missing = self.missing_entries.get(notice.id)
+        if missing is None:
+            return
+        missing.announced_us = now_us
+        if is_conclusive:
             is_lost = notice.kind is NoticeKind.LOST
             missing.note_announcement(is_lost, self._supply_timeout_us, now_us)
-            if missing.is_abandoned:
-                self.deliver_entries(notice.id.sender, now_us)
+            self.deliver_entries(notice.id.sender, now_us)
+
+    def is_fetching(self, sender: int) -> bool:
+        """Return whether entries of `sender` are missing that the mesh may still supply."""
+        return any(
+            self.missing_entries[message_id].announcement_count < 2
+            for message_id in self._missing_ids.get(sender, ())
+        )
+
+    def forget_announcements(self) -> None:
+        """Start all timeouts again, because this node may have missed the answers."""
+        for missing in self.missing_entries.values():
+            missing.forget_announcements()
 
     def _update_missing_entries(self, sender: int, streams: list[Stream], now_us: int) -> None:
         """Track every missing range at once, so that their timeouts run concurrently."""
@@ -85,6 +103,7 @@ class Inbox:
                     blocking_count = len(ranges)
         for index, missing in enumerate(ranges):
             missing.is_blocking = index < blocking_count
+            missing.is_announceable = index == 0 or ranges[0].announcement_count >= 2
             self.missing_entries[missing.id] = missing
         if ranges:
             self._missing_ids[sender] = [missing.id for missing in ranges]

@@ -1,8 +1,9 @@
 """A range of ring entries that a reader lacks: when to ask for it, and when to give it up.
 
 Neighbours are asked first. Then a MISSING notice in the log asks the whole mesh, and any holder
-supplies the entry. A LOST notice answers that its sender no longer has it, or that the sequencer
-has waited for it in vain. A range is abandoned only while it holds up a message to this reader.
+supplies the entry. A LOST notice answers that its sender no longer has it, or that its sender is
+gone and the sequencer has asked in vain. A range is abandoned only after a LOST notice, and only
+while it holds up a message to this reader. See journal/missing-messages.md.
 """
 
 from dataclasses import dataclass
@@ -17,10 +18,8 @@ URGENT_INTERVAL_US = 12 * SECOND_US
 REPEAT_INTERVAL_US = 45 * SECOND_US
 IDLE_INTERVAL_US = 600 * SECOND_US
 IDLE_AGE_US = 2 * 3600 * SECOND_US
-# Without a LOST notice the sender may hold the entry, so the wait must outlast heavy loss.
-PRESUMED_LOST_ANNOUNCEMENT_COUNT = 8
-PRESUMED_LOST_AGE_US = 300 * SECOND_US
-ABANDON_ANNOUNCEMENT_COUNT = 4
+PRESUMED_LOST_ANNOUNCEMENT_COUNT = 5
+ABANDON_ANNOUNCEMENT_COUNT = 3
 MAX_UNANSWERED_REQUEST_COUNT = 4
 
 
@@ -29,13 +28,14 @@ class MissingEntry:
     id: MessageId  # The first entry of the range.
     since_us: int
     is_first_in_stream: bool = True  # A reply to a request covers the stream's later ranges too.
+    is_announceable: bool = True  # False until the sender's first range goes unanswered.
     request_count: int = 0
     requested_us: int = DISTANT_PAST_US
     announced_us: int = DISTANT_PAST_US
     announcement_count: int = 0
     is_lost: bool = False
     is_blocking: bool = False
-    # Announcements while the range blocks a message. Earlier ones may predate a heal.
+    # Announcements while the range is lost and blocks a message. Earlier ones may predate a heal.
     blocking_announcement_count: int = 0
     first_blocking_announcement_us: int = NEVER_US
     is_abandoned: bool = False
@@ -47,34 +47,37 @@ class MissingEntry:
         )
         return self.is_first_in_stream and not is_left_to_log
 
-    def is_presumed_lost(self, now_us: int) -> bool:
-        return self.is_lost or (
-            self.announcement_count >= PRESUMED_LOST_ANNOUNCEMENT_COUNT
-            and now_us - self.since_us >= PRESUMED_LOST_AGE_US
-        )
+    @property
+    def is_unanswered(self) -> bool:
+        return self.announcement_count >= PRESUMED_LOST_ANNOUNCEMENT_COUNT
 
     def is_announcement_due(self, now_us: int, is_sequencer: bool) -> bool:
         """The sequencer's interval is the shortest, which saves the others an uplink."""
-        if self.is_blocking or self.announcement_count < URGENT_ANNOUNCEMENT_COUNT:
+        if (
+            self.is_blocking and self.is_lost
+        ) or self.announcement_count < URGENT_ANNOUNCEMENT_COUNT:
             interval_us = URGENT_INTERVAL_US
         elif self.is_lost or now_us - self.since_us > IDLE_AGE_US:
             interval_us = IDLE_INTERVAL_US
         else:
             interval_us = REPEAT_INTERVAL_US
-        if not (is_sequencer or self.is_blocking):
+        if not is_sequencer and not (self.is_blocking and interval_us == URGENT_INTERVAL_US):
             interval_us += 2 * URGENT_INTERVAL_US
         return now_us > max(self.since_us + ANNOUNCEMENT_GRACE_US, self.announced_us + interval_us)
 
     def note_announcement(self, is_lost: bool, supply_timeout_us: int, now_us: int) -> None:
         """`supply_timeout_us` is how long a holder may take to answer."""
-        self.announced_us = now_us
         self.announcement_count += 1
         self.is_lost |= is_lost
-        if self.is_blocking:
+        if self.is_blocking and self.is_lost:
             self.blocking_announcement_count += 1
             self.first_blocking_announcement_us = min(self.first_blocking_announcement_us, now_us)
             self.is_abandoned = (
-                self.is_presumed_lost(now_us)
-                and self.blocking_announcement_count >= ABANDON_ANNOUNCEMENT_COUNT
+                self.blocking_announcement_count >= ABANDON_ANNOUNCEMENT_COUNT
                 and now_us - self.first_blocking_announcement_us >= supply_timeout_us
             )
+
+    def forget_announcements(self) -> None:
+        self.announcement_count = self.blocking_announcement_count = 0
+        self.first_blocking_announcement_us = NEVER_US
+        self.is_lost = self.is_abandoned = False

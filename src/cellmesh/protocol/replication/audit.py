@@ -82,9 +82,14 @@ class Audit:
                     self._intake.volunteer_item(correction, now_us)
 
     def _audit_entries(self, now_us: int) -> None:
-        """Offer the last entry of each stream that the heads miss; readers ask for the rest."""
-        state = self._state
+        """Offer the last entry of each stream that the heads miss; readers ask for the rest.
+
+        The preface goes with it, because without one no reader can order or deliver the stream.
+        """
+        state, log = self._state, self._state.follower.log
         for sender in sorted(state.unaudited_senders):
+            if log is None or log.heads[sender] is UNKNOWN:
+                continue
             is_settled = True
             for stream in state.rings.list_streams(sender):
                 numbers = [n for n, entry in stream.entries.items() if entry.body is not None]
@@ -93,8 +98,11 @@ class Audit:
                 entry = stream.entries[max(numbers)]
                 is_logged = state.is_entry_logged(entry.id)
                 is_settled &= bool(is_logged)
-                if is_logged is False:
-                    self._intake.volunteer_item(entry.as_original(), now_us)
+                if is_logged or (is_logged is None and state.inbox.is_fetching(sender)):
+                    continue
+                if stream.preface and (preface := stream.get_entry(1)) is not None:
+                    self._intake.volunteer_item(preface, now_us)
+                self._intake.volunteer_item(entry.as_original(), now_us)
             if is_settled:
                 state.unaudited_senders.remove(sender)
 
@@ -105,7 +113,8 @@ class Audit:
         overdue_entries = [
             missing
             for missing in state.inbox.missing_entries.values()
-            if (missing.request_count >= request_count or not missing.should_request)
+            if missing.is_announceable
+            and (missing.request_count >= request_count or not missing.should_request)
             and missing.is_announcement_due(now_us, state.is_sequencer)
         ]
         overdue_entries.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))

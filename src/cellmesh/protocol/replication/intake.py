@@ -5,8 +5,10 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.rows import Row
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.replication.log import DatedRow
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.frames import (
     Block,
     Correction,
@@ -93,12 +95,9 @@ class Intake:
             if item.id.sender == self._context.address or not state.rings.sync_entry(item.id):
                 return
             item = Notice(NoticeKind.HELD, item.id)
-        elif isinstance(item, Notice) and item.kind is NoticeKind.MISSING:
-            if self._supply_entries(item, 0, now_us):
-                return
-            missing = state.inbox.missing_entries.get(item.id)
-            if missing is not None and missing.is_presumed_lost(now_us):
-                state.custody.add_item(Notice(NoticeKind.LOST, item.id), now_us, now_us)
+        is_request = isinstance(item, Notice) and item.kind is NoticeKind.MISSING
+        if isinstance(item, Notice) and is_request and self._supply_entries(item, 0, now_us):
+            return
         state.custody.add_item(item, now_us, now_us)
 
     def merge_block(self, block: Block, created_us: int, now_us: int) -> None:
@@ -114,6 +113,8 @@ class Intake:
     def answer_block(self, block: Block, now_us: int) -> None:
         """Do what a new block of the followed log asks of this node."""
         state, header = self._state, block.header
+        if state.follower.log is not None and not state.follower.log.is_complete:
+            state.inbox.forget_announcements()
         for item in block.batch.items:
             state.custody.note_logged(item, now_us)
             if isinstance(item, Notice):
@@ -197,7 +198,19 @@ class Intake:
             is_own = notice.id.sender == self._context.address
             delay_us = SECOND_US if is_own else state.neighbours.draw_volunteer_delay_us()
             is_held = self._supply_entries(notice, now_us + delay_us, now_us)
-            if is_own and not is_held and notice.kind is NoticeKind.MISSING:
+            if (
+                notice.kind is NoticeKind.MISSING
+                and not is_held
+                and (is_own or self._is_presumed_lost(notice.id, now_us))
+            ):
                 state.custody.add_item(Notice(NoticeKind.LOST, notice.id), now_us, now_us)
-            if has_audience:
-                state.inbox.note_announcement(notice, now_us)
+            log = state.follower.log
+            is_informed = log is not None and log.is_current and log.is_complete
+            state.inbox.note_announcement(notice, has_audience and is_informed, now_us)
+
+    def _is_presumed_lost(self, message_id: MessageId, now_us: int) -> bool:
+        """The sequencer answers in place of a sender that is gone."""
+        state = self._state
+        missing = state.inbox.missing_entries.get(message_id)
+        is_gone = state.replica.get_state(message_id.sender, now_us) is OwnerState.GONE
+        return state.is_sequencer and is_gone and (missing is None or missing.is_unanswered)
