@@ -103,7 +103,9 @@ class Inbox:
                     blocking_count = len(ranges)
         for index, missing in enumerate(ranges):
             missing.is_blocking = index < blocking_count
-            missing.is_announceable = index == 0 or ranges[0].announcement_count >= 2
+            missing.is_announceable = (
+                index == 0 or ranges[0].announcement_count >= 2 or missing.is_lost
+            )
             self.missing_entries[missing.id] = missing
         if ranges:
             self._missing_ids[sender] = [missing.id for missing in ranges]

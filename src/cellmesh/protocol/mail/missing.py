@@ -20,6 +20,7 @@ IDLE_INTERVAL_US = 600 * SECOND_US
 IDLE_AGE_US = 2 * 3600 * SECOND_US
 PRESUMED_LOST_ANNOUNCEMENT_COUNT = 5
 ABANDON_ANNOUNCEMENT_COUNT = 3
+ESCALATION_REQUEST_COUNT = 2
 MAX_UNANSWERED_REQUEST_COUNT = 4
 
 
@@ -53,6 +54,13 @@ class MissingEntry:
 
     def is_announcement_due(self, now_us: int, is_sequencer: bool) -> bool:
         """The sequencer's interval is the shortest, which saves the others an uplink."""
+        is_left_to_neighbours = (
+            self.is_first_in_stream
+            and self.request_count < ESCALATION_REQUEST_COUNT
+            and not (self.is_lost or is_sequencer)
+        )
+        if is_left_to_neighbours or not self.is_announceable:
+            return False
         if (
             self.is_blocking and self.is_lost
         ) or self.announcement_count < URGENT_ANNOUNCEMENT_COUNT:

@@ -18,7 +18,6 @@ RADIO_ROW_GRACE_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
 VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio audits.
-ESCALATION_REQUEST_COUNT = 2
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
 MAX_QUERY_COUNT = 4  # In one audit.
 
@@ -109,13 +108,10 @@ class Audit:
     def _announce_missing_entries(self, now_us: int) -> None:
         """Ask the whole mesh for entries that neighbours did not supply."""
         state = self._state
-        request_count = 0 if state.is_sequencer else ESCALATION_REQUEST_COUNT
         overdue_entries = [
             missing
             for missing in state.inbox.missing_entries.values()
-            if missing.is_announceable
-            and (missing.request_count >= request_count or not missing.should_request)
-            and missing.is_announcement_due(now_us, state.is_sequencer)
+            if missing.is_announcement_due(now_us, state.is_sequencer)
         ]
         overdue_entries.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue_entries[:MAX_ANNOUNCEMENT_COUNT]:
