@@ -1,6 +1,7 @@
 """Runs a whole scenario in virtual time, and checks its history."""
 
 import contextlib
+import gc
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -28,6 +29,9 @@ if TYPE_CHECKING:
     from cellmesh.analysis.checker import CheckResult
 
 PROGRESS_INTERVAL_US = 10_000_000
+# Nodes hold millions of objects and make cyclic garbage only when they stop. At the default
+# thresholds, collections take a fifth of an in-process run (journal/simulator-speed.md).
+GARBAGE_COLLECTION_THRESHOLDS = (100_000, 10, 5)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,9 +68,10 @@ def run_scenario(
     scheduler = None
     try:
         with (
+            _reduce_garbage_collection(),
             _open_object_pool(settings, provisionings, output_directory)
             if process_mode is None
-            else _open_process_pool(setup, settings, provisionings, output_directory, process_mode)
+            else _open_process_pool(setup, settings, provisionings, output_directory, process_mode),
         ) as pool:
             scheduler = Scheduler(setup.scenario, pool, recorder)
             play_to_end(setup, scheduler, report_progress)
@@ -79,7 +84,8 @@ def run_scenario(
         )
         raise
     end_us = scheduler.now_us
-    del scheduler, pool  # The checker reuses the nodes' memory.
+    del scheduler, pool
+    gc.collect()  # The checker reuses the nodes' memory.
     write_history(setup, output_directory, recorder, end_us, node_process_count, True, job_count)
     from cellmesh.analysis.checker import (
         check_run,
@@ -130,6 +136,16 @@ def write_history(
         is_complete=is_complete,
         job_count=job_count,
     )
+
+
+@contextlib.contextmanager
+def _reduce_garbage_collection() -> Iterator[None]:
+    previous_thresholds = gc.get_threshold()
+    gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*previous_thresholds)
 
 
 def _open_object_pool(
