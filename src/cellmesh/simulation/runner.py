@@ -66,13 +66,13 @@ def run_scenario(
     recorder = ChannelRecorder(create_part_sink(output_directory, None))
     node_process_count = 0 if process_mode is None else len(provisionings)
     scheduler = None
+    pool_context = (
+        _open_object_pool(settings, provisionings, output_directory)
+        if process_mode is None
+        else _open_process_pool(setup, settings, provisionings, output_directory, process_mode)
+    )
     try:
-        with (
-            _reduce_garbage_collection(),
-            _open_object_pool(settings, provisionings, output_directory)
-            if process_mode is None
-            else _open_process_pool(setup, settings, provisionings, output_directory, process_mode),
-        ) as pool:
+        with _reduce_garbage_collection(), pool_context as pool:
             scheduler = Scheduler(setup.scenario, pool, recorder)
             play_to_end(setup, scheduler, report_progress)
     except (SimulationError, KeyboardInterrupt) as error:
@@ -84,7 +84,7 @@ def run_scenario(
         )
         raise
     end_us = scheduler.now_us
-    del scheduler, pool
+    del scheduler, pool, pool_context
     gc.collect()  # The checker reuses the nodes' memory.
     write_history(setup, output_directory, recorder, end_us, node_process_count, True, job_count)
     from cellmesh.analysis.checker import (
