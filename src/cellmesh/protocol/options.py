@@ -24,8 +24,9 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     slot_count: int = 0
     uplink_slot_count: int = 0
     pass_count: int = 2
-    message_pass_count: int = 0
-    relay_rotation: bool = False
+    relay_rotation: bool = True
+    max_poll_size: int = 82
+    heartbeat_s: int = 270
     block_slack: float = 1.0
     backlog_weight: float = 0.5
     downlink_reserve_ms: int = 250

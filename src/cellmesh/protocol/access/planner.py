@@ -19,6 +19,7 @@ OPEN_SCHEDULE = Schedule(slot_count=36, message_slot=9, wide_slot_count=2)
 PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio around.
 FORWARD_WAIT_SENSE_COUNT = 6
 REPLAN_ROUND_COUNT = 12
+RELAY_SET_COUNT = 3
 STARTUP_US = 900 * SECOND_US
 MIN_RELAY_MARGIN_DB = 11
 MIN_BLOCK_FRAME_SIZE_BYTES = 80
@@ -60,15 +61,15 @@ class Planner:
         return not self._is_deep
 
     def choose_relays(self, now_us: int) -> tuple[tuple[int, ...], ...]:
-        """Return the relays of the block, then those of its messages. The first two alternate."""
+        """Return the relays of two passes. The second alternates, so that no gap is permanent."""
         if (
             self._round_count % REPLAN_ROUND_COUNT == 0
             or self._round_count < 3 * REPLAN_ROUND_COUNT
         ) or any(self._is_suspect(address) for relays in self._relay_sets for address in relays):
             self._relay_sets = self._plan_relay_sets(now_us)
         sets = self._relay_sets
-        if self._options.relay_rotation and self._round_count % 2 and len(sets) > 1:
-            sets = [sets[1], sets[0], *sets[2:]]
+        if len(sets) > 2:
+            sets = [sets[0], sets[1 + self._round_count % 2 * self._options.relay_rotation]]
         return tuple(sets)
 
     def plan_round(
@@ -91,7 +92,7 @@ class Planner:
             slot_count = options.startup_slot_count
         message_slot = 1 + (options.uplink_slot_count or (13 if collector_count < 15 else 9))
         self._recent_sizes_bytes.append(max(block_size_bytes, MIN_REPAIR_SIZE_BYTES))
-        repair_us = radio.airtime_us[max(self._recent_sizes_bytes) - LIST_SIZE_BYTES] + GUARD_US
+        repair_us = radio.airtime_us[max(self._recent_sizes_bytes) - LIST_SIZE_BYTES] + slot_us // 2
         repair_slot_count = min(-(-repair_us // slot_us), message_slot - 2, 7)
         repair_period = options.repair_period or (3 if collector_count < 15 else 4)
         self._repair_countdown = (self._repair_countdown - 1) % repair_period
@@ -211,7 +212,7 @@ class Planner:
             and (position_m := self._get_position_m(member.address)) is not None
         ]
         own_position_m = self._get_position_m(state.context.address)
-        pass_count = self._options.pass_count + self._options.message_pass_count
+        pass_count = RELAY_SET_COUNT
         if own_position_m is None or len(candidates_m) < pass_count or not readers_m:
             addresses = [each.address for each in candidates] or list(self.polling.collectors)
             chosen = state.context.rng.sample(addresses, min(pass_count, len(addresses)))

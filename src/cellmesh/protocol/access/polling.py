@@ -72,14 +72,16 @@ class Polling:
             weight = 1.0
             if is_silent:
                 heard_us = state.replica.heard_us[collector.address]
-                weight = 0.3 if now_us - heard_us < 300 * SECOND_US else 0.05
+                weight = 0.1 if now_us - heard_us < 300 * SECOND_US else 0.02
             waiting_us = due_us - collector.polled_us
             return weight * collector.estimate_size_bytes(due_us) * waiting_us
 
         polls: list[Poll] = []
         for collector in sorted(self.collectors.values(), key=get_priority, reverse=True):
             size_bytes = options.poll_slack * collector.estimate_size_bytes(due_us)
-            index = bisect.bisect_left(POLL_SIZES_BYTES, POLL_OVERHEAD_BYTES + size_bytes)
+            index = bisect.bisect_left(
+                POLL_SIZES_BYTES, min(POLL_OVERHEAD_BYTES + size_bytes, options.max_poll_size)
+            )
             index = min(index, len(POLL_SIZES_BYTES) - 1)
             while index >= 0 and airtime_us[POLL_SIZES_BYTES[index]] + GUARD_US > duration_us:
                 index -= 1

@@ -16,6 +16,7 @@ from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import MESSAGE_SLOT_COUNT, Schedule
 
 MAX_POWER_REDUCTION_DB = 40
+LONG_REQUEST_SIZE_BYTES = 22  # A request with a long header overruns its slot.
 MIN_REQUEST_PROBABILITY = 0.3
 
 
@@ -51,7 +52,8 @@ class RepairSlots:
         if not is_repair_round:
             return 1
         end_us = start_us + (1 + schedule.repair_slot_count) * slot_us
-        self._agenda.add_action(start_us + slot_us, partial(self._send_reply, end_us, False))
+        reply_us = start_us + self._context.radio.airtime_us[LONG_REQUEST_SIZE_BYTES] + 2 * GUARD_US
+        self._agenda.add_action(reply_us, partial(self._send_reply, end_us, False))
         return 1 + schedule.repair_slot_count
 
     def plan_overlapped_reply(self, now_us: int) -> None:

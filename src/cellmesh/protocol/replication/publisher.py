@@ -99,7 +99,7 @@ class Publisher:
     def _get_heartbeat_us(self, base: Row) -> int:
         """Heartbeats are frequent at first, for the readers that booted just after this node."""
         interval_us = min(
-            max(HEARTBEAT_INTERVAL_US, 2 * self.report_delay_us),
+            max(self._context.options.heartbeat_s * SECOND_US, 2 * self.report_delay_us),
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )

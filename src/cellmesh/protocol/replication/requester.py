@@ -28,6 +28,7 @@ MAX_ENTRY_RETRY_US = 120 * SECOND_US
 # A neighbour that has just asked for a block probably lacks the same ones.
 NEEDY_PENALTY_DB = 20
 NEEDY_TIMEOUT_US = 20 * SECOND_US
+SCHEDULED_USEFUL_MARGIN_DB = 40
 GUESSED_MARGIN_DB = 25
 USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
 OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
@@ -132,6 +133,8 @@ class Requester:
             margin_db = neighbours.estimate_margin_db(neighbour, now_us)
             margin_db -= NEEDY_PENALTY_DB * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
             if is_scheduled:
+                surplus_db = max(0, neighbour.margin_db - SCHEDULED_USEFUL_MARGIN_DB)
+                margin_db -= 0.8 * surplus_db + 5 * neighbour.failure_count
                 return (
                     margin_db
                     - self._context.options.repeater_server_penalty_db * neighbour.is_repeater
