@@ -7,11 +7,12 @@ from cellmesh.protocol.access.planner import OPEN_SCHEDULE, PASS_GAP_US, Planner
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.custody import is_urgent
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
+from cellmesh.protocol.replication.server import has_short_header, list_new_entries
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockRole, Entry, Offer
 
-# Frame header, tag, block prefix and a schedule of typical length.
-BLOCK_FRAME_OVERHEAD_BYTES = 35
-MIN_BLOCK_SIZE_BYTES = 14
+SCHEDULE_SIZE_BYTES = 9  # With the rest of the block frame's prefix.
+LIST_SIZE_BYTES = 13  # Relays and polls of typical number. The second pass omits them.
+EMPTY_BLOCK_SIZE_BYTES = 14
 ENTRY_OVERHEAD_BYTES = 9
 ENTRIES_FRAME_OVERHEAD_BYTES = 15
 MAX_MESSAGE_PASS_SIZE_BYTES = 110
@@ -23,7 +24,7 @@ class Conductor:
         self._state = replicator.state
         self._context = replicator.state.context
         self._planner: Planner | None = None
-        self._reserved_size_bytes = 0
+        self._reserved_bytes = 0
 
     def note_offer(self, offer: Offer, sender: int, size_bytes: int) -> None:
         if self._planner is not None and self._state.is_sequencer:
@@ -49,42 +50,19 @@ class Conductor:
         """`anchor_us` is the start of the next round, if rounds are already running."""
         replicator, planner, options = self._replicator, self._planner, self._context.options
         assert planner is not None
-        airtime_us = self._context.radio.airtime_us
         if anchor_us is None:
-            anchor_us = now_us + 2 * (airtime_us[MAX_FRAME_SIZE_BYTES // 2] + PASS_GAP_US)
-        relays = planner.choose_relays(now_us)
-        block_pass_count = min(options.pass_count, len(relays))
-        message_size_bytes = self._measure_messages()
-        message_pass_us = 0
-        if 0 < message_size_bytes <= MAX_MESSAGE_PASS_SIZE_BYTES:
-            message_pass_us = airtime_us[ENTRIES_FRAME_OVERHEAD_BYTES + message_size_bytes]
-            message_pass_us = (len(relays) - block_pass_count) * (message_pass_us + PASS_GAP_US)
-        # Readers ask for repair at the anchor, so the passes must end before it.
-        plans = [(block_pass_count, message_pass_us), (block_pass_count, 0), (0, 0)]
-        for block_pass_count, reserved_us in plans:
-            pass_us = (anchor_us - now_us - reserved_us) // (1 + block_pass_count) - PASS_GAP_US
-            size_bytes = bisect.bisect_right(airtime_us, pass_us) - 1 - BLOCK_FRAME_OVERHEAD_BYTES
-            least_size_bytes = message_size_bytes if reserved_us else self._reserved_size_bytes
-            if size_bytes >= MIN_BLOCK_SIZE_BYTES + least_size_bytes:
-                break
-        size_bytes = max(size_bytes, MIN_BLOCK_SIZE_BYTES)
-        if not replicator.sequencer.is_active and self._state.follower.log is None:
+            anchor_us = now_us + 3 * self._context.radio.airtime_us[MAX_FRAME_SIZE_BYTES // 2]
             planner.limit_report_delay()
+        relays = planner.relay_choice.choose_relays(now_us)
+        size_bytes, pass_count = self._fit_block(anchor_us - now_us, len(relays))
         log = replicator.extend_log(now_us, size_bytes)
         block = log.get_block(log.newest_number)
-        has_messages = any(isinstance(i, Entry) and not i.is_backfill for i in block.batch.items)
-        if not (has_messages and reserved_us):
-            relays = relays[:block_pass_count]
-        frame_size_bytes = min(len(block.data) + BLOCK_FRAME_OVERHEAD_BYTES, MAX_FRAME_SIZE_BYTES)
-        # Leave room in the next round for a record that did not fit this one.
-        self._reserved_size_bytes = min(
-            replicator.sequencer.oversized_bytes, MAX_BLOCK_SIZE_BYTES - MIN_BLOCK_SIZE_BYTES
-        )
-        reserved_size_bytes = (
-            BLOCK_FRAME_OVERHEAD_BYTES + MIN_BLOCK_SIZE_BYTES + self._reserved_size_bytes
-        )
-        schedule = planner.plan_round(relays, frame_size_bytes, reserved_size_bytes, now_us)
-        planner.note_block(block, frame_size_bytes, schedule)
+        if pass_count > options.pass_count and not list_new_entries(block):
+            pass_count = options.pass_count
+        # The next round leaves room for a record that did not fit this one.
+        oversized_bytes = replicator.sequencer.oversized_bytes
+        self._reserved_bytes = min(oversized_bytes + EMPTY_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES)
+        schedule = planner.plan_round(block, relays[:pass_count], self._reserved_bytes, now_us)
         while True:
             self._state.pace.set_schedule(schedule, anchor_us)
             transmission = replicator.server.build_block_frame(
@@ -97,6 +75,44 @@ class Conductor:
             else:
                 assert schedule.relays, "a block of MAX_BLOCK_SIZE_BYTES fits without lists"
                 schedule = replace(schedule, relays=schedule.relays[:-1])
+
+    def _fit_block(self, duration_us: int, relay_set_count: int) -> tuple[int, int]:
+        """Return the block's size and the number of relay passes that end within `duration_us`.
+
+        Readers ask for repair as soon as the next round starts, so no pass may be later. Passes
+        beyond `pass_count` carry the block's messages alone.
+        """
+        airtime_us, log = self._context.radio.airtime_us, self._state.follower.log
+        pass_count = min(self._context.options.pass_count, relay_set_count)
+        is_short = (
+            log is not None and self._state.is_sequencer and has_short_header(log.newest_number + 1)
+        )
+        is_short &= self._state.publisher.base_row is not None
+        overhead_bytes = self._state.envelope.get_overhead_bytes(is_short) + SCHEDULE_SIZE_BYTES
+
+        def get_size_bytes(pass_count: int, reserved_us: int) -> int:
+            pass_us = (duration_us - reserved_us) // (1 + pass_count) - PASS_GAP_US
+            frame_size_bytes = bisect.bisect_right(airtime_us, pass_us) - 1
+            size_bytes = (
+                frame_size_bytes
+                - overhead_bytes
+                - LIST_SIZE_BYTES * min(2, 1 + pass_count) // (1 + pass_count)
+            )
+            return min(size_bytes, MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES)
+
+        message_size_bytes = self._measure_messages()
+        if relay_set_count > pass_count and 0 < message_size_bytes <= MAX_MESSAGE_PASS_SIZE_BYTES:
+            reserved_us = (
+                airtime_us[ENTRIES_FRAME_OVERHEAD_BYTES + message_size_bytes] + PASS_GAP_US
+            )
+            size_bytes = get_size_bytes(pass_count, reserved_us)
+            if size_bytes >= max(EMPTY_BLOCK_SIZE_BYTES + message_size_bytes, self._reserved_bytes):
+                return size_bytes, pass_count + 1
+        while pass_count and get_size_bytes(pass_count, 0) < self._reserved_bytes:
+            if self._reserved_bytes > MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES:
+                return self._reserved_bytes, 0
+            pass_count -= 1
+        return max(get_size_bytes(pass_count, 0), EMPTY_BLOCK_SIZE_BYTES), pass_count
 
     def _measure_messages(self) -> int:
         sizes_bytes = [

@@ -1,13 +1,15 @@
-"""The sequencer's plan for the next round: its layout, relays, polls and the report delay."""
+"""The sequencer's plan for the next round: whether to poll, and how to divide the time."""
 
 from collections import deque
 
+from cellmesh.protocol.access.layout import choose_layout
 from cellmesh.protocol.access.polling import Polling
-from cellmesh.protocol.access.relay_planning import plan_relays
-from cellmesh.protocol.cells.rows import POSITION
+from cellmesh.protocol.access.rate_control import RateControl
+from cellmesh.protocol.access.relay_choice import RelayChoice
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.pace import GUARD_US
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.replication.server import REPLY_OVERHEAD_BYTES
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, MESSAGE_SLOT_COUNT, Block, Schedule
 
 MIN_ROUNDS_OWNER_COUNT = 44  # A smaller mesh is quicker with carrier sense alone.
@@ -17,33 +19,32 @@ MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
 OPEN_SCHEDULE = Schedule(slot_count=36, message_slot=9, wide_slot_count=2)
 PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio around.
-FORWARD_WAIT_SENSE_COUNT = 6
-REPLAN_ROUND_COUNT = 12
-RELAY_SET_COUNT = 3
-STARTUP_US = 900 * SECOND_US
-MIN_RELAY_MARGIN_DB = 11
-MIN_BLOCK_FRAME_SIZE_BYTES = 80
-MIN_REPAIR_SIZE_BYTES = 92
-LIST_SIZE_BYTES = 12  # A reply carries no relays and polls.
+PASS_OVERHEAD_BYTES = 26  # The mean of a pass's frame header, tag, prefix and schedule.
+STARTUP_ALLOWANCE_US = 200 * SECOND_US
+STARTUP_UNLOGGED_SHARE = 0.06
+MIN_BLOCK_SIZE_BYTES = 50
+MIN_REPAIR_SIZE_BYTES = 80
+MAX_REPAIR_SLOT_COUNT = 9
+MIN_POLL_SLOT_COUNT = 4
 DEMAND_SMOOTHING = 0.2
+WIDE_RATE_SMOOTHING = 0.15
 
 
 class Planner:
     def __init__(self, replicator: Replicator, now_us: int) -> None:
-        self._state = replicator.state
-        self._options = replicator.state.context.options
+        state = self._state = replicator.state
+        self._options = state.context.options
         self._sequencer = replicator.sequencer
-        self.polling = Polling(self._state, now_us)
+        self.polling = Polling(state, now_us)
+        self.relay_choice = RelayChoice(state, self.polling)
+        owner_count = len(state.context.network.roster)
+        self.rate_control = RateControl(replicator.sequencer, owner_count, self._options)
         self._round_count = 0
-        schedule = self._state.pace.schedule
-        self._is_deep = schedule is not None and not schedule.is_polled
-        self._relay_sets: list[tuple[int, ...]] = []
-        self._demand_bytes = 120.0
-        self._recent_sizes_bytes = deque([MIN_BLOCK_FRAME_SIZE_BYTES], maxlen=8)
-        self._row_rate = 0.0
-        self._is_starting = False
-        self._repair_countdown = 0
+        self._is_deep = state.pace.schedule is not None and not state.pace.is_polled
+        self._demand_bytes = 100.0
         self._wide_rate = 0.0
+        self._recent_sizes_bytes = deque([0], maxlen=8)
+        self._repair_countdown = 0
 
     def choose_mode(self) -> bool | None:
         """Return whether rounds are to be polled, or None for no rounds at all."""
@@ -60,162 +61,78 @@ class Planner:
             self._is_deep = self.polling.get_audible_share() < least_share
         return not self._is_deep
 
-    def choose_relays(self, now_us: int) -> tuple[tuple[int, ...], ...]:
-        """Return the relays of two passes. The second alternates, so that no gap is permanent."""
-        if (
-            self._round_count % REPLAN_ROUND_COUNT == 0
-            or self._round_count < 3 * REPLAN_ROUND_COUNT
-        ) or any(self._is_suspect(address) for relays in self._relay_sets for address in relays):
-            self._relay_sets = self._plan_relay_sets(now_us)
-        sets = self._relay_sets
-        if len(sets) > 2:
-            sets = [sets[0], sets[1 + self._round_count % 2 * self._options.relay_rotation]]
-        return tuple(sets)
+    def limit_report_delay(self) -> None:
+        """Rounds carry several times what carrier sense does."""
+        self.rate_control.limit_delay()
 
     def plan_round(
-        self,
-        relays: tuple[tuple[int, ...], ...],
-        block_size_bytes: int,
-        reserved_size_bytes: int,
-        now_us: int,
+        self, block: Block, relays: tuple[tuple[int, ...], ...], reserved_bytes: int, now_us: int
     ) -> Schedule:
-        """`block_size_bytes` is the size of the frame that readers may need repaired."""
+        """Plan the round after `block`. Its block must have room for `reserved_bytes`."""
         state, options = self._state, self._options
-        radio, slot_us = state.context.radio, state.pace.slot_us
+        airtime_us, slot_us = state.context.radio.airtime_us, state.pace.slot_us
         self._round_count += 1
         collector_count = len(self.polling.collectors)
-        slot_count = options.slot_count or min(32 + collector_count // 12, 36)
-        expected_count = self._count_expected_sessions(now_us)
-        is_starting = expected_count > len(state.context.network.roster) // 16
-        self._is_starting = is_starting
-        if is_starting:
-            slot_count = options.startup_slot_count
-        message_slot = 1 + (options.uplink_slot_count or (13 if collector_count < 15 else 9))
-        self._recent_sizes_bytes.append(max(block_size_bytes, MIN_REPAIR_SIZE_BYTES))
-        repair_us = radio.airtime_us[max(self._recent_sizes_bytes) - LIST_SIZE_BYTES] + slot_us // 2
-        repair_slot_count = min(-(-repair_us // slot_us), message_slot - 2, 7)
-        repair_period = options.repair_period or (3 if collector_count < 15 else 4)
-        self._repair_countdown = (self._repair_countdown - 1) % repair_period
-        wide_slot_count = 1 + int(self._wide_rate / options.wide_per_slot)
-        wide_slot_count = min(wide_slot_count + 3 * is_starting, (message_slot - 2) // 2)
-        frame_size_bytes = min(
-            max(int(self._demand_bytes * options.block_slack), reserved_size_bytes),
-            MAX_FRAME_SIZE_BYTES,
+        is_starting = self._is_starting(now_us)
+        layout = choose_layout(collector_count, is_starting, options)
+        round_us = layout.slot_count * slot_us
+        self._note_demand(block)
+        if not (is_starting or block.header.is_blank):
+            backlog_bytes = self.polling.mean_backlog_bytes
+            self.rate_control.adapt_delay(block.batch, layout, backlog_bytes, round_us)
+        wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / options.wide_per_slot)
+        self._repair_countdown = (self._repair_countdown - 1) % options.repair_period
+        repair_slot_count = self._count_repair_slots()
+
+        poll_slot = 1 + layout.report_slot_count + MESSAGE_SLOT_COUNT
+        poll_slot += 0 if self._repair_countdown else repair_slot_count
+        free_us = round_us - poll_slot * slot_us - options.forward_reserve_ms * 1000
+        # The polls keep a share of the time for messages, unless one record needs it all.
+        least_poll_us = min(
+            MIN_POLL_SLOT_COUNT * slot_us, free_us - self._measure_passes(reserved_bytes)
         )
-        pass_us = radio.airtime_us[max(frame_size_bytes, MIN_BLOCK_FRAME_SIZE_BYTES)] + PASS_GAP_US
-        downlink_us = (1 + options.pass_count) * pass_us + options.downlink_reserve_ms * 1000
-        gather_start_us = (message_slot + MESSAGE_SLOT_COUNT) * slot_us
-        gather_us = slot_count * slot_us - downlink_us - gather_start_us
-        polls = self.polling.choose_polls(gather_us, now_us)
-        gather_us = sum(radio.airtime_us[poll.size_bytes] + GUARD_US for poll in polls)
+        poll_us = max(free_us - self._measure_passes(int(self._demand_bytes)), least_poll_us)
+        polls = self.polling.choose_polls(
+            min(poll_us, free_us - self._measure_passes(reserved_bytes)), now_us
+        )
+        poll_us = sum(airtime_us[poll.size_bytes] + GUARD_US for poll in polls)
         return Schedule(
-            slot_count,
-            message_slot,
-            wide_slot_count,
+            layout.slot_count,
+            1 + layout.report_slot_count,
+            min(wide_slot_count, (layout.report_slot_count - 1) // 2),
             True,
-            (gather_start_us + gather_us) // slot_us,
+            poll_slot + poll_us // slot_us,
             repair_slot_count,
-            repair_period,
+            options.repair_period,
             self._repair_countdown,
-            min(8, 1 + int(options.retry_factor * collector_count / max(len(polls), 1))),
+            min(8, 1 + int(options.retry_factor * collector_count / self.polling.mean_poll_count)),
             relays,
             polls,
         )
 
-    def note_block(self, block: Block, frame_size_bytes: int, schedule: Schedule) -> None:
-        """Steer the report delay so that rows arrive as fast as the rounds can carry them."""
-        sequencer, options, batch = self._sequencer, self._options, block.batch
-        if block.header.is_blank:
-            return
-        demand_bytes = frame_size_bytes + sequencer.unsent_size_bits / 8 * options.backlog_weight
-        self._demand_bytes += DEMAND_SMOOTHING * (
-            min(demand_bytes, options.max_demand) - self._demand_bytes
-        )
-        wide_count = len(batch.rows) + len(batch.items) // 2
-        self._wide_rate += 0.15 * (wide_count - self._wide_rate)
-        self._row_rate += 0.4 * (
-            len(batch.deltas) + options.wide_cost * len(batch.rows) - self._row_rate
-        )
-        slot_yield = options.slot_yield * (1 + len(self.polling.collectors)) ** 0.52
-        backlog_bytes = sequencer.unsent_size_bits / 16 + self.polling.mean_backlog_bytes
-        excess = max(
-            self._row_rate / ((schedule.message_slot - 1) * slot_yield) - 1,
-            (backlog_bytes / options.backlog_target - 1) / 2
-            if backlog_bytes > options.backlog_target / 2
-            else -1,
-            (sequencer.late_share - options.late_share) * options.late_gain,
-        )
-        if self._is_starting:
-            return
-        round_us = schedule.slot_count * self._state.pace.slot_us
-        scale_us = max(round_us, sequencer.report_delay_us // 10)
-        step_us = options.delay_gain * min(excess, 1) * scale_us
-        if excess < -0.3:
-            step_us += (excess + 0.3) * options.delay_release * sequencer.report_delay_us
-        limit_us = int(
-            options.max_delay_per_owner * SECOND_US * len(self._state.context.network.roster)
-        )
-        sequencer.change_report_delay(min(int(step_us), limit_us - sequencer.report_delay_us))
+    def _measure_passes(self, block_size_bytes: int) -> int:
+        size_bytes = max(block_size_bytes, MIN_BLOCK_SIZE_BYTES) + PASS_OVERHEAD_BYTES
+        airtime_us = self._state.context.radio.airtime_us[min(size_bytes, MAX_FRAME_SIZE_BYTES)]
+        return (1 + self._options.pass_count) * (airtime_us + PASS_GAP_US)
 
-    def limit_report_delay(self) -> None:
-        """Rounds carry several times what carrier sense does."""
-        limit_us = int(self._options.max_delay_per_owner * SECOND_US) * len(
-            self._state.context.network.roster
-        )
-        self._sequencer.report_delay_us = min(self._sequencer.report_delay_us, limit_us)
+    def _note_demand(self, block: Block) -> None:
+        self._recent_sizes_bytes.append(len(block.data))
+        if not block.header.is_blank:
+            unsent_bytes = self._sequencer.unsent_size_bits / 8 * self._options.backlog_weight
+            demand_bytes = min(len(block.data) + unsent_bytes, MAX_FRAME_SIZE_BYTES)
+            self._demand_bytes += DEMAND_SMOOTHING * (demand_bytes - self._demand_bytes)
+            wide_count = len(block.batch.rows) + len(block.batch.items) // 2
+            self._wide_rate += WIDE_RATE_SMOOTHING * (wide_count - self._wide_rate)
 
-    def _count_expected_sessions(self, now_us: int) -> int:
-        """Count the roster members that a young mesh has yet to log, with a wide frame each."""
-        if (
-            now_us
-            > self._options.max_delay_per_owner
-            * SECOND_US
-            * len(self._state.context.network.roster)
-            + 150 * SECOND_US
-        ):
-            return 0
-        return sum(
-            self._state.replica.records[address] is None
-            for address in self._state.context.network.roster
-        )
+    def _count_repair_slots(self) -> int:
+        size_bytes = max(MIN_REPAIR_SIZE_BYTES, *self._recent_sizes_bytes) + REPLY_OVERHEAD_BYTES
+        airtime_us = self._state.context.radio.airtime_us[min(size_bytes, MAX_FRAME_SIZE_BYTES)]
+        return min(-(-airtime_us // self._state.pace.slot_us), MAX_REPAIR_SLOT_COUNT)
 
-    def _is_suspect(self, address: int) -> bool:
-        return self.polling.collectors[address].miss_count > 2
-
-    def _get_position_m(self, address: int) -> tuple[float, float] | None:
-        state = self._state
-        row = (
-            state.owner.row if address == state.context.address else state.replica.get_row(address)
-        )
-        cell = None if row is None else row.cells[POSITION]
-        cell_size_m = state.context.network.position_tolerance_m
-        return None if cell is None else (cell.value[0] * cell_size_m, cell.value[1] * cell_size_m)
-
-    def _plan_relay_sets(self, now_us: int) -> list[tuple[int, ...]]:
-        state = self._state
-        candidates = [
-            neighbour
-            for address in self.polling.collectors
-            if (neighbour := state.neighbours.table.get(address)) is not None
-            and neighbour.margin_db >= MIN_RELAY_MARGIN_DB
-            and not self._is_suspect(address)
-        ]
-        candidates_m = {
-            each.address: position_m
-            for each in candidates
-            if (position_m := self._get_position_m(each.address)) is not None
-        }
-        readers_m = [
-            position_m
-            for member in state.directory.list_members()
-            if state.replica.heard_us[member.address] > now_us - STARTUP_US
-            and (position_m := self._get_position_m(member.address)) is not None
-        ]
-        own_position_m = self._get_position_m(state.context.address)
-        pass_count = RELAY_SET_COUNT
-        if own_position_m is None or len(candidates_m) < pass_count or not readers_m:
-            addresses = [each.address for each in candidates] or list(self.polling.collectors)
-            chosen = state.context.rng.sample(addresses, min(pass_count, len(addresses)))
-            return [(address,) for address in chosen]
-        gains = dict.fromkeys(candidates_m, 1.0)
-        return plan_relays(own_position_m, candidates_m, gains, readers_m, pass_count)
+    def _is_starting(self, now_us: int) -> bool:
+        """Return whether this node is young and the log still lacks much of the roster."""
+        if now_us > self.rate_control.max_delay_us + STARTUP_ALLOWANCE_US:
+            return False
+        roster, follower = self._state.context.network.roster, self._state.follower
+        unlogged_count = sum(follower.get_logged_row(address) is None for address in roster)
+        return unlogged_count > STARTUP_UNLOGGED_SHARE * len(roster)

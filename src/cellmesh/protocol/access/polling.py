@@ -37,6 +37,7 @@ class Polling:
         self._state = state
         self.collectors: dict[int, Collector] = {}
         self.mean_backlog_bytes = 0.0
+        self.mean_poll_count = 4.0
         self._add_collectors(now_us - 20 * SECOND_US)
 
     def note_answer(self, address: int, size_bytes: int, backlog_bytes: int) -> None:
@@ -73,6 +74,8 @@ class Polling:
             if is_silent:
                 heard_us = state.replica.heard_us[collector.address]
                 weight = 0.1 if now_us - heard_us < 300 * SECOND_US else 0.02
+            elif 0 <= self._get_margin_db(collector.address) < options.min_poll_margin_db:
+                weight = 0.3
             waiting_us = due_us - collector.polled_us
             return weight * collector.estimate_size_bytes(due_us) * waiting_us
 
@@ -92,6 +95,7 @@ class Polling:
             collector.interval_us, collector.polled_us = due_us - collector.polled_us, due_us
             collector.miss_count += 1
         self._widen_polls(polls, duration_us)
+        self.mean_poll_count += 0.2 * (max(len(polls), 1) - self.mean_poll_count)
         # Collectors out of the sequencer's range go early, so that later ones can forward. The
         # first is the strongest: it keeps the sequencer from locking on an overlapped reply.
         polls.sort(key=lambda poll: self._get_margin_db(poll.address))

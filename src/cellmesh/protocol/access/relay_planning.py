@@ -57,7 +57,6 @@ def _choose_pass(powers: Powers, missing: Powers, is_free: NDArray[np.bool_]) ->
 def plan_relays(
     sequencer_m: tuple[float, float],
     candidates_m: dict[int, tuple[float, float]],
-    gains: dict[int, float],
     readers_m: list[tuple[float, float]],
     pass_count: int,
 ) -> list[tuple[int, ...]]:
@@ -66,7 +65,7 @@ def plan_relays(
     sources = np.array([*candidates_m.values(), sequencer_m])
     distances_m = np.linalg.norm(sources[:, None] - np.array(readers_m), axis=2)
     powers = (NOMINAL_RANGE_M / np.maximum(distances_m, 50)) ** 4
-    powers *= np.array([*(gains[address] for address in addresses), SEQUENCER_GAIN])[:, None]
+    powers[-1] *= SEQUENCER_GAIN
     missing = 1 - _predict_reception(powers[-1], powers[-1])
     powers, is_free = powers[:-1], np.ones(len(addresses), dtype=np.bool_)
     passes: list[tuple[int, ...]] = []

@@ -1,6 +1,6 @@
-"""Repair in a round: requests in the first slot, and replies at one of two times.
+"""Repair in a round: requests in the first slot, and replies after the message slots.
 
-In a repair round the replies replace the reports. In every polled round a radio may also answer
+In a repair round the replies have slots before the polls. In other rounds a radio may answer
 during the polls, at a power that its near neighbour hears and the sequencer does not.
 """
 
@@ -16,8 +16,6 @@ from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import MESSAGE_SLOT_COUNT, Schedule
 
 MAX_POWER_REDUCTION_DB = 40
-LONG_REQUEST_SIZE_BYTES = 22  # A request with a long header overruns its slot.
-MIN_REQUEST_PROBABILITY = 0.3
 
 
 class RepairSlots:
@@ -37,30 +35,30 @@ class RepairSlots:
         self._transmitter = transmitter
         self._flooding = flooding
         self._agenda = agenda
-        self._overlap_us = (0, 0)  # The start and end of this round's polls.
+        self._window: tuple[int, int, bool] | None = None  # Start, end, and whether polls share it.
 
     def plan_round(self, schedule: Schedule, start_us: int) -> int:
-        """Return the first slot that repair leaves free."""
-        slot_us = self._pace.slot_us
+        """Return the slot in which the polls start."""
+        slot_us, first_slot = self._pace.slot_us, schedule.message_slot + MESSAGE_SLOT_COUNT
         is_repair_round = schedule.is_polled and self._pace.get_repair_countdown(start_us) == 0
         if not self._state.is_sequencer and (schedule.is_polled or not self._context.is_repeater):
             self._plan_request(start_us, is_repair_round or not schedule.is_polled)
-        if schedule.is_polled and not self._context.is_repeater:
-            gather_us = start_us + (schedule.message_slot + MESSAGE_SLOT_COUNT) * slot_us
-            self._overlap_us = (gather_us, start_us + schedule.gather_end_slot * slot_us)
-            self.plan_overlapped_reply(start_us)
-        if not is_repair_round:
-            return 1
-        end_us = start_us + (1 + schedule.repair_slot_count) * slot_us
-        reply_us = start_us + self._context.radio.airtime_us[LONG_REQUEST_SIZE_BYTES] + 2 * GUARD_US
-        self._agenda.add_action(reply_us, partial(self._send_reply, end_us, False))
-        return 1 + schedule.repair_slot_count
+        poll_slot = first_slot + is_repair_round * schedule.repair_slot_count
+        self._window = None
+        if is_repair_round or (schedule.is_polled and not self._context.is_repeater):
+            end_slot = poll_slot if is_repair_round else schedule.gather_end_slot
+            self._window = (
+                start_us + first_slot * slot_us,
+                start_us + end_slot * slot_us,
+                not is_repair_round,
+            )
+            self.plan_reply(start_us)
+        return poll_slot
 
-    def plan_overlapped_reply(self, now_us: int) -> None:
-        start_us, end_us = self._overlap_us
-        if self._server.jobs and now_us < start_us:
-            self._overlap_us = (0, 0)
-            self._agenda.add_action(start_us, partial(self._send_reply, end_us, True))
+    def plan_reply(self, now_us: int) -> None:
+        if self._window is not None and self._server.jobs and now_us < self._window[0]:
+            (start_us, end_us, is_overlapped), self._window = self._window, None
+            self._agenda.add_action(start_us, partial(self._send_reply, end_us, is_overlapped))
 
     def _is_next_block_due(self, now_us: int) -> bool:
         log, interval_us = self._state.follower.log, self._pace.block_interval_us
@@ -76,24 +74,37 @@ class RepairSlots:
             and min(requester.get_need_us(), self._flooding.renewal_us) > start_us
         ):
             return
-        server = requester.choose_server(start_us)
+        failure_count = requester.failure_count + requester.is_awaiting
+        # Near neighbours often lack the same block; a repeater has it, but is heard widely.
+        needs_repeater = is_repair_round and failure_count >= 2 and self._context.rng.random() < 0.5
+        server = requester.choose_server(start_us, needs_repeater)
         if server is None or not (is_repair_round or self._can_overlap(server)):
             return
-        # Neighbours that fail together would keep colliding, so each skips more and more rounds.
-        failure_count = requester.failure_count + requester.is_awaiting
-        probability = max(MIN_REQUEST_PROBABILITY, self._options.request_backoff**failure_count)
+        probability = 1.0
         if start_us - requester.stream_us < self._pace.block_interval_us and not is_next_block_due:
             probability = self._options.stream_request_probability
+        elif failure_count:
+            # Neighbours that fail together would keep colliding, so each then skips most rounds.
+            rival_count = self._state.neighbours.count_needy_neighbours(start_us)
+            probability = max(
+                self._options.crew_request_probability / 2,
+                min(
+                    0.8,
+                    self._options.crew_request_probability
+                    * 4
+                    / (1 + rival_count + failure_count / 2),
+                ),
+            )
         if self._context.rng.random() < probability:
-            self._agenda.add_action(start_us, self._send_request)
+            self._agenda.add_action(start_us, partial(self._send_request, server))
 
-    def _send_request(self, now_us: int) -> None:
+    def _send_request(self, server: Neighbour, now_us: int) -> None:
         lessor = self._flooding.take_renewal()
         request = self._requester.build_request(
             now_us,
             is_next_block_due=self._is_next_block_due(now_us),
             requests_lease=self._flooding.is_dependent,
-            server=None if self._requester.is_awaiting else lessor,
+            server=lessor if lessor is not None and not self._requester.is_awaiting else server,
         )
         self._transmitter.transmit(request, now_us)
 

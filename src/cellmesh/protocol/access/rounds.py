@@ -1,19 +1,20 @@
 """Rounds: shared slots for radios, then gathering and relay passes by the repeaters.
 
-    | requests | reports ... | messages | polls ... | forwards | block | relay passes |
+    | requests | reports | messages | (replies) | polls | forwards | block | relay passes |
     ^ anchor
 
 Many radios send in one slot, and each repeater captures the nearest. Neighbours answer requests
-at reduced power during the reports and polls. In a deep mesh there are no polls or passes: the
-time after the message slots goes to forwarders, which use carrier sense.
+every few rounds, or at reduced power during the polls. In a deep mesh there are no polls or
+passes: the time after the message slots goes to forwarders, which use carrier sense.
 """
 
 import bisect
+from functools import partial
 
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding
-from cellmesh.protocol.access.planner import FORWARD_WAIT_SENSE_COUNT, PASS_GAP_US
+from cellmesh.protocol.access.planner import PASS_GAP_US
 from cellmesh.protocol.access.repair_slots import RepairSlots
 from cellmesh.protocol.access.slots import SlotSender
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -23,7 +24,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.pace import GUARD_US
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
-    MESSAGE_SLOT_COUNT,
+    Block,
     BlockFrame,
     BlockRole,
     Schedule,
@@ -32,8 +33,9 @@ from cellmesh.protocol.wire.frames import (
 LATE_TOLERANCE_US = 25_000  # A later timer, after a pause for example, skips its transmission.
 PASS_ROLES = (BlockRole.ORIGINAL, BlockRole.FIRST_PASS, BlockRole.SECOND_PASS)
 MIN_SENSES_AFTER_BUSY = 3
-TAKEOVER_SENSE_COUNT = 16
-FORWARD_SLOT_COUNT = 4
+FORWARD_WAIT_SENSE_COUNT = 9
+TAKEOVER_SENSE_COUNT = 18
+FORWARD_SLOT_COUNT = 6
 # A forwarder that the sequencer might not sense would collide with the block.
 MIN_FORWARD_MARGIN_DB = 8
 
@@ -104,7 +106,9 @@ class RoundAccess:
         elif now_us >= self._sense_deadline_us or not self._has_unforwarded_message():
             self._remaining_sense_count = 0
         elif is_busy:
-            self._remaining_sense_count = MIN_SENSES_AFTER_BUSY + self._context.rng.randrange(2)
+            self._remaining_sense_count = self._context.rng.randrange(
+                MIN_SENSES_AFTER_BUSY, FORWARD_WAIT_SENSE_COUNT - 1
+            )
         elif not self._remaining_sense_count:
             airtime_us = self._context.radio.airtime_us
             size_bytes = bisect.bisect_right(airtime_us, self._sense_deadline_us - now_us) - 1
@@ -123,7 +127,7 @@ class RoundAccess:
         if frame.role in PASS_ROLES and schedule.is_polled:
             self._sense_deadline_us = 0
             if is_new:
-                self._schedule_relay(frame, schedule, size_bytes, now_us)
+                self._plan_relay(frame, schedule, size_bytes, now_us)
 
     def _get_next_round_start_us(self, now_us: int) -> int:
         """Return the start of the first round that has no agenda yet."""
@@ -138,10 +142,11 @@ class RoundAccess:
         assert schedule is not None
         self._round_start_us = start_us
         self._agenda.clear_actions()
-        self.slots.plan_round(schedule, self.repair_slots.plan_round(schedule, start_us), start_us)
+        poll_slot = self.repair_slots.plan_round(schedule, start_us)
+        self.slots.plan_round(schedule, start_us)
         if not schedule.is_polled:
             return
-        time_us = start_us + (schedule.message_slot + MESSAGE_SLOT_COUNT) * slot_us
+        time_us = start_us + poll_slot * slot_us
         is_current = abs(start_us - self._pace.anchor_us) < slot_us
         if is_current and schedule.polls:
             for poll in schedule.polls:
@@ -149,11 +154,8 @@ class RoundAccess:
                     self.slots.plan_poll(time_us, poll.size_bytes)
                 time_us += self._context.radio.airtime_us[poll.size_bytes] + GUARD_US
         else:
-            time_us = start_us + schedule.gather_end_slot * slot_us
-            is_current = (
-                is_current
-                and schedule.gather_end_slot == schedule.message_slot + MESSAGE_SLOT_COUNT
-            )
+            time_us = start_us + max(schedule.gather_end_slot, poll_slot) * slot_us
+            is_current = is_current and schedule.gather_end_slot == poll_slot
         self._gather_end_us = time_us
         self._can_forward = is_current
         if self._context.is_repeater or self._state.is_sequencer:
@@ -180,7 +182,9 @@ class RoundAccess:
             and self._has_unforwarded_message()
             and self._state.get_sequencer_margin_db() >= MIN_FORWARD_MARGIN_DB
         ):
-            self._remaining_sense_count = 1 + self._context.rng.randrange(4)
+            self._remaining_sense_count = self._context.rng.randrange(
+                1, FORWARD_WAIT_SENSE_COUNT - 1
+            )
             self._sense_deadline_us = now_us + FORWARD_SLOT_COUNT * self._pace.slot_us
         self._context.effects.sense_carrier = self.is_sensing
 
@@ -193,28 +197,22 @@ class RoundAccess:
         else:
             self._conductor.prepare_unpolled_block(mode, now_us)
 
-    def _schedule_relay(
+    def _plan_relay(
         self, frame: BlockFrame, schedule: Schedule, size_bytes: int, now_us: int
     ) -> None:
-        """Block passes follow each other; the remaining relay sets send its messages alone."""
-        server, block, options = self._replicator.server, frame.block, self._context.options
-        airtime_us = self._context.radio.airtime_us
+        """The first pass is as long as the original, and the second follows it."""
+        pass_us = self._context.radio.airtime_us[size_bytes] + PASS_GAP_US
         time_us = now_us + PASS_GAP_US - self._context.radio.turnaround_us
         for index, relays in enumerate(schedule.relays[frame.role :], start=frame.role):
-            is_block_pass = index < options.pass_count
             if self._context.address in relays and self._state.duty.get_balance_us(now_us) > 0:
-                role = PASS_ROLES[min(index + 1, len(PASS_ROLES) - 1)]
-                self._agenda.add_action(
-                    time_us,
-                    lambda now_us, role=role, is_block_pass=is_block_pass: (
-                        self._transmitter.transmit(  # type: ignore[misc]
-                            server.build_pass(block, role, now_us)
-                            if is_block_pass
-                            else server.build_message_pass(block, now_us),
-                            now_us,
-                        )
-                    ),
-                )
+                self._agenda.add_action(time_us, partial(self._send_pass, frame.block, index))
                 return
-            pass_size_bytes = size_bytes if is_block_pass else server.measure_message_pass(block)
-            time_us += airtime_us[pass_size_bytes] + PASS_GAP_US
+            time_us += pass_us
+
+    def _send_pass(self, block: Block, index: int, now_us: int) -> None:
+        server = self._replicator.server
+        if index < self._context.options.pass_count:
+            transmission = server.build_pass(block, PASS_ROLES[1 + index], now_us)
+        else:
+            transmission = server.build_message_pass(block, now_us)
+        self._transmitter.transmit(transmission, now_us)

@@ -9,12 +9,13 @@ from functools import partial
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
-from cellmesh.protocol.replication.custody import is_urgent
+from cellmesh.protocol.replication.custody import Task, is_urgent
 from cellmesh.protocol.replication.pace import GUARD_US
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, MESSAGE_SLOT_COUNT, Entry, Schedule
 
 MAX_MESSAGE_FRAME_SIZE_BYTES = 110  # Unless one message alone is larger.
+MAX_POLLED_BODY_SIZE_BYTES = 90
 WIDE_FRAME_SIZE_BYTES = 44  # Two slots.
 UNPOLLED_ROUND_COUNT = 20  # After this many rounds without a poll, a repeater uses the slots.
 MIN_WIDE_PROBABILITY = 0.15
@@ -33,11 +34,10 @@ class SlotSender:
         self._agenda = agenda
         self._unpolled_round_count = 0
 
-    def plan_round(self, schedule: Schedule, first_slot: int, start_us: int) -> None:
-        """Slots before `first_slot` are taken by requests and replies."""
+    def plan_round(self, schedule: Schedule, start_us: int) -> None:
         self._unpolled_round_count += 1
         if not self._state.is_sequencer and (schedule.is_polled or not self._context.is_repeater):
-            self._plan_row(schedule, first_slot, start_us)
+            self._plan_row(schedule, start_us)
             self.plan_messages(start_us)
 
     def plan_poll(self, time_us: int, size_bytes: int) -> None:
@@ -71,7 +71,7 @@ class SlotSender:
         is_near = parent is not None and parent.rank == 0
         return is_near or self._unpolled_round_count < UNPOLLED_ROUND_COUNT
 
-    def _plan_row(self, schedule: Schedule, first_slot: int, start_us: int) -> None:
+    def _plan_row(self, schedule: Schedule, start_us: int) -> None:
         publisher, slot_us, rng = self._state.publisher, self._pace.slot_us, self._context.rng
         end_us = start_us + schedule.message_slot * slot_us
         own_due_us = publisher.get_due_us()
@@ -97,8 +97,7 @@ class SlotSender:
             if not wide_slots or rng.random() > max(MIN_WIDE_PROBABILITY, probability):
                 return
             slot, action = rng.choice(wide_slots), self._send_wide_frame
-        if slot >= first_slot:
-            self._agenda.add_action(start_us + slot * slot_us, action)
+        self._agenda.add_action(start_us + slot * slot_us, action)
 
     def _can_report(self) -> bool:
         """Return whether the own row fits a report, and a collector is likely to hear it."""
@@ -124,12 +123,17 @@ class SlotSender:
             tasks += custody.rows.values()
         return min(((task.due_us, task.attempt_count) for task in tasks), default=(NEVER_US, 0))
 
+    def _takes_message_slot(self, entry: Entry, task: Task) -> bool:
+        """A repeater drowns the radios in the slot, so it sends only what no poll could hold."""
+        is_oversized = task.is_named and len(entry.body or b"") > MAX_POLLED_BODY_SIZE_BYTES
+        return task.is_own or is_oversized or not self._is_collector
+
     def _measure_messages(self, due_by_us: int) -> int:
         """Return the size of a frame with the messages that are due, or 0."""
         size_bytes = 0
         for item, task in self._state.custody.items.items():
             is_due = isinstance(item, Entry) and is_urgent(item, task) and task.due_us <= due_by_us
-            if isinstance(item, Entry) and is_due and (task.is_own or not self._is_collector):
+            if isinstance(item, Entry) and is_due and self._takes_message_slot(item, task):
                 is_implied = item.id.session_id == self._state.owner.row.session_id
                 entry_size_bytes = len(item.body or b"") + (5 if is_implied else 10)
                 if size_bytes and size_bytes + entry_size_bytes > MAX_MESSAGE_FRAME_SIZE_BYTES:

@@ -68,7 +68,7 @@ class Access:
         self._rounds.slots.plan_messages(now_us)
 
     def note_request(self, now_us: int) -> None:
-        self._rounds.repair_slots.plan_overlapped_reply(now_us)
+        self._rounds.repair_slots.plan_reply(now_us)
 
     def note_offer(self, offer: Offer, sender: int, size_bytes: int) -> None:
         self._conductor.note_offer(offer, sender, size_bytes)

@@ -13,6 +13,8 @@ from cellmesh.protocol.cells.grid import get_coordinates
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.provisioning import Member, Network
 from cellmesh.protocol.values import (
+    MAX_TEMPERATURE_C,
+    MIN_TEMPERATURE_C,
     CellCopy,
     CellKind,
     pack_position,
@@ -204,7 +206,7 @@ def apply_delta(network: Network, base: Row, delta: RowDelta) -> Row | None:
             value = (old_pair[0] + value[0], old_pair[1] + value[1])
             if change.kind == TELEMETRY:
                 pair, value = value, pack_telemetry(*value)
-                if not 0 <= pair[0] <= 100 or unpack_telemetry(value) != pair:
+                if not (0 <= pair[0] <= 100 and MIN_TEMPERATURE_C <= pair[1] <= MAX_TEMPERATURE_C):
                     return None
         new = cells[change.kind] = restore_cell(change, tick, value)
         if change.tick_offset > tick or (old is not None and new.sequence <= old.sequence):

@@ -12,6 +12,8 @@ ROUTE_REFRESH_US = 4 * SECOND_US
 MARGIN_SMOOTHING = 0.4
 REPEATER_POWER_ADVANTAGE_DB = 5
 FAILURE_PENALTY_DB = 5
+NEEDY_MEMORY_US = 90 * SECOND_US
+NEAR_MARGIN_DB = 35
 MARGIN_DECAY_DB_PER_S = 0.04
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
 LINK_COSTS = ((10, 2), (6, 3), (3, 5), (0, 8))
@@ -101,6 +103,13 @@ class Neighbours:
                 default=(MAX_RANK, None),
             )
         return self._route
+
+    def count_needy_neighbours(self, now_us: int) -> int:
+        """Count the near neighbours that have lately sent a request."""
+        return sum(
+            now_us - each.needy_us < NEEDY_MEMORY_US and each.margin_db >= NEAR_MARGIN_DB
+            for each in self.table.values()
+        )
 
     def choose_forwarder(self, now_us: int) -> Neighbour | None:
         """Return the best repeater, other than the sequencer, that reaches the sequencer."""

@@ -198,6 +198,7 @@ class Replicator:
             return
         for row, age_us in snapshot.rows:
             self.intake.merge_row(row, sent_us - age_us, now_us)
+        self.requester.catch_up_us = now_us
         for address, heads in snapshot.heads:
             self.intake.merge_heads(address, heads, now_us)
         if log is not None and log.log_id == snapshot.id.log_id:
@@ -212,5 +213,6 @@ class Replicator:
         missing_ids = set(missing_entries)
         for item in batch.items:
             self.intake.merge_item(item, now_us)
-        if missing_ids != missing_entries.keys():
+        if missing_ids - missing_entries.keys():
+            self.requester.catch_up_us = now_us
             self.requester.note_answer(sender, now_us)

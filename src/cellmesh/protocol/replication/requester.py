@@ -48,6 +48,8 @@ class Requester:
         self._context = state.context
         self._awaited_server: int | None = None
         self._is_bulk_awaited = False
+        self._shared_gap_grace_us = self._context.draw_delay_us(90, 400)
+        self.catch_up_us = 0  # When a snapshot or a reply last brought heads or entries.
         self._request_count = self._context.address
         self._team_addresses = list_team_mates(self._context.network, self._context.member)
         self._is_stream_awaited = False
@@ -124,7 +126,7 @@ class Requester:
         body = encode_request(request)
         return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)
 
-    def choose_server(self, now_us: int) -> Neighbour | None:
+    def choose_server(self, now_us: int, needs_repeater: bool = False) -> Neighbour | None:
         """Prefer a strong link, and without rounds a neighbour that is nearer the sequencer."""
         neighbours, is_scheduled = self._state.neighbours, self._state.pace.is_polled
         _, parent = neighbours.get_route(now_us)
@@ -142,6 +144,10 @@ class Requester:
             margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
             return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
 
+        if needs_repeater and neighbours.repeater_count:
+            return max(
+                (each for each in neighbours.table.values() if each.is_repeater), key=rate_server
+            )
         server = max(neighbours.table.values(), key=rate_server, default=None)
         if is_scheduled and (server is None or rate_server(server) < GUESSED_MARGIN_DB):
             return self._guess_team_mate(now_us) or server
@@ -213,11 +219,14 @@ class Requester:
             server, RequestKind.ENTRIES, ranges=ranges, needs_all_bodies=needs_all_bodies
         )
 
-    @staticmethod
-    def _get_entry_due_us(missing: MissingEntry) -> int:
+    def _get_entry_due_us(self, missing: MissingEntry) -> int:
         if not missing.should_request:
             return NEVER_US
         retry_us = min(
             ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
         )
-        return max(missing.since_us + ENTRY_GRACE_US, missing.requested_us + retry_us)
+        grace_us = ENTRY_GRACE_US
+        if self._state.pace.is_polled and missing.since_us > self.catch_up_us + ENTRY_GRACE_US:
+            # The node has missed no block, so its neighbours lack the entry too.
+            grace_us = self._shared_gap_grace_us
+        return max(missing.since_us + grace_us, missing.requested_us + retry_us)

@@ -10,7 +10,7 @@ from cellmesh.protocol.replication.log import UNKNOWN, Log
 from cellmesh.protocol.replication.requester import get_log_tag, get_session_tag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.bits import BitWriter, count_bytes
+from cellmesh.protocol.wire.bits import BitWriter
 from cellmesh.protocol.wire.frame_codec import (
     MAX_SNAPSHOT_RECORD_COUNT,
     SNAPSHOT_HEADER_SIZE_BITS,
@@ -34,13 +34,24 @@ from cellmesh.protocol.wire.item_codec import write_heads
 from cellmesh.protocol.wire.row_codec import encode_row
 
 MAX_JOB_COUNT = 8
+LONG_HEADER_BLOCK_COUNT = 20
+LONG_HEADER_PERIOD = 3
 MIN_REPLY_SIZE_BYTES = 70
-REPLY_OVERHEAD_BYTES = 21
+REPLY_OVERHEAD_BYTES = 23
 STREAM_FRAME_COUNT = 6
 JOB_TIMEOUT_US = 10 * SECOND_US
 LEASE_DURATION_US = 240 * SECOND_US
 LEASE_WARNING_US = 90 * SECOND_US
 NO_EVIDENCE_AGE_US = (1 << 30) * SECOND_US  # Older than any session.
+
+
+def has_short_header(block_number: int) -> bool:
+    """Some passes have a long header, for the nodes that do not yet know their senders."""
+    return block_number > LONG_HEADER_BLOCK_COUNT and block_number % LONG_HEADER_PERIOD != 0
+
+
+def list_new_entries(block: Block) -> list[Entry]:
+    return [item for item in block.batch.items if isinstance(item, Entry) and not item.is_backfill]
 
 
 @dataclass(slots=True)
@@ -89,13 +100,15 @@ class Server:
         options = self._context.options
         if self.jobs or (request.kind is RequestKind.BLOCKS and self._find_block(request) is None):
             return False
-        least_margin_db = options.open_margin_db - 10 * self._context.is_repeater
-        probability = options.open_probability / (1 + (request.kind is not RequestKind.BLOCKS))
-        return (
-            self._state.pace.is_polled
-            and margin_db >= least_margin_db
-            and self._context.rng.random() < probability
-        )
+        if (
+            not self._state.pace.is_polled
+            or self._context.is_repeater
+            or margin_db < options.open_margin_db
+        ):
+            return False
+        table = self._state.neighbours.table
+        rival_count = sum(each.margin_db >= options.open_margin_db for each in table.values())
+        return self._context.rng.random() * max(rival_count, 3) < 1.5
 
     def schedule_block(
         self, block_id: BlockId, role: BlockRole, due_us: int, overheard_limit: int
@@ -192,7 +205,7 @@ class Server:
     ) -> Transmission | None:
         state, stored = self._state, log.blocks[number]
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
-        schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.SECOND_PASS)
+        schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.FIRST_PASS)
         age_us = now_us - stored.created_us
         body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule)
         body.write_bytes(stored.data)
@@ -201,11 +214,13 @@ class Server:
         else:
             for purpose, size_bits in measure_block(self._context.network, stored.data).items():
                 body.attribute_bits(purpose, size_bits)
-        overhead_bytes = state.envelope.get_overhead_bytes(is_short=False)
+        is_pass = role <= BlockRole.SECOND_PASS and state.pace.is_polled
+        is_short = is_pass and has_short_header(number) and state.can_use_short_header(now_us)
+        overhead_bytes = state.envelope.get_overhead_bytes(is_short)
         if body.size_bits > 8 * (MAX_FRAME_SIZE_BYTES - overhead_bytes):
             return None
         return state.envelope.seal_frame(
-            now_us, FrameType.BLOCK, body, power_reduction_db=power_reduction_db
+            now_us, FrameType.BLOCK, body, is_short, power_reduction_db=power_reduction_db
         )
 
     def build_pass(self, block: Block, role: BlockRole, now_us: int) -> Transmission | None:
@@ -214,19 +229,13 @@ class Server:
         return None if log is None else self.build_block_frame(log, number, role, now_us)
 
     def build_message_pass(self, block: Block, now_us: int) -> Transmission:
-        body = self._encode_messages(block)
-        return self._state.envelope.seal_frame(now_us, FrameType.ENTRIES, body)
-
-    def measure_message_pass(self, block: Block) -> int:
-        overhead_bytes = self._state.envelope.get_overhead_bytes(is_short=False)
-        return overhead_bytes + count_bytes(self._encode_messages(block).size_bits)
-
-    def _encode_messages(self, block: Block) -> BitWriter:
         builder = BatchBuilder(self._context.network, 8 * len(block.data))
-        for item in block.batch.items:
-            if isinstance(item, Entry) and not item.is_backfill:
-                builder.add_item(item)
-        return builder.encode()
+        for entry in list_new_entries(block):
+            builder.add_item(entry)
+        is_short = self._state.can_use_short_header(now_us)
+        return self._state.envelope.seal_frame(
+            now_us, FrameType.ENTRIES, builder.encode(), is_short
+        )
 
     def _continue_job(self, job: Job, start: int, now_us: int) -> None:
         """Stream a few frames for one request."""

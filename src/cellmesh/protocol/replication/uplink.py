@@ -95,7 +95,15 @@ class Uplink:
             if state.is_sequencer:
                 self._intake.accept_item(item, now_us)
             elif task is not None and is_ahead and not is_backup:
-                self._stand_down(task, sender, now_us)
+                # The sequencer misses one poll answer in ten, so a named forwarder goes anyway.
+                if not (
+                    state.pace.is_polled
+                    and task.is_named
+                    and self._context.is_repeater
+                    and not task.attempt_count
+                    and self._context.options.named_always
+                ):
+                    self._stand_down(task, sender, now_us)
             elif (is_primary or is_backup) and (task is None or is_primary or state.pace.is_polled):
                 is_message = isinstance(item, Entry) and not item.is_backfill
                 delay_us = self._get_forward_delay_us(is_primary, is_message)
@@ -127,15 +135,6 @@ class Uplink:
         drop_finished_tasks(state, now_us)
         due_by_us = now_us + self._get_lookahead_us()
         entry_tasks = list_due_items(state, due_by_us, is_urgent_kind=True) if has_entries else []
-        if is_poll_answer:
-            # A message is handed in by two collectors, in case the sequencer missed the first.
-            entry_tasks += [
-                (item, task)
-                for item, task in state.custody.items.items()
-                if is_urgent(item, task)
-                and task.due_us > due_by_us
-                and (task.overheard_count, task.attempt_count) == (1, 0)
-            ]
         attempt_count = (
             0
             if is_poll_answer
@@ -183,8 +182,14 @@ class Uplink:
             rank += ESCALATION_RANK_STEP * (attempt_count - ESCALATION_ATTEMPT_COUNT + 1)
         next_hop = None if parent is None or parent.rank == 0 else parent.address
         if state.pace.is_polled and parent and parent.is_repeater and not self._context.is_repeater:
+            is_near = (
+                not attempt_count
+                and state.get_sequencer_margin_db() >= self._context.options.direct_margin_db
+            )
             # Every repeater collects; one is named to forward a message that no poll takes.
-            forwarder = state.neighbours.choose_forwarder(now_us) if has_entries else None
+            forwarder = (
+                state.neighbours.choose_forwarder(now_us) if has_entries and not is_near else None
+            )
             next_hop = None if forwarder is None else forwarder.address
         is_candidate = self._context.is_repeater or not state.neighbours.repeater_count
         has_reserve = is_candidate and state.duty.has_reserve(now_us)

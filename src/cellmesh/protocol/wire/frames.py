@@ -170,7 +170,7 @@ class Schedule:
     wide_slot_count: int = 0  # Pairs of slots, just before the message slots, for longer frames.
     is_polled: bool = False
     gather_end_slot: int = 0
-    repair_slot_count: int = 0  # In a repair round, the slots after the first are for replies.
+    repair_slot_count: int = 0  # In a repair round, these slots before the polls are for replies.
     repair_period: int = 1  # Rounds from one repair round to the next.
     repair_countdown: int = 0  # Rounds before the next repair round.
     retry_round_count: int = 1  # Rounds that a report may take to reach the log.

@@ -36,7 +36,7 @@ from cellmesh.protocol.wire.row_codec import (
 )
 
 # Item type codes, written in unary. 0 ends the list.
-END_CODE, ENTRY_CODE, NOTICE_CODE, ROW_CODE, EPOCH_FLOOR_CODE, CORRECTION_CODE = range(6)
+END_CODE, ROW_CODE, ENTRY_CODE, NOTICE_CODE, EPOCH_FLOOR_CODE, CORRECTION_CODE = range(6)
 MAX_BODY_SIZE_BYTES = 206
 
 # The stream that an id is most likely to belong to: (sender, session id).

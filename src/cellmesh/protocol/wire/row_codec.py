@@ -26,6 +26,8 @@ from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     MAX_TEMPERATURE_C,
+    MIN_TEMPERATURE_C,
+    pack_telemetry,
     unpack_telemetry,
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
@@ -39,6 +41,7 @@ MAX_CHANNEL_COUNT = 8
 # largest row still fits a frame.
 MAX_SPELT_CHANNELS_SIZE_BYTES = 24
 COORDINATE_ORDER = 9
+TYPICAL_TEMPERATURE_C = 22
 NODE_KINDS = tuple(NodeKind)
 
 # Prefix codes of the width of a position step: (code, code width). Other widths are escaped.
@@ -114,7 +117,9 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(value[0], COORDINATE_ORDER)
         writer.write_signed(value[1], COORDINATE_ORDER)
     elif kind == TELEMETRY:
-        writer.write_bits(value, 15)
+        battery_percent, temperature_c = unpack_telemetry(value)
+        writer.write_bits(battery_percent, 7)
+        writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     else:
         write_text(writer, value)
 
@@ -123,11 +128,11 @@ def read_value(reader: BitReader, kind: int) -> Any:
     if kind == POSITION:
         return reader.read_signed(COORDINATE_ORDER), reader.read_signed(COORDINATE_ORDER)
     if kind == TELEMETRY:
-        value = reader.read_bits(15)
-        battery_percent, temperature_c = unpack_telemetry(value)
-        if battery_percent > 100 or temperature_c > MAX_TEMPERATURE_C:
-            raise MalformedFrameError(f"telemetry={value} is out of range")
-        return value
+        battery_percent = reader.read_bits(7)
+        temperature_c = TYPICAL_TEMPERATURE_C + reader.read_signed(4)
+        if battery_percent > 100 or not MIN_TEMPERATURE_C <= temperature_c <= MAX_TEMPERATURE_C:
+            raise MalformedFrameError(f"{battery_percent=} or {temperature_c=} is out of range")
+        return pack_telemetry(battery_percent, temperature_c)
     return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )

@@ -17,7 +17,7 @@ def write_schedule(writer: BitWriter, schedule: Schedule) -> None:
     if not writer.write_flag(schedule.is_polled):
         return
     writer.write_bits(schedule.gather_end_slot, SLOT_INDEX_BITS)
-    writer.write_bits(schedule.repair_slot_count, 3)
+    writer.write_bits(schedule.repair_slot_count, 4)
     writer.write_bits(schedule.repair_period - 1, 2)
     writer.write_bits(schedule.repair_countdown, 2)
     writer.write_bits(schedule.retry_round_count - 1, 3)
@@ -49,10 +49,8 @@ def read_schedule(reader: BitReader) -> Schedule:
     if not reader.read_flag():
         return Schedule(slot_count, message_slot, wide_slot_count, phase=phase)
     gather_end_slot = reader.read_bits(SLOT_INDEX_BITS)
-    repair_slot_count = reader.read_bits(3)
+    repair_slot_count = reader.read_bits(4)
     repair_period, repair_countdown = reader.read_bits(2) + 1, reader.read_bits(2)
-    if repair_slot_count > message_slot - 2:
-        raise MalformedFrameError(f"repair_slot_count={repair_slot_count}")
     retry_round_count = reader.read_bits(3) + 1
     if not message_slot + MESSAGE_SLOT_COUNT <= gather_end_slot < slot_count:
         raise MalformedFrameError(f"gather_end_slot={gather_end_slot}, slot_count={slot_count}")
@@ -62,7 +60,7 @@ def read_schedule(reader: BitReader) -> Schedule:
         width = reader.read_bits(4)
         relays = tuple(
             tuple(reader.read_bits(width) for _ in range(reader.read_unsigned(2, MAX_LIST_LENGTH)))
-            for _ in range(reader.read_unsigned(1, 3))
+            for _ in range(reader.read_unsigned(1, 2))
         )
         polls = tuple(
             Poll(reader.read_bits(width), POLL_SIZES_BYTES[reader.read_bits(POLL_SIZE_BITS)])

@@ -1,0 +1,43 @@
+"""Steers the owners' report delay, so that rows arrive as fast as polled rounds can carry them."""
+
+from cellmesh.protocol.access.layout import Layout
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.options import Options
+from cellmesh.protocol.replication.sequencer import Sequencer
+from cellmesh.protocol.wire.frames import Batch
+
+ROW_RATE_SMOOTHING = 0.4
+WHOLE_ROW_COST = 2.2  # In report slots, relative to a delta.
+
+
+class RateControl:
+    def __init__(self, sequencer: Sequencer, owner_count: int, options: Options) -> None:
+        self._sequencer = sequencer
+        self._options = options
+        self._row_rate = 0.0
+        # The time in which rounds can log one whole row of every owner.
+        self.max_delay_us = int(options.max_delay_per_owner * owner_count * SECOND_US)
+
+    def limit_delay(self) -> None:
+        self._sequencer.report_delay_us = min(self._sequencer.report_delay_us, self.max_delay_us)
+
+    def adapt_delay(
+        self, batch: Batch, layout: Layout, backlog_bytes: float, round_us: int
+    ) -> None:
+        """Follow the most loaded of the report slots, the polls and the block."""
+        sequencer, options = self._sequencer, self._options
+        row_count = len(batch.deltas) + WHOLE_ROW_COST * len(batch.rows)
+        self._row_rate += ROW_RATE_SMOOTHING * (row_count - self._row_rate)
+        backlog_load = (backlog_bytes + sequencer.unsent_size_bits / 16) / options.backlog_target
+        excess = max(
+            self._row_rate / (layout.report_slot_count * layout.rows_per_slot) - 1,
+            (backlog_load - 1) / 2 if backlog_load > 0.5 else -1,
+            (sequencer.late_share - options.late_share) * options.late_gain,
+        )
+        step_us = (
+            options.delay_gain * min(excess, 1) * max(round_us, sequencer.report_delay_us // 8)
+        )
+        if excess < -0.3:
+            step_us += (excess + 0.3) * options.delay_release * sequencer.report_delay_us
+        sequencer.change_report_delay(int(step_us))
+        self.limit_delay()
