@@ -1,5 +1,7 @@
 """The cells protocol behind the node interface."""
 
+from collections.abc import Sequence
+
 from cellmesh.protocol.access.switch import Access
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.replica import get_cell_views
@@ -24,8 +26,8 @@ from cellmesh.protocol.values import (
     validate_text,
 )
 from cellmesh.protocol.wire.bits import MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import decode_body
-from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer, Request
+from cellmesh.protocol.wire.frame_codec import FrameBody, decode_body
+from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer, ParityFrame, Request
 
 # An upper bound of the time from building a frame to its first symbol: syncs and turnaround.
 SEND_LATENCY_US = 100_000
@@ -86,20 +88,24 @@ class CellNode:
             return False
         state.envelope.accept_frame(frame, arrival_us)
         sent_us = arrival_us - network.radio.airtime_us[len(payload)] - SEND_LATENCY_US
-        is_full_power = isinstance(body, RowDelta | Offer | Request) or (
+        is_full_power = isinstance(body, RowDelta | Offer | Request | ParityFrame) or (
             isinstance(body, BlockFrame) and body.role is not BlockRole.REPLY
         )
         sender = state.neighbours.note_frame(frame.sender, rssi_dbm, now_us, is_full_power)
-        is_new_block = self._replicator.receive_body(frame, body, sender, sent_us, now_us)
+        bodies: Sequence[FrameBody] = (body,)
+        if isinstance(body, ParityFrame):
+            bodies = self._replicator.recover_block_frames(body, sent_us)
+        for body in bodies:
+            is_new_block = self._replicator.receive_body(frame, body, sender, sent_us, now_us)
+            log = state.follower.log
+            if isinstance(body, BlockFrame) and log and body.block.header.id.log_id == log.log_id:
+                self._access.note_block_frame(body, sender, is_new_block, len(payload), arrival_us)
+            elif isinstance(body, Offer):
+                self._access.note_offer(body, frame.sender, len(payload), now_us)
+            elif isinstance(body, Request):
+                self._access.note_request(now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
-        log = state.follower.log
-        if isinstance(body, BlockFrame) and log and body.block.header.id.log_id == log.log_id:
-            self._access.note_block_frame(body, sender, is_new_block, len(payload), arrival_us)
-        elif isinstance(body, Offer):
-            self._access.note_offer(body, frame.sender, len(payload))
-        elif isinstance(body, Request):
-            self._access.note_request(now_us)
-        elif self._access.is_deadline_fixed and isinstance(body, RowDelta):
+        if self._access.is_deadline_fixed and isinstance(body, RowDelta | ParityFrame):
             return True
         earliest_us = min(self.next_deadline_us, arrival_us + self.reaction_delay_us)
         self._update_deadline()

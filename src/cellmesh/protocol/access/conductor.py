@@ -2,20 +2,21 @@
 
 import bisect
 from dataclasses import replace
+from functools import partial
 
 from cellmesh.protocol.access.planner import OPEN_SCHEDULE, PASS_GAP_US, Planner
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.custody import is_urgent
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
-from cellmesh.protocol.replication.server import has_short_header, list_new_entries
+from cellmesh.protocol.replication.server import has_short_header
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockRole, Entry, Offer
 
 SCHEDULE_SIZE_BYTES = 9  # With the rest of the block frame's prefix.
 LIST_SIZE_BYTES = 13  # Relays and polls of typical number. The second pass omits them.
 EMPTY_BLOCK_SIZE_BYTES = 14
 ENTRY_OVERHEAD_BYTES = 9
-ENTRIES_FRAME_OVERHEAD_BYTES = 15
-MAX_MESSAGE_PASS_SIZE_BYTES = 110
+PARITY_OVERHEAD_BYTES = 7
+MESSAGE_SHARE_BYTES = 80
 
 
 class Conductor:
@@ -26,9 +27,11 @@ class Conductor:
         self._planner: Planner | None = None
         self._reserved_bytes = 0
 
-    def note_offer(self, offer: Offer, sender: int, size_bytes: int) -> None:
+    def note_offer(self, offer: Offer, sender: int, size_bytes: int, now_us: int) -> None:
         if self._planner is not None and self._state.is_sequencer:
             self._planner.polling.note_answer(sender, size_bytes, offer.backlog_bytes)
+            if offer.header.has_repair_demand:
+                self._state.repair_demand_us = now_us
 
     def choose_mode(self, now_us: int) -> bool | None:
         """Return whether the next block opens a polled round, or None for no rounds at all."""
@@ -48,7 +51,7 @@ class Conductor:
 
     def build_polled_block(self, anchor_us: int | None, now_us: int) -> Transmission:
         """`anchor_us` is the start of the next round, if rounds are already running."""
-        replicator, planner, options = self._replicator, self._planner, self._context.options
+        replicator, planner = self._replicator, self._planner
         assert planner is not None
         if anchor_us is None:
             anchor_us = now_us + 3 * self._context.radio.airtime_us[MAX_FRAME_SIZE_BYTES // 2]
@@ -57,8 +60,6 @@ class Conductor:
         size_bytes, pass_count = self._fit_block(anchor_us - now_us, len(relays))
         log = replicator.extend_log(now_us, size_bytes)
         block = log.get_block(log.newest_number)
-        if pass_count > options.pass_count and not list_new_entries(block):
-            pass_count = options.pass_count
         # The next round leaves room for a record that did not fit this one.
         oversized_bytes = replicator.sequencer.oversized_bytes
         self._reserved_bytes = min(oversized_bytes + EMPTY_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES)
@@ -76,43 +77,53 @@ class Conductor:
                 assert schedule.relays, "a block of MAX_BLOCK_SIZE_BYTES fits without lists"
                 schedule = replace(schedule, relays=schedule.relays[:-1])
 
-    def _fit_block(self, duration_us: int, relay_set_count: int) -> tuple[int, int]:
-        """Return the block's size and the number of relay passes that end within `duration_us`.
+    def _fit_block(self, duration_us: int, pass_count: int) -> tuple[int, int]:
+        """Return the largest block, and the most relay passes, that end within `duration_us`.
 
-        Readers ask for repair as soon as the next round starts, so no pass may be later. Passes
-        beyond `pass_count` carry the block's messages alone.
+        Readers ask for repair as soon as the next round starts, so no pass may be later.
         """
-        airtime_us, log = self._context.radio.airtime_us, self._state.follower.log
-        pass_count = min(self._context.options.pass_count, relay_set_count)
+        state, log = self._state, self._state.follower.log
         is_short = (
-            log is not None and self._state.is_sequencer and has_short_header(log.newest_number + 1)
+            log is not None
+            and state.is_sequencer
+            and has_short_header(log.newest_number + 1)
+            and state.publisher.base_row is not None
         )
-        is_short &= self._state.publisher.base_row is not None
-        overhead_bytes = self._state.envelope.get_overhead_bytes(is_short) + SCHEDULE_SIZE_BYTES
-
-        def get_size_bytes(pass_count: int, reserved_us: int) -> int:
-            pass_us = (duration_us - reserved_us) // (1 + pass_count) - PASS_GAP_US
-            frame_size_bytes = bisect.bisect_right(airtime_us, pass_us) - 1
-            size_bytes = (
-                frame_size_bytes
-                - overhead_bytes
-                - LIST_SIZE_BYTES * min(2, 1 + pass_count) // (1 + pass_count)
+        overhead_bytes = state.envelope.get_overhead_bytes(is_short) + SCHEDULE_SIZE_BYTES
+        least_bytes = max(self._reserved_bytes, EMPTY_BLOCK_SIZE_BYTES)
+        sizes_bytes = range(
+            least_bytes,
+            max(least_bytes, MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES) + 1,
+        )
+        if self._context.options.second_pass == "messages" and not self._measure_messages():
+            pass_count = min(pass_count, 1)
+        # The second pass gives way to messages that would otherwise wait a round.
+        for count in range(pass_count, 0, -1):
+            measure = partial(self._measure_passes, overhead_bytes, count)
+            index = bisect.bisect_right(sizes_bytes, duration_us, key=measure)
+            needed_bytes = min(
+                EMPTY_BLOCK_SIZE_BYTES + self._measure_messages(), MESSAGE_SHARE_BYTES
             )
-            return min(size_bytes, MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES)
+            if index and (count == 1 or sizes_bytes[index - 1] >= needed_bytes):
+                return sizes_bytes[index - 1], count
+        return least_bytes, 0
 
-        message_size_bytes = self._measure_messages()
-        if relay_set_count > pass_count and 0 < message_size_bytes <= MAX_MESSAGE_PASS_SIZE_BYTES:
-            reserved_us = (
-                airtime_us[ENTRIES_FRAME_OVERHEAD_BYTES + message_size_bytes] + PASS_GAP_US
-            )
-            size_bytes = get_size_bytes(pass_count, reserved_us)
-            if size_bytes >= max(EMPTY_BLOCK_SIZE_BYTES + message_size_bytes, self._reserved_bytes):
-                return size_bytes, pass_count + 1
-        while pass_count and get_size_bytes(pass_count, 0) < self._reserved_bytes:
-            if self._reserved_bytes > MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES:
-                return self._reserved_bytes, 0
-            pass_count -= 1
-        return max(get_size_bytes(pass_count, 0), EMPTY_BLOCK_SIZE_BYTES), pass_count
+    def _measure_passes(self, overhead_bytes: int, pass_count: int, size_bytes: int) -> int:
+        """Return the time from the sequencer's frame to the end of the last pass."""
+        log, second_pass = self._state.follower.log, self._context.options.second_pass
+        frame_sizes_bytes = [size_bytes + overhead_bytes + LIST_SIZE_BYTES] * 2
+        if second_pass == "messages":
+            frame_sizes_bytes.append(self._measure_messages() + overhead_bytes)
+        elif second_pass == "parity" and log is not None:
+            parity_bytes = max(size_bytes, log.get_parity_size_bytes(log.newest_number + 1))
+            frame_sizes_bytes.append(parity_bytes + overhead_bytes + PARITY_OVERHEAD_BYTES)
+        else:
+            frame_sizes_bytes.append(size_bytes + overhead_bytes)
+        airtime_us = self._context.radio.airtime_us
+        return sum(
+            airtime_us[min(each, MAX_FRAME_SIZE_BYTES)] + PASS_GAP_US
+            for each in frame_sizes_bytes[: 1 + pass_count]
+        )
 
     def _measure_messages(self) -> int:
         sizes_bytes = [

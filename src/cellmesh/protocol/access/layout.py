@@ -23,11 +23,11 @@ def choose_layout(collector_count: int, is_starting: bool, options: Options) -> 
     if is_starting:
         return Layout(
             options.startup_slot_count + 2 * is_small,
-            9 if is_small else 7,
+            8 if is_small else 6,
             4 if is_small else 3,
             rows_per_slot,
         )
-    slot_count = options.slot_count or min(32 + collector_count // 12, 36)
+    slot_count = options.slot_count or min(26 + collector_count // 3, 38)
     return Layout(
-        slot_count, options.uplink_slot_count or (13 if is_small else 8), 1, rows_per_slot
+        slot_count, options.uplink_slot_count or (11 if is_small else 8), 1, rows_per_slot
     )

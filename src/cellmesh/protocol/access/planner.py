@@ -17,15 +17,16 @@ MIN_POLLED_COLLECTOR_COUNT = 5
 SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep the mesh is.
 MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
-OPEN_SCHEDULE = Schedule(slot_count=36, message_slot=9, wide_slot_count=2)
+OPEN_SCHEDULE = Schedule(slot_count=32, message_slot=9, wide_slot_count=2)
 PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio around.
-PASS_OVERHEAD_BYTES = 26  # The mean of a pass's frame header, tag, prefix and schedule.
+PASS_OVERHEAD_BYTES = 31  # The mean of a pass's frame header, tag, prefix and schedule.
 STARTUP_ALLOWANCE_US = 200 * SECOND_US
 STARTUP_UNLOGGED_SHARE = 0.06
 MIN_BLOCK_SIZE_BYTES = 50
 MIN_REPAIR_SIZE_BYTES = 80
 MAX_REPAIR_SLOT_COUNT = 9
 MIN_POLL_SLOT_COUNT = 4
+REPAIR_DEMAND_ROUND_COUNT = 5
 DEMAND_SMOOTHING = 0.2
 WIDE_RATE_SMOOTHING = 0.15
 
@@ -82,7 +83,8 @@ class Planner:
             self.rate_control.adapt_delay(block.batch, layout, backlog_bytes, round_us)
         wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / options.wide_per_slot)
         self._repair_countdown = (self._repair_countdown - 1) % options.repair_period
-        repair_slot_count = self._count_repair_slots()
+        has_demand = now_us - state.repair_demand_us < REPAIR_DEMAND_ROUND_COUNT * round_us
+        repair_slot_count = self._count_repair_slots() if has_demand else 0
 
         poll_slot = 1 + layout.report_slot_count + MESSAGE_SLOT_COUNT
         poll_slot += 0 if self._repair_countdown else repair_slot_count
@@ -99,7 +101,7 @@ class Planner:
         return Schedule(
             layout.slot_count,
             1 + layout.report_slot_count,
-            min(wide_slot_count, (layout.report_slot_count - 1) // 2),
+            min(wide_slot_count, layout.report_slot_count // 2),
             True,
             poll_slot + poll_us // slot_us,
             repair_slot_count,
@@ -113,7 +115,9 @@ class Planner:
     def _measure_passes(self, block_size_bytes: int) -> int:
         size_bytes = max(block_size_bytes, MIN_BLOCK_SIZE_BYTES) + PASS_OVERHEAD_BYTES
         airtime_us = self._state.context.radio.airtime_us[min(size_bytes, MAX_FRAME_SIZE_BYTES)]
-        return (1 + self._options.pass_count) * (airtime_us + PASS_GAP_US)
+        return int(
+            (2.3 if self._options.second_pass == "messages" else 3) * (airtime_us + PASS_GAP_US)
+        )
 
     def _note_demand(self, block: Block) -> None:
         self._recent_sizes_bytes.append(len(block.data))

@@ -30,8 +30,8 @@ class RelayChoice:
         ):
             self._relay_sets = self._plan_relay_sets(now_us)
         sets = self._relay_sets
-        if len(sets) == RELAY_SET_COUNT:
-            sets = [sets[0], sets[1 + self._round_count % 2]]
+        if len(sets) > 2:
+            sets = [sets[0], sets[1 + self._round_count % (len(sets) - 1)]]
         return tuple(sets)
 
     def _is_suspect(self, address: int) -> bool:
@@ -68,4 +68,6 @@ class RelayChoice:
             chosen = state.context.rng.sample(addresses, min(RELAY_SET_COUNT, len(addresses)))
             return [(address,) for address in chosen]
         readers_m = list(positions_m.values())
-        return plan_relays(own_position_m, candidates_m, readers_m, RELAY_SET_COUNT)
+        return plan_relays(
+            own_position_m, candidates_m, readers_m, state.context.options.relay_set_count
+        )

@@ -10,12 +10,14 @@ from functools import partial
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.flooding import BlockFlooding
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.pace import GUARD_US
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import MESSAGE_SLOT_COUNT, Schedule
 
 MAX_POWER_REDUCTION_DB = 40
+MAX_PARITY_MISSING_COUNT = 3
 
 
 class RepairSlots:
@@ -45,6 +47,7 @@ class RepairSlots:
             self._plan_request(start_us, is_repair_round or not schedule.is_polled)
         poll_slot = first_slot + is_repair_round * schedule.repair_slot_count
         self._window = None
+        is_repair_round &= schedule.repair_slot_count > 0
         if is_repair_round or (schedule.is_polled and not self._context.is_repeater):
             end_slot = poll_slot if is_repair_round else schedule.gather_end_slot
             self._window = (
@@ -80,6 +83,10 @@ class RepairSlots:
         server = requester.choose_server(start_us, needs_repeater)
         if server is None or not (is_repair_round or self._can_overlap(server)):
             return
+        if self._can_wait_for_parity(is_next_block_due, start_us) and (
+            failure_count or not self._can_overlap(server)
+        ):
+            return
         probability = 1.0
         if start_us - requester.stream_us < self._pace.block_interval_us and not is_next_block_due:
             probability = self._options.stream_request_probability
@@ -97,6 +104,28 @@ class RepairSlots:
             )
         if self._context.rng.random() < probability:
             self._agenda.add_action(start_us, partial(self._send_request, server))
+
+    def _can_wait_for_parity(self, is_next_block_due: bool, now_us: int) -> bool:
+        """Return whether the node lacks only a few recent blocks, which the next passes repair."""
+        follower, log = self._state.follower, self._state.follower.log
+        if log is None or not self._pace.is_polled or self._options.second_pass != "parity":
+            return False
+        if self._flooding.is_dependent:
+            return False
+        missing = follower.list_missing_blocks()
+        if not missing:
+            return (
+                is_next_block_due
+                and log.is_complete
+                and self._requester.get_need_us() == NEVER_US
+                and now_us - log.newest_arrival_us < 3 * self._pace.block_interval_us
+            )
+        return (
+            len(missing) <= MAX_PARITY_MISSING_COUNT
+            and missing[0].log_id == log.log_id
+            and log.newest_number - missing[0].number < self._options.parity_wait_rounds
+            and not self._context.is_repeater
+        )
 
     def _send_request(self, server: Neighbour, now_us: int) -> None:
         lessor = self._flooding.take_renewal()

@@ -35,7 +35,7 @@ PASS_ROLES = (BlockRole.ORIGINAL, BlockRole.FIRST_PASS, BlockRole.SECOND_PASS)
 MIN_SENSES_AFTER_BUSY = 3
 FORWARD_WAIT_SENSE_COUNT = 9
 TAKEOVER_SENSE_COUNT = 18
-FORWARD_SLOT_COUNT = 6
+FORWARD_SLOT_COUNT = 5
 # A forwarder that the sequencer might not sense would collide with the block.
 MIN_FORWARD_MARGIN_DB = 8
 
@@ -211,8 +211,11 @@ class RoundAccess:
 
     def _send_pass(self, block: Block, index: int, now_us: int) -> None:
         server = self._replicator.server
-        if index < self._context.options.pass_count:
+        second_pass = self._context.options.second_pass
+        if index == 0 or second_pass == "copy":
             transmission = server.build_pass(block, PASS_ROLES[1 + index], now_us)
+        elif second_pass == "parity":
+            transmission = server.build_parity_pass(block, now_us)
         else:
             transmission = server.build_message_pass(block, now_us)
         self._transmitter.transmit(transmission, now_us)

@@ -4,9 +4,10 @@ Every frame starts with a slot, because a receiver that has locked on one frame 
 start later, however strong they are.
 """
 
+import bisect
 from functools import partial
 
-from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.agenda import Action, Agenda
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.custody import Task, is_urgent
@@ -16,7 +17,8 @@ from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, MESSAGE_SLOT_COU
 
 MAX_MESSAGE_FRAME_SIZE_BYTES = 110  # Unless one message alone is larger.
 MAX_POLLED_BODY_SIZE_BYTES = 90
-WIDE_FRAME_SIZE_BYTES = 44  # Two slots.
+OVERSIZED_SLOT_COUNT = 4
+WIDE_FRAME_SIZE_BYTES = 55  # Two slots.
 UNPOLLED_ROUND_COUNT = 20  # After this many rounds without a poll, a repeater uses the slots.
 MIN_WIDE_PROBABILITY = 0.15
 POLL_WAIT_US = 150 * SECOND_US
@@ -33,6 +35,7 @@ class SlotSender:
         self._transmitter = transmitter
         self._agenda = agenda
         self._unpolled_round_count = 0
+        self._is_oversized = False
 
     def plan_round(self, schedule: Schedule, start_us: int) -> None:
         self._unpolled_round_count += 1
@@ -84,11 +87,11 @@ class SlotSender:
         wide_slots = range(first_wide_slot, schedule.message_slot, 2)
         if background_due_us > end_us and self._can_report():
             # Adjacent addresses are often side by side, so first attempts keep them apart.
-            slots = [*range(1, first_wide_slot), *wide_slots[1:]]
+            slots = [*range(1, first_wide_slot), *wide_slots[first_wide_slot > 1 :]]
             log = self._state.follower.log
             index = self._context.address + (0 if log is None else log.newest_number)
             slot = rng.choice(slots) if publisher.attempt_count else slots[index % len(slots)]
-            action = self._send_report
+            action: Action = self._send_report
         else:
             # Wide slots are few, and the sequencer cannot see them collapse.
             if own_due_us <= end_us:
@@ -96,7 +99,10 @@ class SlotSender:
             probability = self._context.options.wide_backoff ** max(attempt_count - 1, 0)
             if not wide_slots or rng.random() > max(MIN_WIDE_PROBABILITY, probability):
                 return
-            slot, action = rng.choice(wide_slots), self._send_wide_frame
+            slot = rng.choice(wide_slots)
+            if self._is_oversized:
+                slot = max(1, min(slot, schedule.message_slot - OVERSIZED_SLOT_COUNT))
+            action = partial(self._send_wide_frame, end_us)
         self._agenda.add_action(start_us + slot * slot_us, action)
 
     def _can_report(self) -> bool:
@@ -148,18 +154,27 @@ class SlotSender:
         if self._state.publisher.get_due_us() <= now_us:
             self._transmitter.transmit(self._uplink.build_report(now_us), now_us)
 
-    def _send_wide_frame(self, now_us: int) -> None:
+    def _send_wide_frame(self, end_us: int, now_us: int) -> None:
+        """A record that needs more than two slots starts earlier in a later round."""
         has_own_row = self._state.publisher.get_due_us() <= now_us + SECOND_US
-        for size_bytes in (WIDE_FRAME_SIZE_BYTES, MAX_FRAME_SIZE_BYTES):
-            offer = self._uplink.build_offer(
+        size_bytes = WIDE_FRAME_SIZE_BYTES
+        if self._is_oversized:
+            airtime_us = self._context.radio.airtime_us
+            size_bytes = max(size_bytes, bisect.bisect_right(airtime_us, end_us - now_us) - 1)
+        sizes_bytes = [size_bytes, MAX_FRAME_SIZE_BYTES] if self._is_oversized else [size_bytes]
+        self._is_oversized = not any(
+            self._transmitter.transmit(
+                self._uplink.build_offer(
+                    now_us,
+                    size_bytes,
+                    has_own_row=has_own_row,
+                    has_entries=False,
+                    has_background=not self._is_collector,
+                ),
                 now_us,
-                size_bytes,
-                has_own_row=has_own_row,
-                has_entries=False,
-                has_background=not self._is_collector,
             )
-            if self._transmitter.transmit(offer, now_us):
-                return
+            for size_bytes in sizes_bytes
+        ) and (has_own_row or self._get_background_need()[0] <= now_us)
 
     def _send_messages(self, size_bytes: int, now_us: int) -> None:
         for limit_bytes in (size_bytes, min(size_bytes + 11, MAX_FRAME_SIZE_BYTES)):

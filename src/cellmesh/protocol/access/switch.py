@@ -70,8 +70,8 @@ class Access:
     def note_request(self, now_us: int) -> None:
         self._rounds.repair_slots.plan_reply(now_us)
 
-    def note_offer(self, offer: Offer, sender: int, size_bytes: int) -> None:
-        self._conductor.note_offer(offer, sender, size_bytes)
+    def note_offer(self, offer: Offer, sender: int, size_bytes: int, now_us: int) -> None:
+        self._conductor.note_offer(offer, sender, size_bytes, now_us)
 
     def note_block_frame(
         self, frame: BlockFrame, sender: Neighbour, is_new: bool, size_bytes: int, arrival_us: int

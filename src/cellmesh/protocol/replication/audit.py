@@ -17,7 +17,7 @@ REPEATER_ROW_GRACE_US = 60 * SECOND_US
 RADIO_ROW_GRACE_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
-VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio audits.
+UNANSWERED_REQUEST_COUNT = 3
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
 MAX_QUERY_COUNT = 4  # In one audit.
 
@@ -32,23 +32,15 @@ class Audit:
         state, log = self._state, self._state.follower.log
         if log is None or not log.is_current:
             return
-        if self._is_volunteer():
+        is_volunteer = state.should_volunteer()
+        if is_volunteer:
             self._audit_rows(log, now_us)
             self._audit_entries(now_us)
-        self._announce_missing_entries(now_us)
+        self._announce_missing_entries(is_volunteer, now_us)
         entries = state.outbox.list_unconfirmed_entries(now_us)
         entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
         for entry in entries[:MAX_QUERY_COUNT]:
             state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
-
-    def _is_volunteer(self) -> bool:
-        """Where repeaters hold much the same, few of the many radios need to audit."""
-        state = self._state
-        neighbours = state.neighbours
-        if state.context.is_repeater or state.is_sequencer or not neighbours.repeater_count:
-            return True
-        crowd_size = len(neighbours.table) + 4 * (neighbours.repeater_count - 1)
-        return state.context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2
 
     def _audit_rows(self, log: Log, now_us: int) -> None:
         state = self._state
@@ -105,13 +97,14 @@ class Audit:
             if is_settled:
                 state.unaudited_senders.remove(sender)
 
-    def _announce_missing_entries(self, now_us: int) -> None:
+    def _announce_missing_entries(self, is_volunteer: bool, now_us: int) -> None:
         """Ask the whole mesh for entries that neighbours did not supply."""
         state = self._state
         overdue_entries = [
             missing
             for missing in state.inbox.missing_entries.values()
             if missing.is_announcement_due(now_us, state.is_sequencer)
+            and (is_volunteer or missing.request_count >= UNANSWERED_REQUEST_COUNT)
         ]
         overdue_entries.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue_entries[:MAX_ANNOUNCEMENT_COUNT]:

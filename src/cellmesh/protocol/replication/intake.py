@@ -197,7 +197,8 @@ class Intake:
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             is_own = notice.id.sender == self._context.address
             delay_us = SECOND_US if is_own else state.neighbours.draw_volunteer_delay_us()
-            is_held = self._supply_entries(notice, now_us + delay_us, now_us)
+            is_supplier = is_own or state.should_volunteer()
+            is_held = is_supplier and self._supply_entries(notice, now_us + delay_us, now_us)
             if (
                 notice.kind is NoticeKind.MISSING
                 and not is_held

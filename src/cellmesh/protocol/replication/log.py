@@ -5,11 +5,14 @@ never shown them: rows reach readers through the replica, which applies its own 
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
 
 from cellmesh.protocol.cells.rows import Row, apply_delta
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Network
+from cellmesh.protocol.replication.parity import ParityDecoder
+from cellmesh.protocol.wire.bits import MalformedFrameError
 from cellmesh.protocol.wire.frame_codec import decode_block
 from cellmesh.protocol.wire.frames import (
     MAX_HEAD_COUNT,
@@ -18,6 +21,7 @@ from cellmesh.protocol.wire.frames import (
     BlockHeader,
     Entry,
     Heads,
+    ParityFrame,
     RequestKind,
     Snapshot,
     StreamHead,
@@ -26,6 +30,7 @@ from cellmesh.protocol.wire.item_codec import decode_preface
 
 RETAINED_BLOCK_COUNT = 64
 UNDO_BLOCK_COUNT = 8
+PARITY_SIZE_BLOCK_COUNT = 4
 
 
 class Unknown(Enum):
@@ -79,6 +84,7 @@ class Log:
         self.heads: list[TableHeads] = [UNKNOWN] * MAX_NODE_COUNT
         self._undos: dict[int, Undo] = {}
         self._is_complete = False
+        self._parity_decoder = ParityDecoder()
 
     @property
     def newest_number(self) -> int:
@@ -109,6 +115,33 @@ class Log:
 
     def get_block(self, number: int) -> Block:
         return decode_block(self._network, self.blocks[number].data)
+
+    def recover_blocks(self, frame: ParityFrame) -> list[Block]:
+        """Return the missing blocks that `frame` and earlier parity yield, oldest first."""
+        if all(number in self.blocks for number in frame.numbers):
+            return []
+        self._parity_decoder.add_parity(frame.id.number, frame.numbers, frame.data)
+        held = {number: stored.data for number, stored in self.blocks.items()}
+        blocks = []
+        for number, data in sorted(self._parity_decoder.recover_blocks(held).items()):
+            with suppress(MalformedFrameError):
+                block = decode_block(self._network, data)
+                if block.header.id == (self.log_id, number):
+                    blocks.append(block)
+        return blocks
+
+    def get_parity_size_bytes(self, number: int) -> int:
+        """Return the size of the largest of block `number` and the few before it."""
+        numbers = range(number - PARITY_SIZE_BLOCK_COUNT + 1, number + 1)
+        return max(
+            (len(self.blocks[each].data) for each in numbers if each in self.blocks), default=0
+        )
+
+    def get_creation_bound_us(self, number: int) -> int | None:
+        """Return a lower bound of a block's creation, from the blocks before it."""
+        return max(
+            (each.created_us for key, each in self.blocks.items() if key < number), default=None
+        )
 
     def start_empty(self, first_number: int) -> None:
         self._start_tables(first_number - 1, [None] * MAX_NODE_COUNT, [()] * MAX_NODE_COUNT)

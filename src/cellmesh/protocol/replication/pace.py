@@ -7,7 +7,7 @@ from cellmesh.protocol.provisioning import RadioSettings
 from cellmesh.protocol.wire.frames import PHASE_STEPS_PER_SLOT, Schedule
 
 CONTENTION_BLOCK_INTERVAL_US = 12 * SECOND_US
-REPORT_SIZE_BYTES = 11
+REPORT_SIZE_BYTES = 16  # Most reports take 11 bytes, but one that overran would spoil two slots.
 GUARD_US = 12_000  # Covers the turnaround, clock drift, and the rounding of the phase.
 
 

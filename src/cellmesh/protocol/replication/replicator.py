@@ -10,7 +10,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import drop_finished_tasks
 from cellmesh.protocol.replication.requester import Requester
 from cellmesh.protocol.replication.sequencer import Sequencer
-from cellmesh.protocol.replication.server import Server
+from cellmesh.protocol.replication.server import NO_EVIDENCE_AGE_US, Server
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.replication.uplink import Uplink
 from cellmesh.protocol.wire.envelope import COUNTER_UNIT_US, OpenedFrame
@@ -22,7 +22,9 @@ from cellmesh.protocol.wire.frames import (
     BlockRole,
     FrameType,
     Offer,
+    ParityFrame,
     Request,
+    RequestKind,
     Snapshot,
 )
 
@@ -62,11 +64,18 @@ class Replicator:
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
             sender.needy_us = now_us
+            if (
+                body.kind is not RequestKind.BLOCKS
+                or body.is_open
+                or body.has_more
+                or state.directory.is_repeater(body.server)
+            ):
+                state.repair_demand_us = now_us
             self.requester.note_request(body, now_us)
             self.server.receive_request(body, sender.address, sender.margin_db, now_us)
         elif isinstance(body, Snapshot):
             self._receive_snapshot(body, sender, sent_us, now_us)
-        else:
+        elif isinstance(body, Batch):
             self._receive_entries(body, sender, now_us)
         if state.is_sequencer and isinstance(body, RowDelta | Offer):
             self.sequencer.note_owner(sender.address, now_us)
@@ -77,6 +86,22 @@ class Replicator:
                 )
         self.intake.send_replies(now_us)
         return is_new_block
+
+    def recover_block_frames(self, frame: ParityFrame, sent_us: int) -> list[BlockFrame]:
+        """Return the blocks that a parity frame yields, as if each had come in its own frame."""
+        log = self.state.follower.logs.get(frame.id.log_id)
+        frames = []
+        for block in [] if log is None else log.recover_blocks(frame):
+            if block.header.id == frame.id:
+                role, age_us, schedule = BlockRole.SECOND_PASS, frame.age_us, frame.schedule
+            else:
+                created_us = (
+                    None if log is None else log.get_creation_bound_us(block.header.id.number)
+                )
+                age_us = NO_EVIDENCE_AGE_US if created_us is None else sent_us - created_us
+                role, schedule = BlockRole.REPLY, None
+            frames.append(BlockFrame(role, frame.rank, age_us, schedule, block))
+        return frames
 
     def extend_log(self, now_us: int, max_size_bytes: int) -> Log:
         """Write the next block as sequencer, and apply it like any other."""

@@ -228,5 +228,7 @@ class Requester:
         grace_us = ENTRY_GRACE_US
         if self._state.pace.is_polled and missing.since_us > self.catch_up_us + ENTRY_GRACE_US:
             # The node has missed no block, so its neighbours lack the entry too.
+            if missing.announcement_count:
+                return NEVER_US
             grace_us = self._shared_gap_grace_us
         return max(missing.since_us + grace_us, missing.requested_us + retry_us)

@@ -7,6 +7,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, SYNC_DURATION_
 from cellmesh.protocol.effects import Purpose, Transmission
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.log import UNKNOWN, Log
+from cellmesh.protocol.replication.parity import compute_parity
 from cellmesh.protocol.replication.requester import get_log_tag, get_session_tag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.batch_codec import BatchBuilder
@@ -15,12 +16,14 @@ from cellmesh.protocol.wire.frame_codec import (
     MAX_SNAPSHOT_RECORD_COUNT,
     SNAPSHOT_HEADER_SIZE_BITS,
     encode_block_prefix,
+    encode_parity,
     encode_snapshot,
     measure_block,
     measure_snapshot_record,
 )
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    PARITY_WINDOW_SIZE,
     AgedRow,
     Block,
     BlockId,
@@ -34,6 +37,7 @@ from cellmesh.protocol.wire.item_codec import write_heads
 from cellmesh.protocol.wire.row_codec import encode_row
 
 MAX_JOB_COUNT = 8
+MAX_PARITY_BLOCK_SIZE_BYTES = 225
 LONG_HEADER_BLOCK_COUNT = 20
 LONG_HEADER_PERIOD = 3
 MIN_REPLY_SIZE_BYTES = 70
@@ -203,24 +207,60 @@ class Server:
     def build_block_frame(
         self, log: Log, number: int, role: BlockRole, now_us: int, power_reduction_db: int = 0
     ) -> Transmission | None:
-        state, stored = self._state, log.blocks[number]
+        data = log.blocks[number].data
+        body = BitWriter()
+        body.write_bytes(data)
+        body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
+        if role is not BlockRole.REPLY:
+            body.purpose_sizes_bits = measure_block(self._context.network, data)
+        return self._seal_block(
+            FrameType.BLOCK, log, number, role, body, now_us, power_reduction_db
+        )
+
+    def build_parity_pass(self, block: Block, now_us: int) -> Transmission | None:
+        """Code the block with those of its window that are not larger than the latest few."""
+        log_id, newest_number = block.header.id
+        log = self._state.follower.logs.get(log_id)
+        if log is None:
+            return None
+        size_bytes = min(log.get_parity_size_bytes(newest_number), MAX_PARITY_BLOCK_SIZE_BYTES)
+        if len(block.data) > size_bytes:
+            return self.build_pass(block, BlockRole.SECOND_PASS, now_us)
+        blocks = {
+            number: stored.data
+            for number, stored in log.blocks.items()
+            if 0 <= newest_number - number < PARITY_WINDOW_SIZE and len(stored.data) <= size_bytes
+        }
+        body = encode_parity(block.header.id, blocks, compute_parity(newest_number, blocks))
+        return self._seal_block(
+            FrameType.PARITY, log, newest_number, BlockRole.SECOND_PASS, body, now_us
+        )
+
+    def _seal_block(
+        self,
+        frame_type: FrameType,
+        log: Log,
+        number: int,
+        role: BlockRole,
+        content: BitWriter,
+        now_us: int,
+        power_reduction_db: int = 0,
+    ) -> Transmission | None:
+        """Return None if the frame would be too large."""
+        state = self._state
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.FIRST_PASS)
-        age_us = now_us - stored.created_us
+        age_us = now_us - log.blocks[number].created_us
         body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule)
-        body.write_bytes(stored.data)
-        if role is BlockRole.REPLY:
-            body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
-        else:
-            for purpose, size_bits in measure_block(self._context.network, stored.data).items():
-                body.attribute_bits(purpose, size_bits)
+        body.append_writer(content)
         is_pass = role <= BlockRole.SECOND_PASS and state.pace.is_polled
         is_short = is_pass and has_short_header(number) and state.can_use_short_header(now_us)
-        overhead_bytes = state.envelope.get_overhead_bytes(is_short)
-        if body.size_bits > 8 * (MAX_FRAME_SIZE_BYTES - overhead_bytes):
+        if body.size_bits > 8 * (
+            MAX_FRAME_SIZE_BYTES - state.envelope.get_overhead_bytes(is_short)
+        ):
             return None
         return state.envelope.seal_frame(
-            now_us, FrameType.BLOCK, body, is_short, power_reduction_db=power_reduction_db
+            now_us, frame_type, body, is_short, power_reduction_db=power_reduction_db
         )
 
     def build_pass(self, block: Block, role: BlockRole, now_us: int) -> Transmission | None:

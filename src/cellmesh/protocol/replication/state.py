@@ -5,7 +5,7 @@ import math
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.cells.rows import Row
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.inbox import Inbox
 from cellmesh.protocol.mail.outbox import Outbox
@@ -20,6 +20,8 @@ from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Envelope
 from cellmesh.protocol.wire.frames import AgedRow
+
+VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio volunteers.
 
 
 class NodeState:
@@ -38,6 +40,7 @@ class NodeState:
         self.custody = Custody()
         self.duty = DutyBudget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica, self.follower.get_logged_row)
+        self.repair_demand_us = DISTANT_PAST_US  # When a request last needed a repair round.
         self.own_log_id: int | None = None  # The log that this node last wrote.
         self.unaudited_senders = set(self.rings.streams)  # May have entries that the log lacks.
         for entry in self.outbox.list_pending_entries():
@@ -56,6 +59,16 @@ class NodeState:
         log, table = self.follower.log, self.neighbours.table
         sequencer = None if log is None else table.get(log.newest_header.sequencer)
         return -math.inf if sequencer is None else self.neighbours.get_two_way_margin_db(sequencer)
+
+    def should_volunteer(self) -> bool:
+        """Draw whether to do a job for others. Near repeaters, few of the many radios need to."""
+        neighbours = self.neighbours
+        if self.context.is_repeater or self.is_sequencer or not neighbours.repeater_count:
+            return True
+        crowd_size = len(neighbours.table) + 4 * (neighbours.repeater_count - 1)
+        if crowd_size <= VOLUNTEER_CROWD_SIZE:
+            return True
+        return self.context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2
 
     def can_use_short_header(self, now_us: int) -> bool:
         """Short headers need receivers that have this session from the log."""

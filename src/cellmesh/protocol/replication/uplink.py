@@ -41,6 +41,7 @@ DESPERATE_RANK = 40  # Radios forward for a sender of this rank although repeate
 ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
+REPAIR_DEMAND_US = 50 * SECOND_US
 RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
 
 
@@ -195,7 +196,10 @@ class Uplink:
         has_reserve = is_candidate and state.duty.has_reserve(now_us)
         is_ready = has_reserve and state.follower.log is not None and state.follower.log.is_complete
         score = state.neighbours.compute_score() if is_ready else 0
-        return OfferHeader(min(rank, MAX_RANK), score, next_hop, is_escalated)
+        has_demand = (
+            self._context.is_repeater and now_us - state.repair_demand_us < REPAIR_DEMAND_US
+        )
+        return OfferHeader(min(rank, MAX_RANK), score, next_hop, is_escalated, has_demand)
 
     def _list_rows(self, offer: Offer, sent_us: int, is_forwarder: bool) -> list[tuple[Row, int]]:
         state, batch = self._state, offer.batch

@@ -3,6 +3,7 @@
 Decoders are pure and return immutable values, so their caches never change a result.
 """
 
+from collections.abc import Collection
 from functools import lru_cache
 
 from cellmesh.protocol.cells.rows import RowDelta
@@ -22,6 +23,7 @@ from cellmesh.protocol.wire.frames import (
     LOG_TAG_BITS,
     MAX_RANK,
     MAX_SCORE,
+    PARITY_WINDOW_SIZE,
     REPORT_TYPES,
     SESSION_TAG_BITS,
     Batch,
@@ -34,6 +36,7 @@ from cellmesh.protocol.wire.frames import (
     MissingRange,
     Offer,
     OfferHeader,
+    ParityFrame,
     Request,
     RequestKind,
     Schedule,
@@ -53,7 +56,7 @@ BACKLOG_UNIT_BYTES = 12
 MAX_BACKLOG = 14
 MAX_BACKLOG_SIZE_BITS = 7
 
-FrameBody = RowDelta | Offer | BlockFrame | Request | Snapshot | Batch
+FrameBody = RowDelta | Offer | BlockFrame | ParityFrame | Request | Snapshot | Batch
 
 
 def _write_block_id(writer: BitWriter, block_id: BlockId) -> None:
@@ -138,15 +141,37 @@ def encode_block_prefix(
     return writer
 
 
-def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
+def _read_block_prefix(reader: BitReader) -> tuple[BlockRole, int, int, Schedule | None]:
     role = reader.read_bits(3)
     if role >= len(BlockRole):
         raise MalformedFrameError(f"unknown block role={role}")
     rank = reader.read_bits(MAX_RANK.bit_length())
     age_us = read_age(reader, SECOND_US)
     schedule = read_schedule(reader) if reader.read_flag() else None
-    block = decode_block(network, reader.read_remainder())
-    return BlockFrame(BlockRole(role), rank, age_us, schedule, block)
+    reader.read_bits(reader.remaining_bits % 8)
+    return BlockRole(role), rank, age_us, schedule
+
+
+def encode_parity(block_id: BlockId, numbers: Collection[int], data: bytes) -> BitWriter:
+    """Encode what follows the block prefix in a parity frame. `numbers` includes the block's."""
+    writer = BitWriter()
+    _write_block_id(writer, block_id)
+    for offset in range(1, PARITY_WINDOW_SIZE):
+        writer.write_flag(block_id.number - offset in numbers)
+    writer.write_bits(0, -writer.size_bits % 8)
+    writer.write_bytes(data)
+    writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
+    return writer
+
+
+def _read_parity_frame(reader: BitReader) -> ParityFrame:
+    _, rank, age_us, schedule = _read_block_prefix(reader)
+    block_id = _read_block_id(reader)
+    offsets = [0, *(offset for offset in range(1, PARITY_WINDOW_SIZE) if reader.read_flag())]
+    if offsets[-1] > block_id.number:
+        raise MalformedFrameError(f"parity offset={offsets[-1]} exceeds number={block_id.number}")
+    numbers = tuple(block_id.number - offset for offset in offsets)
+    return ParityFrame(rank, age_us, schedule, block_id, numbers, reader.read_remainder())
 
 
 def encode_offer_header(header: OfferHeader) -> BitWriter:
@@ -156,6 +181,7 @@ def encode_offer_header(header: OfferHeader) -> BitWriter:
         writer.write_bits(header.score, MAX_SCORE.bit_length())
     _write_optional_address(writer, header.next_hop)
     writer.write_flag(header.is_escalated)
+    writer.write_flag(header.has_repair_demand)
     return writer
 
 
@@ -175,6 +201,7 @@ def _read_offer(reader: BitReader, network: Network, sender: int, session_id: in
         reader.read_unsigned(2, MAX_RANK),
         reader.read_bits(MAX_SCORE.bit_length()) if reader.read_flag() else 0,
         _read_optional_address(reader),
+        reader.read_flag(),
         reader.read_flag(),
     )
     batch = read_batch(reader, network, (sender, session_id))
@@ -274,7 +301,9 @@ def decode_body(
     elif frame_type == FrameType.OFFER:
         body = _read_offer(reader, network, sender, session_id)
     elif frame_type == FrameType.BLOCK:
-        body = _read_block_frame(reader, network)
+        body = BlockFrame(
+            *_read_block_prefix(reader), decode_block(network, reader.read_remainder())
+        )
     elif frame_type == FrameType.REQUEST:
         body = _read_request(reader)
     elif frame_type == FrameType.SNAPSHOT:
@@ -282,6 +311,6 @@ def decode_body(
     elif frame_type == FrameType.ENTRIES:
         body = read_batch(reader, network)
     else:
-        raise MalformedFrameError(f"unknown frame_type={frame_type}")
+        body = _read_parity_frame(reader)
     reader.expect_end()
     return body

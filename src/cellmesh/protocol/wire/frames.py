@@ -17,6 +17,7 @@ BLOCK_NUMBER_BITS = 10
 SESSION_TAG_BITS = 8
 MAX_HEAD_COUNT = 6
 MESSAGE_SLOT_COUNT = 2
+PARITY_WINDOW_SIZE = 13
 PHASE_STEPS_PER_SLOT = 96
 # The largest sizes with equal airtime at spreading factor 11, where a step is 5.5 bytes.
 POLL_SIZES_BYTES = tuple(22 + 11 * index // 2 for index in range(32))
@@ -34,6 +35,7 @@ class FrameType(IntEnum):
     SNAPSHOT = 4
     ENTRIES = 5  # Ring entries, in reply to a request or in a message pass.
     LATE_REPORT = 6  # A report after two failed attempts: a sign of congestion.
+    PARITY = 7
 
 
 REPORT_TYPES = (FrameType.REPORT, FrameType.LATE_REPORT)
@@ -189,11 +191,24 @@ class BlockFrame:
 
 
 @dataclass(frozen=True, slots=True)
+class ParityFrame:
+    """A second pass that codes block `id` together with earlier blocks of its log."""
+
+    rank: int
+    age_us: int  # Of block `id`.
+    schedule: Schedule | None
+    id: BlockId
+    numbers: tuple[int, ...]
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
 class OfferHeader:
     rank: int  # The sender's path cost to the sequencer.
     score: int  # The sender's merit as a sequencer.
     next_hop: int | None
     is_escalated: bool  # Earlier attempts failed; every receiver may forward.
+    has_repair_demand: bool = False  # The sender has lately heard or sent a request.
 
 
 @dataclass(frozen=True, slots=True)

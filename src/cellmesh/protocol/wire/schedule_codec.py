@@ -45,7 +45,7 @@ def read_schedule(reader: BitReader) -> Schedule:
     message_slot = reader.read_bits(SLOT_INDEX_BITS)
     if not 2 <= message_slot < slot_count - MESSAGE_SLOT_COUNT - 4:
         raise MalformedFrameError(f"message_slot={message_slot}, slot_count={slot_count}")
-    wide_slot_count = reader.read_unsigned(0, (message_slot - 2) // 2)
+    wide_slot_count = reader.read_unsigned(0, (message_slot - 1) // 2)
     if not reader.read_flag():
         return Schedule(slot_count, message_slot, wide_slot_count, phase=phase)
     gather_end_slot = reader.read_bits(SLOT_INDEX_BITS)
