@@ -1,7 +1,7 @@
 """The cells protocol behind the node interface."""
 
-from cellmesh.protocol.access.contention import ContentionAccess
 from cellmesh.protocol.access.method import AccessMethod
+from cellmesh.protocol.access.phased import create_contention_access
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.replica import get_cell_views
 from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY, RowDelta
@@ -42,7 +42,7 @@ class CellNode:
         self._state = NodeState(self._context)
         self._replicator = Replicator(self._state)
         self._transmitter = Transmitter(self._state)
-        self._access: AccessMethod = ContentionAccess(self._replicator, self._transmitter)
+        self._access: AccessMethod = create_contention_access(self._replicator, self._transmitter)
         self._now_us = 0
         self._audit_us = self._draw_audit_delay_us()
         self._shutdown_deadline_us = NEVER_US

@@ -8,9 +8,6 @@ import msgspec
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     access: Literal["contention"] = "contention"
-    flood_count: float = 6
-    crowd: float = 10
-    target_load: float = 0.6
 
 
 def parse_options(options: Mapping[str, str]) -> Options:

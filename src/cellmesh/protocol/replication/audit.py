@@ -42,6 +42,8 @@ class Audit:
         state = self._state
         grace_us = REPEATER_ROW_GRACE_US if state.context.is_repeater else RADIO_ROW_GRACE_US
         grace_us = 0 if state.is_sequencer else grace_us + state.publisher.report_delay_us
+        # With phases, repeaters hold the same rows, and radios have no airtime to spare.
+        is_volunteer = not state.pace.is_phased or state.context.is_repeater or state.is_sequencer
         for record, logged in zip(state.replica.records, log.rows, strict=True):
             if (
                 record is None
@@ -54,6 +56,7 @@ class Audit:
                 is_overdue = grace_us <= age_us or (row.is_ended and age_us > grace_us // 3)
                 if (
                     is_overdue
+                    and is_volunteer
                     and age_us < GONE_TIMEOUT_US
                     and row.address not in state.custody.rows
                 ):

@@ -11,7 +11,7 @@ MAX_LOG_COUNT = 6
 MAX_ANCESTOR_DEPTH = 3
 FRESH_BLOCK_AGE_US = 90 * SECOND_US
 STALL_TIMEOUT_US = 150 * SECOND_US
-MIN_REPLAY_BLOCK_COUNT = 4
+MIN_REPLAY_BLOCK_COUNT = 10
 OWNERS_PER_REPLAY_BLOCK = 10  # A snapshot of this many owners is about as large as a block.
 
 
@@ -62,9 +62,12 @@ class Follower:
         if log is None:
             return []
         dated_rows = self._advance_log(log, now_us, MAX_ANCESTOR_DEPTH)
+        stall_timeout_us = STALL_TIMEOUT_US
+        if self._pace.is_phased:  # Requests are rationed, and snapshots cost far more than blocks.
+            stall_timeout_us = self._max_replay_count * self._pace.block_interval_us
         if not log.is_current and (
             self._count_missing_blocks() > self._max_replay_count
-            or now_us - log.progress_us > STALL_TIMEOUT_US
+            or now_us - log.progress_us > stall_timeout_us
         ):
             log.start_unknown()
             dated_rows += log.apply_blocks(now_us)

@@ -29,6 +29,16 @@ class Publisher:
         return row if row is not None and row.session_id == self._owner.row.session_id else None
 
     @property
+    def overload_delay_us(self) -> int:
+        """The part of the report delay that the 60 s promise has no room for."""
+        return max(0, self.report_delay_us - TICK_US)
+
+    @property
+    def can_use_report(self) -> bool:
+        """Whether only position, telemetry and tick differ from the logged row."""
+        return self.base_row is not None and not self.is_urgent
+
+    @property
     def is_urgent(self) -> bool:
         return self.base_row is not None and self._owner.row.has_urgent_change(self.base_row)
 
@@ -93,7 +103,10 @@ class Publisher:
                 due_us = min(due_us, self._get_position_due_us())
             if row.cells[TELEMETRY] != base.cells[TELEMETRY]:
                 first_us, _ = self._get_write_span_us(TELEMETRY)
-                due_us = min(due_us, first_us + TELEMETRY_DELAY_FACTOR * delay_us)
+                due_us = min(
+                    due_us,
+                    first_us + delay_us // 2 + TELEMETRY_DELAY_FACTOR * self.overload_delay_us,
+                )
         return max(due_us, self._retry_us)
 
     def _get_heartbeat_us(self, base: Row) -> int:
@@ -118,7 +131,7 @@ class Publisher:
         threshold_us = delay_us - int(self._jitter * TICK_US)
         if last_us - first_us >= threshold_us:
             return last_us
-        return first_us + delay_us + min(delay_us, SECOND_US)
+        return first_us + max(delay_us, TICK_US) + SECOND_US
 
     def _get_write_span_us(self, kind: int) -> tuple[int, int]:
         if writes := self._write_times_us[kind]:

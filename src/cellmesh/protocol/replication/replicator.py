@@ -58,6 +58,9 @@ class Replicator:
         elif isinstance(body, Offer):
             self.uplink.receive_offer(body, sender, sent_us, now_us)
         elif isinstance(body, BlockFrame):
+            for block, age_us in body.earlier_blocks:
+                earlier = BlockFrame(BlockRole.REPLY, body.rank, age_us, block)
+                self._receive_block(earlier, sender, sent_us, now_us)
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
             self.requester.note_request(body, now_us)

@@ -24,6 +24,7 @@ ENTRY_RETRY_US = 6 * SECOND_US
 MAX_ENTRY_RETRY_US = 120 * SECOND_US
 MARGIN_DECAY_DB_PER_S = 0.04
 USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
+PHASED_REPEATER_PENALTY_DB = 15
 OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
 
 
@@ -39,7 +40,7 @@ class Requester:
     def __init__(self, state: NodeState) -> None:
         self._state = state
         self._context = state.context
-        self._awaited_server: int | None = None
+        self.awaited_server: int | None = None
         self.failure_count = 0  # Consecutive unanswered requests.
         self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
 
@@ -51,9 +52,9 @@ class Requester:
                 self.overheard_us = now_us
 
     def note_answer(self, server: Neighbour, now_us: int) -> None:
-        if server.address == self._awaited_server:
+        if server.address == self.awaited_server:
             server.failure_count = 0
-        self._awaited_server = None
+        self.awaited_server = None
         self.failure_count = 0
 
     def get_need_us(self) -> int:
@@ -77,10 +78,10 @@ class Requester:
         state, log = self._state, self._state.follower.log
         if log is None:
             return None
-        if self._awaited_server is not None:
-            state.neighbours.note_failure(self._awaited_server)
+        if self.awaited_server is not None:
+            state.neighbours.note_failure(self.awaited_server)
             self.failure_count += 1
-            self._awaited_server = None
+            self.awaited_server = None
         server = server or self.choose_server(now_us, prefers_repeater=True)
         if server is None:
             return None
@@ -92,7 +93,7 @@ class Requester:
                 return None
             request = self._request_next_block(log, server.address, requests_lease)
         else:
-            self._awaited_server = server.address
+            self.awaited_server = server.address
         is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
         body = encode_request(request)
         return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)
@@ -107,7 +108,13 @@ class Requester:
             margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - neighbour.heard_us) / SECOND_US
             if is_scheduled:
                 return margin_db - (0 if prefers_repeater else 15) * neighbour.is_repeater
+            if self._state.pace.is_phased and not self._context.is_repeater:
+                # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
+                return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater
             margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
+            if self.failure_count >= 2 and not self._context.is_repeater:
+                # A near radio hears this node even through frames that hide it from a repeater.
+                return neighbours.get_two_way_margin_db(neighbour) - 10 * neighbour.is_repeater
             return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
 
         return max(neighbours.table.values(), key=rate_server, default=None)
@@ -168,11 +175,12 @@ class Requester:
             server, RequestKind.ENTRIES, ranges=ranges, needs_all_bodies=needs_all_bodies
         )
 
-    @staticmethod
-    def _get_entry_due_us(missing: MissingEntry) -> int:
+    def _get_entry_due_us(self, missing: MissingEntry) -> int:
         if not missing.should_request:
             return NEVER_US
         retry_us = min(
             ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
         )
-        return max(missing.since_us + ENTRY_GRACE_US, missing.requested_us + retry_us)
+        pace = self._state.pace
+        grace_us = 3 * pace.block_interval_us if pace.is_phased else ENTRY_GRACE_US
+        return max(missing.since_us + grace_us, missing.requested_us + retry_us)

@@ -31,11 +31,12 @@ WEIGHT_WINDOW_US = 300 * SECOND_US
 DEPUTY_TIMEOUT_US = 300 * SECOND_US
 MIN_DEPUTY_MARGIN_DB = 6
 MIN_TERM_US = 150 * SECOND_US
+MIN_PHASED_TERM_US = 600 * SECOND_US
 HANDOVER_SCORE_ADVANTAGE = 4
 OWN_ENTRY_RETRY_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 1500 * SECOND_US
 INITIAL_DELAY_PER_OWNER_US = 1_500_000
-UNLOADED_OWNER_COUNT = 16
+UNLOADED_OWNER_COUNT = 20
 COMPACT_ROW_SIZE_BITS = 22
 
 
@@ -191,7 +192,8 @@ class Sequencer:
         score = state.neighbours.compute_score()
         if score < REPEATER_BASE_SCORE <= deputy.score:
             return True
-        if now_us - self.term_start_us < MIN_TERM_US or now_us - deputy.heard_us > 60 * SECOND_US:
+        min_term_us = MIN_PHASED_TERM_US if state.pace.is_phased else MIN_TERM_US
+        if now_us - self.term_start_us < min_term_us or now_us - deputy.heard_us > 60 * SECOND_US:
             return False
         is_peer = deputy.is_repeater == self._context.is_repeater
         is_spent = is_peer and not state.duty.has_reserve(now_us)

@@ -21,6 +21,7 @@ from cellmesh.protocol.wire.frame_codec import (
 )
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    AgedBlock,
     AgedRow,
     BlockId,
     BlockRole,
@@ -33,6 +34,8 @@ from cellmesh.protocol.wire.item_codec import write_heads
 from cellmesh.protocol.wire.row_codec import encode_row
 
 MAX_JOB_COUNT = 8
+MAX_REPEATED_BLOCK_SIZE_BYTES = 64
+MAX_BUNDLE_SIZE_BYTES = 200
 JOB_TIMEOUT_US = 10 * SECOND_US
 LEASE_DURATION_US = 240 * SECOND_US
 LEASE_WARNING_US = 90 * SECOND_US
@@ -152,7 +155,9 @@ class Server:
         self, log: Log, number: int, role: BlockRole, now_us: int, power_reduction_db: int = 0
     ) -> Transmission | None:
         state, stored = self._state, log.blocks[number]
-        body = encode_block_prefix(role, state.get_rank(now_us), now_us - stored.created_us)
+        earlier_blocks = self._list_earlier_blocks(log, number, role, now_us)
+        age_us = now_us - stored.created_us
+        body = encode_block_prefix(role, state.get_rank(now_us), age_us, earlier_blocks)
         body.write_bytes(stored.data)
         if role is BlockRole.REPLY:
             body.purpose_sizes_bits = {Purpose.REPAIR: body.size_bits}
@@ -165,6 +170,21 @@ class Server:
         return state.envelope.seal_frame(
             now_us, FrameType.BLOCK, body, power_reduction_db=power_reduction_db
         )
+
+    def _list_earlier_blocks(
+        self, log: Log, number: int, role: BlockRole, now_us: int
+    ) -> list[AgedBlock]:
+        """Repeat a small block with the next one: that costs less than a request and a reply."""
+        earlier = log.blocks.get(number - 1)
+        if (
+            earlier is None
+            or role is BlockRole.REPLY
+            or self._state.pace.is_phased
+            or len(earlier.data) > MAX_REPEATED_BLOCK_SIZE_BYTES
+            or len(earlier.data) + len(log.blocks[number].data) > MAX_BUNDLE_SIZE_BYTES
+        ):
+            return []
+        return [AgedBlock(log.get_block(number - 1), now_us - earlier.created_us)]
 
     def _add_job(self, job: Job) -> None:
         self.jobs.append(job)

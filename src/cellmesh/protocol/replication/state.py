@@ -13,7 +13,7 @@ from cellmesh.protocol.replication.duty import DutyBudget
 from cellmesh.protocol.replication.follower import Follower
 from cellmesh.protocol.replication.log import UNKNOWN
 from cellmesh.protocol.replication.neighbours import Neighbours
-from cellmesh.protocol.replication.pace import Pace
+from cellmesh.protocol.replication.pace import Pace, compute_phase_lengths
 from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Envelope
@@ -29,7 +29,7 @@ class NodeState:
         self.rings = Rings(context, self.directory)
         self.inbox = Inbox(context, self.directory, self.rings)
         self.outbox = Outbox(context, self.owner, self.directory, self.rings)
-        self.pace = Pace()
+        self.pace = Pace(compute_phase_lengths(context.network))
         self.follower = Follower(context, self.directory, self.pace)
         self.neighbours = Neighbours(context, self.directory)
         self.publisher = Publisher(context, self.owner)

@@ -35,6 +35,7 @@ ESCALATION_ATTEMPT_COUNT = 3
 ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
+PROMPT_RETRY_COUNT = 4
 RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
 
 
@@ -212,7 +213,7 @@ class Uplink:
         message_timeout_us = self._get_message_timeout_us()
         for item, task in packing.item_tasks:
             if is_urgent(item, task):
-                factor = min(max(1, task.attempt_count), MAX_BACKOFF_FACTOR)
+                factor = min(max(1, task.attempt_count - PROMPT_RETRY_COUNT), MAX_BACKOFF_FACTOR)
                 task.due_us = now_us + factor * message_timeout_us
             else:
                 task.due_us = now_us + self._get_row_timeout_us(task.attempt_count, now_us)
@@ -220,8 +221,8 @@ class Uplink:
 
     def _get_message_timeout_us(self) -> int:
         """A loaded sequencer collects messages for longer before it sends a block."""
-        load_allowance_us = min(self._state.publisher.report_delay_us // 30, 7 * SECOND_US)
-        return self._context.draw_delay_us(2, 3) + load_allowance_us
+        load_allowance_us = min(self._state.publisher.overload_delay_us // 30, 7 * SECOND_US)
+        return self._context.draw_delay_us(1.6, 2.6) + load_allowance_us
 
     def _get_lookahead_us(self) -> int:
         """Tasks that fall due this soon share a frame that is being sent anyway."""
@@ -232,25 +233,27 @@ class Uplink:
             return self._get_backup_delay_us(is_message)
         if is_message or self._state.is_sequencer:
             return 0
-        aggregation_s = 1.5 + self._state.publisher.report_delay_us / SECOND_US / 20
+        aggregation_s = 1.5 + self._state.publisher.overload_delay_us / SECOND_US / 20
         return self._context.draw_delay_us(0.2, aggregation_s)
 
     def _get_backup_delay_us(self, is_message: bool) -> int:
         state = self._state
         if state.is_sequencer:
             return 0
+        if state.pace.is_phased:  # First see what the next block brings.
+            return state.pace.block_interval_us // 2 + state.neighbours.draw_volunteer_delay_us()
         if is_message:
             return self._get_message_timeout_us() // 2 + state.neighbours.draw_volunteer_delay_us()
-        waiting_us = 7 * SECOND_US + state.publisher.report_delay_us // 8
+        waiting_us = 4 * SECOND_US + state.publisher.overload_delay_us // 8
         return waiting_us + state.neighbours.draw_volunteer_delay_us()
 
     def _get_end_to_end_timeout_us(self, now_us: int) -> int:
         state = self._state
         hop_allowance_us = min(state.get_rank(now_us), 60) * SECOND_US
-        return 8 * SECOND_US + hop_allowance_us + state.publisher.report_delay_us // 8
+        return 8 * SECOND_US + hop_allowance_us + state.publisher.overload_delay_us // 8
 
     def _get_row_timeout_us(self, attempt_count: int, now_us: int) -> int:
         """Back off only after several attempts: the first failures are ordinary collisions."""
-        factor = min(max(1, attempt_count), MAX_BACKOFF_FACTOR)
-        delay_us = self._state.publisher.report_delay_us
-        return factor * (self._context.draw_delay_us(6, 9) + delay_us // 3)
+        factor = min(max(1, attempt_count - PROMPT_RETRY_COUNT), MAX_BACKOFF_FACTOR)
+        delay_us = self._state.publisher.overload_delay_us
+        return factor * (self._context.draw_delay_us(4.5, 6) + delay_us // 3)

@@ -3,6 +3,7 @@
 Decoders are pure and return immutable values, so their caches never change a result.
 """
 
+from collections.abc import Sequence
 from functools import lru_cache
 
 from cellmesh.protocol.cells.rows import RowDelta
@@ -20,9 +21,11 @@ from cellmesh.protocol.wire.frames import (
     BLOCK_NUMBER_BITS,
     LOG_ID_BITS,
     LOG_TAG_BITS,
+    MAX_FRAME_SIZE_BYTES,
     MAX_RANK,
     MAX_SCORE,
     SESSION_TAG_BITS,
+    AgedBlock,
     Batch,
     Block,
     BlockFrame,
@@ -46,6 +49,7 @@ SNAPSHOT_HEADER_SIZE_BITS = 1 + BLOCK_ID_BITS + 2 * ADDRESS_BITS + 7
 MAX_SNAPSHOT_RECORD_COUNT = 127
 SNAPSHOT_GAP_ORDER = 0
 RANGE_GAP_ORDER = 4
+BLOCK_SIZE_ORDER = 5
 
 FrameBody = RowDelta | Offer | BlockFrame | Request | Snapshot | Batch
 
@@ -114,14 +118,23 @@ def measure_block(network: Network, data: bytes) -> dict[Purpose, int]:
     return writer.purpose_sizes_bits
 
 
-def encode_block_prefix(role: BlockRole, rank: int, age_us: int) -> BitWriter:
+def encode_block_prefix(
+    role: BlockRole, rank: int, age_us: int, earlier_blocks: Sequence[AgedBlock] = ()
+) -> BitWriter:
     """Encode the part of a block frame that changes at each hop, padded to whole bytes."""
     writer = BitWriter()
     writer.write_bits(role, 3)
     writer.write_bits(rank, MAX_RANK.bit_length())
     write_age(writer, age_us, SECOND_US)
-    writer.write_bits(0, -writer.size_bits % 8)
     writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
+    for block, earlier_age_us in earlier_blocks:
+        writer.write_flag(True)
+        write_age(writer, earlier_age_us, SECOND_US)
+        writer.write_unsigned(len(block.data), BLOCK_SIZE_ORDER)
+        writer.write_bytes(block.data)
+        writer.attribute_bits(Purpose.REPAIR, 8 * len(block.data))
+    writer.write_flag(False)
+    writer.write_bits(0, -writer.size_bits % 8)
     return writer
 
 
@@ -131,7 +144,13 @@ def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
         raise MalformedFrameError(f"unknown block role={role}")
     rank = reader.read_bits(MAX_RANK.bit_length())
     age_us = read_age(reader, SECOND_US)
-    return BlockFrame(BlockRole(role), rank, age_us, decode_block(network, reader.read_remainder()))
+    earlier_blocks = []
+    while reader.read_flag():
+        earlier_age_us = read_age(reader, SECOND_US)
+        data = reader.read_bytes(reader.read_unsigned(BLOCK_SIZE_ORDER, MAX_FRAME_SIZE_BYTES))
+        earlier_blocks.append(AgedBlock(decode_block(network, data), earlier_age_us))
+    block = decode_block(network, reader.read_remainder())
+    return BlockFrame(BlockRole(role), rank, age_us, block, tuple(earlier_blocks))
 
 
 def encode_offer_header(header: OfferHeader) -> BitWriter:

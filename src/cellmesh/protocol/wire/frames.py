@@ -147,12 +147,18 @@ class BlockRole(IntEnum):
     REPLY = 6
 
 
+class AgedBlock(NamedTuple):
+    block: Block
+    age_us: int
+
+
 @dataclass(frozen=True, slots=True)
 class BlockFrame:
     role: BlockRole
     rank: int
     age_us: int
     block: Block
+    earlier_blocks: tuple[AgedBlock, ...] = ()  # Oldest first; they save their readers a request.
 
 
 @dataclass(frozen=True, slots=True)
