@@ -17,7 +17,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from cellmesh.analysis.history.schema import COPY_STRUCT, EventType
+from cellmesh.analysis.history.schema import (
+    COPIES_DIRECTORY_NAME,
+    COPY_STRUCT,
+    HISTORY_DIRECTORY_NAME,
+    EventType,
+)
 from cellmesh.analysis.history.tables import get_table_path
 from cellmesh.cli.scenario_options import load_edited_scenario
 from cellmesh.protocol.effects import StoreRecord
@@ -103,8 +108,10 @@ def count_work(setup: RunSetup, output_directory: Path) -> dict[str, int]:
         counts.update(grants=scheduler.grant_count, rounds=scheduler.round_count)
 
     run_scenario(setup, output_directory, report_progress=read_counters)
-    for table in ("frames", "receptions", "copies"):
+    for table in ("frames", "receptions"):
         counts[table] = pq.read_metadata(get_table_path(output_directory, table)).num_rows
+    copies_directory = output_directory / HISTORY_DIRECTORY_NAME / COPIES_DIRECTORY_NAME
+    counts["copies"] = sum(pq.read_metadata(path).num_rows for path in copies_directory.iterdir())
     events = pq.read_table(get_table_path(output_directory, "events"))
     synced_types = [EventType.CELL_SYNCED, EventType.MESSAGE_SYNCED, EventType.MESSAGE_DELIVERED]
     syncs = events.filter(pc.field("type").isin(synced_types))
