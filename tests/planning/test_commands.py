@@ -23,9 +23,10 @@ def test_compare_writes_a_table_a_chart_and_cases_that_run_repeats(tmp_path):
     generator_options = ["--radios", 8, "--repeaters", 6, "--messages-per-hour", 200]
     run_cellmesh("generate", scenario, *generator_options, "--duration-s", 500, "--warmup-s", 360)
     output_directory = tmp_path / "comparison"
-    protocols = ["--protocol", "cells", "--protocol", "flood-repeaters"]
+    selection = ["--protocol", "cells", "--protocol", "flood-repeaters"]
+    selection += ["--variant", "30s", "--variant", "texts-5-routers"]
     process = run_cellmesh(
-        "compare", scenario, *protocols, "--output", output_directory, "--jobs", 2
+        "compare", scenario, *selection, "--output", output_directory, "--jobs", 2
     )
 
     assert process.returncode == 0, process.stderr
@@ -33,7 +34,9 @@ def test_compare_writes_a_table_a_chart_and_cases_that_run_repeats(tmp_path):
     assert "\ncells " in process.stdout
     assert "\nflood-repeaters, best" in process.stdout
     assert (output_directory / "chart.png").read_bytes().startswith(PNG_SIGNATURE)
-    case = read_results(output_directory)["cases"][-1]
+    cases = read_results(output_directory)["cases"]
+    assert [case["variant"] for case in cases] == ["default", "30s", "texts-5-routers"]
+    case = cases[-1]
     assert case["safety_violation_count"] > 0  # Reported, without failing the command.
     assert len(case["options"]["routers"].split(",")) == 5
 
@@ -59,6 +62,7 @@ def test_capacity_reports_the_largest_size_within_the_limits(tmp_path):
     [
         (["compare", "no-such-scenario"], "no-such-scenario"),
         (["compare", "crew"], "not empty"),
+        (["compare", "crew", "--variant", "fast"], "variant='fast' is not one of default, 60s"),
         (["capacity", "--radios", "10,x"], "'10,x' is not a comma-separated list"),
         (["capacity", "--radios", "10,1000"], "radio_count=1000"),
         (["capacity", "--duration", "0"], "duration_s=0"),

@@ -13,6 +13,13 @@ from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, wit
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @experiment.output_option
 @experiment.protocol_option
+@click.option(
+    "--variant",
+    "variant_names",
+    multiple=True,
+    metavar="NAME",
+    help="Try only this setting of the baselines; repeatable.  [default: all]",
+)
 @seed_option
 @without_option
 @click.option("--duration", "duration_s", type=float, metavar="SECONDS", help="Replace duration_s.")
@@ -21,6 +28,7 @@ def compare_command(
     scenario_source: str | None,
     output_directory: Path | None,
     protocols: tuple[str, ...],
+    variant_names: tuple[str, ...],
     seed: int | None,
     name_lists: tuple[str, ...],
     duration_s: float | None,
@@ -36,11 +44,11 @@ def compare_command(
     from cellmesh.planning.charts import draw_comparison
     from cellmesh.planning.comparison import measure_variants, select_rows
     from cellmesh.planning.tables import list_comparison_rows
-    from cellmesh.planning.variants import list_comparison_variants
+    from cellmesh.planning.variants import select_comparison_variants
     from cellmesh.simulation.runner import count_usable_cores
 
     scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
-    variants = {protocol: list_comparison_variants(protocol, scenario) for protocol in protocols}
+    variants = select_comparison_variants(protocols, scenario, variant_names)
     with experiment.open_experiment(output_directory, f"compare-{scenario.name}") as directory:
         job_count = job_count or count_usable_cores()
         results = measure_variants(scenario, variants, job_count, experiment.print_progress)

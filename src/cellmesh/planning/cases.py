@@ -22,13 +22,15 @@ from cellmesh.simulation.runner import run_scenario
 from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.setup import RunSetup
 
+DEFAULT_VARIANT_NAME = "default"
+
 
 @dataclass(frozen=True)
 class Variant:
     """A protocol with one setting of its options."""
 
     protocol: str
-    name: str = "default"
+    name: str = DEFAULT_VARIANT_NAME
     options: Mapping[str, str] = field(default_factory=dict, hash=False)
     router_count: int | None = None  # Only so many repeaters route; see `rank_repeaters`.
 

@@ -1,7 +1,7 @@
 """Every protocol on one scenario, each baseline at its best."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
@@ -15,12 +15,12 @@ class Row(NamedTuple):
 
 def measure_variants(
     scenario: Scenario,
-    variants: Mapping[str, Sequence[Variant]],
+    variants: Sequence[Variant],
     job_count: int,
     report_result: Callable[[CaseResult], None],
 ) -> list[CaseResult]:
-    """Return the results in the order of `variants`, which maps each protocol to its own."""
-    cases = [Case(scenario, variant) for each in variants.values() for variant in each]
+    """Return the results in the order of `variants`."""
+    cases = [Case(scenario, variant) for variant in variants]
     results = {}
     for result in run_cases(cases, job_count):
         results[result.case.variant] = result

@@ -4,11 +4,12 @@ A protocol that makes promises runs with its defaults only. The baselines' setti
 benchmarks/tune_baselines.py; see journal/flooding-baselines.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
+from cellmesh.errors import InputError
 from cellmesh.node.protocols import get_protocol_entry
-from cellmesh.planning.cases import Variant
+from cellmesh.planning.cases import DEFAULT_VARIANT_NAME, Variant
 from cellmesh.scenario.model import NodeKind, Scenario
 
 Options = Mapping[str, int | str]
@@ -37,6 +38,22 @@ _TEXTS_ONLY: Options = {"utilization_gate_percent": 0, "link_attempts": 6}
 _FREQUENT_REPEATS: Options = {"position_interval_s": 120}
 _ONE_HOP: Options = {"hop_limit": 1}
 _OVERLOADED: Options = {**_ONE_HOP, "utilization_gate_percent": 40, "direct_attempts": 1}
+
+
+def select_comparison_variants(
+    protocols: Iterable[str], scenario: Scenario, names: Sequence[str]
+) -> list[Variant]:
+    """Return the variants of `protocols`; of the baselines only those in `names`, if it has any."""
+    variants = [
+        variant
+        for protocol in dict.fromkeys(protocols)
+        for variant in list_comparison_variants(protocol, scenario)
+    ]
+    known_names = dict.fromkeys(variant.name for variant in variants)
+    for name in names:
+        if name not in known_names:
+            raise InputError(f"variant={name!r} is not one of {', '.join(known_names)}")
+    return [each for each in variants if not names or each.name in (*names, DEFAULT_VARIANT_NAME)]
 
 
 def list_comparison_variants(protocol: str, scenario: Scenario) -> list[Variant]:
