@@ -59,8 +59,9 @@ def record_history(scenario: Scenario, output_directory: Path) -> int:
                 recorder.record_shown_copies(time_us, copies)
                 row_count += len(copies)
         for frame_id in range(time_s * FRAMES_PER_SECOND, (time_s + 1) * FRAMES_PER_SECOND):
-            receivers = list(nodes[frame_id % len(nodes) :][:RECEIVERS_PER_FRAME])
-            header = (frame_id, rng.choice(nodes), time_us, time_us + 250_000, 22, bytes(11))
+            sender = frame_id % len(nodes)
+            receivers = [*nodes[sender + 1 :], *nodes[:sender]][:RECEIVERS_PER_FRAME]
+            header = (frame_id, sender, time_us, time_us + 250_000, 22, bytes(11))
             channel.record_frame(*header, {"overhead": 11}, receivers, [-99] * len(receivers))
             for receiver in receivers:
                 recorders[receiver].record_acceptance(frame_id)
