@@ -49,3 +49,6 @@ relaxed case is still counted and printed under its own key.
    cannot know that its clock works, and letting the clock overrule epochs would make an ordinary
    restore unsafe under a stepped clock. They are now exempt whatever the clock. The cost is real: an
    older value can replace a newer one there.
+6. **Any gone report within 120 s of a shutdown was taken as holding the notice.** On an overloaded
+   `churn`, timeouts fall into that window by chance, and one of them made every other reader late. A
+   report now counts only after some node has accepted a frame that the owner sent since.

@@ -95,6 +95,7 @@ def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history
         (720, None, []),
         (721, None, ["late_gone"]),
         (721, "no node has the notice", []),
+        (721, "the other report is a timeout", []),
         (721, "the holder leaves", []),
         (721, "not settled", []),
     ],
@@ -102,6 +103,7 @@ def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history
 def test_shutdown_notice_must_arrive_within_120_s(history, gone_s, case, expected):
     history.apply(0, 600, "shutdown")
     history.apply(0, 605, "stop")
+    history.add_frame(601, 0, [2], [] if case == "the other report is a timeout" else [2])
     if case != "no node has the notice":
         history.record(2, 601, "owner_gone", 0)
     if case == "the holder leaves":

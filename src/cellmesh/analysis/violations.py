@@ -78,4 +78,4 @@ class ViolationLog:
 
 
 def format_time(time_us: int) -> str:
-    return f"{time_us / 1e6:.3f} s"
+    return f"{int(time_us) / 1e6:.3f} s"

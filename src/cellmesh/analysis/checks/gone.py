@@ -6,7 +6,14 @@ from typing import NamedTuple
 import numpy as np
 
 from cellmesh.analysis.history.schema import EventType
-from cellmesh.analysis.intervals import SECOND_US, Integers, IntervalSet, combine_keys
+from cellmesh.analysis.intervals import (
+    NEVER_US,
+    SECOND_US,
+    Booleans,
+    Integers,
+    IntervalSet,
+    combine_keys,
+)
 from cellmesh.analysis.truth.connectivity import PairIntervals
 from cellmesh.analysis.truth.partitions import Separations
 from cellmesh.analysis.truth.run import Run
@@ -63,8 +70,12 @@ class GoneChecker:
         self._separations = Separations(
             run.connectivity.groups, run.connectivity.group_boundaries_us, LATEST_GONE_US
         )
+        is_accepted = np.zeros(len(is_genuine), bool)
+        is_accepted[frame_rows[accepted]] = True
         self._shutdowns = [
-            _Shutdown(owner, time_us, next_boot_us, self._find_notice_holders(owner, time_us))
+            _Shutdown(
+                owner, time_us, next_boot_us, self._find_notice_holders(owner, time_us, is_accepted)
+            )
             for owner, time_us, next_boot_us in run.lifecycle.shutdowns
         ]
         self._shutdowns_by_owner: defaultdict[int, list[_Shutdown]] = defaultdict(list)
@@ -86,9 +97,18 @@ class GoneChecker:
         next_heard_us[has_next] = heard.starts_us[has_next + 1]
         return heard.replace_bounds(heard.starts_us + LATEST_GONE_US, next_heard_us)
 
-    def _find_notice_holders(self, owner: int, shutdown_us: int) -> Integers:
-        delays_us = self._gone_times_us - shutdown_us
-        is_notice = (delays_us >= 0) & (delays_us <= SHUTDOWN_NOTICE_US)
+    def _find_notice_holders(self, owner: int, shutdown_us: int, is_accepted: Booleans) -> Integers:
+        """Return the nodes that reported the owner gone within 120 s. `is_accepted` is by frame.
+
+        A report is a timeout unless some node had accepted a frame sent after `shutdown_us`.
+        """
+        frames = self._run.history.frames
+        is_candidate = (
+            is_accepted & (frames["sender"] == owner) & (frames["start_us"] >= shutdown_us)
+        )
+        is_notice = (
+            self._gone_times_us >= frames["end_us"][is_candidate].min(initial=NEVER_US)
+        ) & (self._gone_times_us <= shutdown_us + SHUTDOWN_NOTICE_US)
         holders: Integers = self._gone_readers[is_notice & (self._gone_owners == owner)]
         return holders
 
