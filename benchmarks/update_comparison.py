@@ -17,7 +17,8 @@ from cellmesh.cli.experiment import CHART_FILE_NAME, TABLE_FILE_NAME
 from cellmesh.simulation.output import create_default_output_directory
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
-COMPARISON_JOB_COUNT = 3
+MAX_COMPARISON_JOB_COUNT = 4
+RADIO_COUNTS = "20,32,40,50,64,100,128,160,200,256,320,400,500,640"
 # The winners among all variants, which journal/flooding-baselines.md lists.
 MILLBROOK_VARIANTS = "texts-5-routers 300s-1-hop-5-routers 120s-1-hop-7-routers"
 
@@ -34,17 +35,19 @@ def replace_section(name, command, directory, provenance):
 
 
 @click.command(help=__doc__)
-@click.option("--jobs", "job_count", type=click.IntRange(min=4), default=12, show_default=True)
+@click.option("--jobs", "job_count", type=click.IntRange(min=2), default=12, show_default=True)
 @click.option("--seeds", default="1", show_default=True, help="For the capacity search.")
 @click.option("--duration", "duration_s", default=2700, show_default=True, help="Likewise.")
-def main(job_count, seeds, duration_s):
+@click.option("--radios", "radio_counts", default=RADIO_COUNTS, show_default=True, help="Likewise.")
+def main(job_count, seeds, duration_s, radio_counts):
+    comparison_job_count = min(MAX_COMPARISON_JOB_COUNT, job_count // 2)
     commit = subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], text=True).strip()
     variant_options = " ".join(f"--variant {name}" for name in MILLBROOK_VARIANTS.split())
     commands = {
-        "comparison": f"compare millbrook {variant_options} --jobs {COMPARISON_JOB_COUNT}",
+        "comparison": f"compare millbrook {variant_options} --jobs {comparison_job_count}",
         "capacity": (
-            f"capacity --seeds {seeds} --duration {duration_s} "
-            f"--jobs {job_count - COMPARISON_JOB_COUNT}"
+            f"capacity --radios {radio_counts} --seeds {seeds} --duration {duration_s} "
+            f"--jobs {job_count - comparison_job_count}"
         ),
     }
     directory = create_default_output_directory("comparison")
