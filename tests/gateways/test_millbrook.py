@@ -1,6 +1,7 @@
 """Both gateways with their real clients on the live 640-node Millbrook mesh."""
 
 import re
+import time
 
 import pytest
 from playwright.sync_api import expect
@@ -8,24 +9,24 @@ from playwright.sync_api import expect
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
 from cellmesh.scenario.loading import load_scenario
 from tests.support.gateways import open_node_page, run_gateway, run_meshtastic_cli
-from tests.support.live_mesh import LiveMesh
+from tests.support.live_mesh import LiveMesh, wait_until
 
 DIRECT_TEXT = "Direct from the west end"
 CHANNEL_TEXT = "To all from the west end"
-DELIVERY_TIMEOUT_MS = 300_000
+MESH_TIMEOUT_S = 420
 
 
 def expect_both_messages(page):
     # The scenario's own messages fill the list too.
     for text, message_filter in ((DIRECT_TEXT, "Direct messages"), (CHANNEL_TEXT, "#all")):
         page.get_by_label("Show messages").select_option(message_filter)
-        expect(page.get_by_text(text)).to_have_count(1, timeout=DELIVERY_TIMEOUT_MS)
+        expect(page.get_by_text(text)).to_have_count(1, timeout=MESH_TIMEOUT_S * 1000)
 
 
 @pytest.mark.slow
 def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path):
     scenario = load_scenario("millbrook")
-    radios = [node for node in scenario.nodes if node.kind == "handheld"]
+    radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
     sender = min(radios, key=lambda node: node.longitude).name
     reader = max(radios, key=lambda node: node.longitude).name
     reader_id = format_node_id(get_node_number(scenario.node_index_by_name[reader]))
@@ -35,6 +36,8 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
             run_gateway("meshtastic", mesh.data_directory, sender) as gateway,
             open_node_page(browser, mesh.data_directory, reader) as page,
         ):
+            with mesh.connect(sender) as node:  # It learns of the 15 walk-in radios on air.
+                wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
             node_table = run_meshtastic_cli(gateway, "--nodes")
             assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
             arguments = ("--sendtext", DIRECT_TEXT, "--dest", reader_id, "--ack")
