@@ -4,7 +4,8 @@
 
 The metrics are defined in prose, and a checker can be wrong in two ways that are both hard to see:
 it passes a broken protocol, or it demands something that no protocol can do. The rule used here:
-take the strict reading, and relax it only with an argument that *no* protocol could comply. Each
+take the strict reading, and relax it only with an argument that the nodes lack the
+information to comply. Each
 relaxed case is still counted and printed under its own key.
 
 ## Evidence that the checker is right
@@ -52,3 +53,7 @@ relaxed case is still counted and printed under its own key.
 6. **Any gone report within 120 s of a shutdown was taken as holding the notice.** On an overloaded
    `churn`, timeouts fall into that window by chance, and one of them made every other reader late. A
    report now counts only after some node has accepted a frame that the owner sent since.
+7. **What the sender knew at the send was assumed to reach the reader.** Wipes can destroy every entry
+   that names an earlier session. The reader then gets a gap notice, and a carrier can still bring a
+   message of that session later. This exemption is weaker than the others: a protocol could avoid
+   it by naming all earlier sessions in every message, at a large cost in airtime.

@@ -34,7 +34,7 @@ length.
 
 ## Connectivity
 
-A full link matrix for each second would take about 20 s for 640 nodes (estimated from one matrix).
+A full link matrix for each second would take 26 s for 640 nodes (5.4 ms a matrix).
 A 10 s step would miss short breaks, and "unbroken" is part of four definitions. Instead each node
 tries four random strong links over a window of seconds. Those that hold join nearly everything, and
 only the pairs still apart are evaluated at each second. This takes 1.4 s, and a test compares it

@@ -106,6 +106,23 @@ def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_
     assert count_violations(history) == expected
 
 
+@pytest.mark.parametrize("omission", [None, "wipe", "restart", "gap notice"])
+def test_session_behind_a_noticed_gap_may_arrive_late(history, omission):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    if omission != "restart":
+        history.restart(0, 13)
+    later = history.send(0, 15, "node-1")
+    history.restart(0, 20, None if omission == "wipe" else "wipe")
+    if omission != "gap notice":
+        history.notice_gap(1, 30, (*later[:2], 0))
+    history.deliver(1, 30, later)
+    history.deliver(1, 40, first)
+    expected_kind = "message_reordered" if omission else "late_after_disk_loss"
+    history.check()
+    assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
+
+
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)

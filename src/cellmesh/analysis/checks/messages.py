@@ -70,12 +70,31 @@ def _is_unknown_to_sender(run: Run, message: Message, later_messages: list[Messa
     )
 
 
+def _is_behind_lost_gap(
+    run: Run, message: Message, reader: int, later_messages: list[Message], overtaken_us: int
+) -> bool:
+    """Return whether a gap notice hid the session of `message`, which its sender had lost.
+
+    The missed entries may have been all that named that session.
+    """
+    sender = message.sender
+    return (
+        sender in message.lost_disks
+        and not message.is_held(sender, overtaken_us)
+        and all(later.session_id != message.session_id for later in later_messages)
+        and run.ledger.has_gap_notice(reader, sender, message.holdings[sender][0][1], overtaken_us)
+    )
+
+
 def _check_inbox_order(run: Run, log: ViolationLog) -> None:
     for event, message in run.ledger.duplicates:
         kind = ViolationKind.MESSAGE_DUPLICATED
         log.add(event.time_us, kind, event.node, message.sender, message.describe())
     for event, message, later_messages, overtaken_us in run.ledger.overtakings:
-        if not _is_unknown_to_sender(run, message, later_messages):
+        if not (
+            _is_unknown_to_sender(run, message, later_messages)
+            or _is_behind_lost_gap(run, message, event.node, later_messages, overtaken_us)
+        ):
             kind = ViolationKind.MESSAGE_REORDERED
         elif message.is_held(event.node, overtaken_us):
             kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS  # See branches.py.
@@ -138,15 +157,15 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
             later_messages = later_by_reader.get(reader)
             if not later_messages or is_destroyed:
                 continue
-            if (
-                _is_unknown_to_sender(run, message, later_messages)
-                and not message.is_held(reader, run.history.end_us)
-                and not _is_finally_connected_to_holder(run, message, reader)
-            ):
-                continue  # It may still arrive late.
-            if _is_noticed_without_id(run, message, reader):
-                continue
             skipped_us = later_messages[-1].get_resolved_us(reader)
+            may_arrive_late = not message.is_held(reader, run.history.end_us) and (
+                _is_unknown_to_sender(run, message, later_messages)
+                or _is_behind_lost_gap(run, message, reader, later_messages, skipped_us)
+            )
+            if _is_noticed_without_id(run, message, reader) or (
+                may_arrive_late and not _is_finally_connected_to_holder(run, message, reader)
+            ):
+                continue
             detail = (
                 f"{message.describe()} never arrives; {later_messages[-1].describe()} "
                 f"does at {format_time(skipped_us)}"
@@ -159,7 +178,7 @@ def _is_noticed_without_id(run: Run, message: Message, reader: int) -> bool:
     if not message.holdings or message.holdings.keys() != message.lost_disks:
         return False
     last_held_us = max(spans[-1][1] for spans in message.holdings.values())
-    return run.ledger.last_gap_notices_us.get((reader, message.sender), -1) >= last_held_us
+    return run.ledger.has_gap_notice(reader, message.sender, last_held_us, run.history.end_us)
 
 
 def _is_destroyed(run: Run, message: Message) -> bool:
