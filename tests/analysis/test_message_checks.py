@@ -57,18 +57,18 @@ def test_order_spans_sessions(history, has_sender_restarted):
 
 
 @pytest.mark.parametrize(
-    ("case", "is_unavoidable"),
+    ("case", "expected_kind"),
     [
-        ("wipe", True),
-        ("older snapshot", True),
-        ("snapshot has it", False),
-        ("sender recovered it", False),
-        ("reader held it", False),
-        ("reader lost it too", True),
-        ("overtaken within its session", False),
+        ("wipe", "late_after_disk_loss"),
+        ("older snapshot", "late_after_disk_loss"),
+        ("snapshot has it", "message_reordered"),
+        ("sender recovered it", "message_reordered"),
+        ("reader held it", "unordered_after_disk_loss"),
+        ("reader lost it too", "late_after_disk_loss"),
+        ("overtaken within its session", "message_reordered"),
     ],
 )
-def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidable):
+def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind):
     first = history.send(0, 10)
     history.hold(2, 11, first)
     history.acknowledge(12, first)
@@ -83,23 +83,8 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, is_unavoidabl
         history.restart(1, 25, "wipe")
     history.deliver(1, 31, history.send(0, 30))
     history.deliver(1, 40, first)
-    result = history.check()
-    assert result.summary["late_after_disk_loss_count"] == is_unavoidable
-    assert [v.kind for v in result.violations] == ([] if is_unavoidable else ["message_reordered"])
-    assert result.exit_status == (not is_unavoidable)
-
-
-@pytest.mark.parametrize("has_clock", [True, False])
-def test_two_held_messages_of_unrelated_disks_order_by_the_clock(history, has_clock):
-    first = history.send(0, 10)
-    history.hold(1, 11, first)
-    if not has_clock:
-        history.add_action(15, "clock_unset", 0)
-    history.restart(0, 20, "wipe")
-    history.deliver(1, 31, history.send(0, 30), first)
-    result = history.check()
-    assert result.summary["unordered_without_clock_count"] == (not has_clock)
-    assert result.exit_status == has_clock
+    assert history.check().exit_status == (expected_kind == "message_reordered")
+    assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
 
 
 @pytest.mark.parametrize(
@@ -119,6 +104,23 @@ def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_
     history.deliver(1, 30, later)
     expected = {} if is_holder_wiped and is_noticed else {"loss_without_gap_notice": 1}
     assert count_violations(history) == expected
+
+
+@pytest.mark.parametrize("omission", [None, "wipe", "restart", "gap notice"])
+def test_session_behind_a_noticed_gap_may_arrive_late(history, omission):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    if omission != "restart":
+        history.restart(0, 13)
+    later = history.send(0, 15, "node-1")
+    history.restart(0, 20, None if omission == "wipe" else "wipe")
+    if omission != "gap notice":
+        history.notice_gap(1, 30, (*later[:2], 0))
+    history.deliver(1, 30, later)
+    history.deliver(1, 40, first)
+    expected_kind = "message_reordered" if omission else "late_after_disk_loss"
+    history.check()
+    assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
 
 
 @pytest.mark.parametrize("is_synced", [True, False])

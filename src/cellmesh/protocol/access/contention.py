@@ -8,12 +8,12 @@ traffic is clocked by blocks: when congestion stops the blocks, it stops too.
 from collections.abc import Callable
 from typing import NamedTuple
 
+from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding, estimate_airtime_us
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import Turns
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.pace import CONTENTION_BLOCK_INTERVAL_US
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
@@ -49,14 +49,19 @@ class Activity(NamedTuple):
 
 
 class ContentionAccess:
-    reaction_delay_us = 20_000
-
-    def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
+    def __init__(
+        self,
+        replicator: Replicator,
+        transmitter: Transmitter,
+        flooding: BlockFlooding,
+        conductor: Conductor,
+    ) -> None:
         self._replicator = replicator
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
-        self._flooding = BlockFlooding(replicator)
+        self._flooding = flooding
+        self._conductor = conductor
         self._turns = Turns(self._context)
         self._backoff_end_us = 0
         self._is_backing_off = False
@@ -135,6 +140,8 @@ class ContentionAccess:
             is_busy &= all(
                 now_us < job.due_us + MAX_DEFERRAL_US for job in self._replicator.server.jobs
             )
+        if self._state.pace.is_polled:
+            activities = []
         self._remaining_sense_count -= 1
         if not is_busy and activities and self._remaining_sense_count:
             self._context.effects.sense_carrier = True
@@ -151,10 +158,7 @@ class ContentionAccess:
         else:
             self._backoff_end_us = now_us + self._context.draw_delay_us(0.5, 1.5)
 
-    def note_block_frame(
-        self, frame: BlockFrame, sender: Neighbour, is_new: bool, now_us: int
-    ) -> None:
-        self._flooding.note_block_frame(frame, sender, is_new, now_us)
+    def note_block_frame(self, frame: BlockFrame, sender: int, is_new: bool, now_us: int) -> None:
         if is_new:
             if frame.role is not BlockRole.REPLY:
                 airtime_us = estimate_airtime_us(self._context.radio, frame)
@@ -253,6 +257,9 @@ class ContentionAccess:
     def _build_block(self, now_us: int) -> Transmission | None:
         replicator, sequencer = self._replicator, self._replicator.sequencer
         was_active = sequencer.is_active
+        if self._conductor.choose_mode(now_us):
+            return self._conductor.build_polled_block(None, now_us)
+        self._state.pace.set_schedule(None)
         if was_active:
             self._adapt_report_delay(now_us - sequencer.last_block_us)
         self._load_samples = []

@@ -1,13 +1,12 @@
 """Carrier sense within phases, with a fixed ration of frames for each node: for large meshes."""
 
+from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.contention import Activity, ContentionAccess
-from cellmesh.protocol.access.flooding import estimate_airtime_us
+from cellmesh.protocol.access.flooding import BlockFlooding, estimate_airtime_us
 from cellmesh.protocol.access.phases import Phases, Traffic
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.neighbours import Neighbour
-from cellmesh.protocol.replication.pace import PhaseLengths
 from cellmesh.protocol.replication.packing import list_due_items
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
@@ -24,9 +23,15 @@ BACKLOG_GAIN = 0.1
 
 class PhasedAccess(ContentionAccess):
     def __init__(
-        self, replicator: Replicator, transmitter: Transmitter, lengths: PhaseLengths
+        self,
+        replicator: Replicator,
+        transmitter: Transmitter,
+        flooding: BlockFlooding,
+        conductor: Conductor,
     ) -> None:
-        super().__init__(replicator, transmitter)
+        super().__init__(replicator, transmitter, flooding, conductor)
+        lengths = self._state.pace.phase_lengths
+        assert lengths is not None
         self._lengths = lengths
         self._phases = Phases(self._context, lengths)
         self._owner_count = len(self._context.network.roster)
@@ -55,10 +60,7 @@ class PhasedAccess(ContentionAccess):
                 relay = server.build_block_frame(log, log.newest_number, BlockRole.FLOOD, now_us)
                 self._transmitter.transmit(relay, now_us)
 
-    def note_block_frame(
-        self, frame: BlockFrame, sender: Neighbour, is_new: bool, now_us: int
-    ) -> None:
-        self._flooding.note_block_frame(frame, sender, is_new, now_us)
+    def note_block_frame(self, frame: BlockFrame, sender: int, is_new: bool, now_us: int) -> None:
         log = self._state.follower.log
         if not is_new or log is None:
             return
@@ -70,7 +72,7 @@ class PhasedAccess(ContentionAccess):
         had_need, self._has_need = self._has_need, not log.is_current
         if self._has_need and not had_need:
             self._request_hold_us = now_us + self._draw_request_spread_us(1)
-        elif frame.role is BlockRole.REPLY and sender.address == self._server_address:
+        elif frame.role is BlockRole.REPLY and sender == self._server_address:
             self._request_hold_us = now_us + self._context.draw_delay_us(0.3, 2)
 
     def _get_slot_us(self) -> int:
@@ -186,10 +188,3 @@ class PhasedAccess(ContentionAccess):
     def _draw_request_spread_us(self, factor: float) -> int:
         spread_s = factor * REQUEST_SPREAD_PER_OWNER_S * self._owner_count
         return self._context.draw_delay_us(0, spread_s)
-
-
-def create_contention_access(replicator: Replicator, transmitter: Transmitter) -> ContentionAccess:
-    lengths = replicator.state.pace.phase_lengths
-    if lengths is None:
-        return ContentionAccess(replicator, transmitter)
-    return PhasedAccess(replicator, transmitter, lengths)

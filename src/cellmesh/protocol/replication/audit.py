@@ -17,8 +17,9 @@ REPEATER_ROW_GRACE_US = 60 * SECOND_US
 RADIO_ROW_GRACE_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
-ESCALATION_REQUEST_COUNT = 2
+VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio audits.
 MAX_ANNOUNCEMENT_COUNT = 8  # In one audit.
+MAX_QUERY_COUNT = 4  # In one audit.
 
 
 class Audit:
@@ -31,12 +32,23 @@ class Audit:
         state, log = self._state, self._state.follower.log
         if log is None or not log.is_current:
             return
-        self._audit_rows(log, now_us)
-        self._audit_entries(now_us)
+        if self._is_volunteer():
+            self._audit_rows(log, now_us)
+            self._audit_entries(now_us)
         self._announce_missing_entries(now_us)
-        for entry in state.outbox.list_unconfirmed_entries(now_us):
-            if state.replica.is_alive(entry.recipient):
-                state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+        entries = state.outbox.list_unconfirmed_entries(now_us)
+        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        for entry in entries[:MAX_QUERY_COUNT]:
+            state.custody.add_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+
+    def _is_volunteer(self) -> bool:
+        """Where repeaters hold much the same, few of the many radios need to audit."""
+        state = self._state
+        neighbours = state.neighbours
+        if state.context.is_repeater or state.is_sequencer or not neighbours.repeater_count:
+            return True
+        crowd_size = len(neighbours.table) + 4 * (neighbours.repeater_count - 1)
+        return state.context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2
 
     def _audit_rows(self, log: Log, now_us: int) -> None:
         state = self._state
@@ -72,9 +84,14 @@ class Audit:
                     self._intake.volunteer_item(correction, now_us)
 
     def _audit_entries(self, now_us: int) -> None:
-        """Offer the last entry of each stream that the heads miss; readers ask for the rest."""
-        state = self._state
+        """Offer the last entry of each stream that the heads miss; readers ask for the rest.
+
+        The preface goes with it, because without one no reader can order or deliver the stream.
+        """
+        state, log = self._state, self._state.follower.log
         for sender in sorted(state.unaudited_senders):
+            if log is None or log.heads[sender] is UNKNOWN:
+                continue
             is_settled = True
             for stream in state.rings.list_streams(sender):
                 numbers = [n for n, entry in stream.entries.items() if entry.body is not None]
@@ -83,20 +100,21 @@ class Audit:
                 entry = stream.entries[max(numbers)]
                 is_logged = state.is_entry_logged(entry.id)
                 is_settled &= bool(is_logged)
-                if is_logged is False:
-                    self._intake.volunteer_item(entry.as_original(), now_us)
+                if is_logged or (is_logged is None and state.inbox.is_fetching(sender)):
+                    continue
+                if stream.preface and (preface := stream.get_entry(1)) is not None:
+                    self._intake.volunteer_item(preface, now_us)
+                self._intake.volunteer_item(entry.as_original(), now_us)
             if is_settled:
                 state.unaudited_senders.remove(sender)
 
     def _announce_missing_entries(self, now_us: int) -> None:
         """Ask the whole mesh for entries that neighbours did not supply."""
         state = self._state
-        request_count = 0 if state.is_sequencer else ESCALATION_REQUEST_COUNT
         overdue_entries = [
             missing
             for missing in state.inbox.missing_entries.values()
-            if (missing.request_count >= request_count or not missing.should_request)
-            and missing.is_announcement_due(now_us, state.is_sequencer)
+            if missing.is_announcement_due(now_us, state.is_sequencer)
         ]
         overdue_entries.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue_entries[:MAX_ANNOUNCEMENT_COUNT]:

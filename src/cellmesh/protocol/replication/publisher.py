@@ -4,8 +4,8 @@ from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK_US, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 
-HEARTBEAT_INTERVAL_US = 240 * SECOND_US
-MAX_HEARTBEAT_INTERVAL_US = 400 * SECOND_US
+HEARTBEAT_INTERVAL_US = 270 * SECOND_US
+MAX_HEARTBEAT_INTERVAL_US = 570 * SECOND_US
 TELEMETRY_DELAY_FACTOR = 4
 
 
@@ -105,7 +105,7 @@ class Publisher:
                 first_us, _ = self._get_write_span_us(TELEMETRY)
                 due_us = min(
                     due_us,
-                    first_us + delay_us // 2 + TELEMETRY_DELAY_FACTOR * self.overload_delay_us,
+                    first_us + TELEMETRY_DELAY_FACTOR * delay_us,
                 )
         return max(due_us, self._retry_us)
 
@@ -131,7 +131,7 @@ class Publisher:
         threshold_us = delay_us - int(self._jitter * TICK_US)
         if last_us - first_us >= threshold_us:
             return last_us
-        return first_us + max(delay_us, TICK_US) + SECOND_US
+        return first_us + delay_us + min(delay_us, SECOND_US)
 
     def _get_write_span_us(self, kind: int) -> tuple[int, int]:
         if writes := self._write_times_us[kind]:

@@ -24,6 +24,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     MAX_RANK,
     MAX_SCORE,
+    REPORT_TYPES,
     SESSION_TAG_BITS,
     AgedBlock,
     Batch,
@@ -38,10 +39,12 @@ from cellmesh.protocol.wire.frames import (
     OfferHeader,
     Request,
     RequestKind,
+    Schedule,
     Snapshot,
 )
 from cellmesh.protocol.wire.item_codec import read_heads
 from cellmesh.protocol.wire.row_codec import read_age, read_delta, read_row, write_age
+from cellmesh.protocol.wire.schedule_codec import read_schedule, write_schedule
 
 BLOCK_ID_BITS = LOG_ID_BITS + BLOCK_NUMBER_BITS
 REPORT_DELAY_UNIT_US = 2 * SECOND_US
@@ -50,6 +53,9 @@ MAX_SNAPSHOT_RECORD_COUNT = 127
 SNAPSHOT_GAP_ORDER = 0
 RANGE_GAP_ORDER = 4
 BLOCK_SIZE_ORDER = 5
+BACKLOG_UNIT_BYTES = 12
+MAX_BACKLOG = 14
+MAX_BACKLOG_SIZE_BITS = 7
 
 FrameBody = RowDelta | Offer | BlockFrame | Request | Snapshot | Batch
 
@@ -85,6 +91,7 @@ def encode_block_header(header: BlockHeader) -> BitWriter:
     _write_optional_address(writer, header.deputy)
     writer.write_flag(header.is_handover)
     writer.write_flag(header.requests_echo)
+    writer.write_flag(header.is_blank)
     write_age(writer, header.report_delay_us, REPORT_DELAY_UNIT_US)
     writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
     return writer
@@ -100,6 +107,7 @@ def decode_block(network: Network, data: bytes) -> Block:
         reader.read_bits(ADDRESS_BITS),
         reader.read_bits(4),
         _read_optional_address(reader),
+        reader.read_flag(),
         reader.read_flag(),
         reader.read_flag(),
         read_age(reader, REPORT_DELAY_UNIT_US),
@@ -119,22 +127,31 @@ def measure_block(network: Network, data: bytes) -> dict[Purpose, int]:
 
 
 def encode_block_prefix(
-    role: BlockRole, rank: int, age_us: int, earlier_blocks: Sequence[AgedBlock] = ()
+    role: BlockRole,
+    rank: int,
+    age_us: int,
+    schedule: Schedule | None,
+    earlier_blocks: Sequence[AgedBlock] = (),
 ) -> BitWriter:
     """Encode the part of a block frame that changes at each hop, padded to whole bytes."""
     writer = BitWriter()
     writer.write_bits(role, 3)
     writer.write_bits(rank, MAX_RANK.bit_length())
     write_age(writer, age_us, SECOND_US)
-    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
-    for block, earlier_age_us in earlier_blocks:
-        writer.write_flag(True)
-        write_age(writer, earlier_age_us, SECOND_US)
-        writer.write_unsigned(len(block.data), BLOCK_SIZE_ORDER)
-        writer.write_bytes(block.data)
-        writer.attribute_bits(Purpose.REPAIR, 8 * len(block.data))
-    writer.write_flag(False)
+    writer.write_flag(schedule is not None)
+    if schedule is not None:
+        write_schedule(writer, schedule)
+    else:
+        for block, earlier_age_us in earlier_blocks:
+            writer.write_flag(True)
+            write_age(writer, earlier_age_us, SECOND_US)
+            writer.write_unsigned(len(block.data), BLOCK_SIZE_ORDER)
+            writer.write_bytes(block.data)
+            writer.attribute_bits(Purpose.REPAIR, 8 * len(block.data))
+        writer.write_flag(False)
     writer.write_bits(0, -writer.size_bits % 8)
+    repair_size_bits = writer.purpose_sizes_bits.get(Purpose.REPAIR, 0)
+    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits - repair_size_bits)
     return writer
 
 
@@ -144,13 +161,14 @@ def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
         raise MalformedFrameError(f"unknown block role={role}")
     rank = reader.read_bits(MAX_RANK.bit_length())
     age_us = read_age(reader, SECOND_US)
+    schedule = read_schedule(reader) if reader.read_flag() else None
     earlier_blocks = []
-    while reader.read_flag():
+    while schedule is None and reader.read_flag():
         earlier_age_us = read_age(reader, SECOND_US)
         data = reader.read_bytes(reader.read_unsigned(BLOCK_SIZE_ORDER, MAX_FRAME_SIZE_BYTES))
         earlier_blocks.append(AgedBlock(decode_block(network, data), earlier_age_us))
     block = decode_block(network, reader.read_remainder())
-    return BlockFrame(BlockRole(role), rank, age_us, block, tuple(earlier_blocks))
+    return BlockFrame(BlockRole(role), rank, age_us, schedule, block, tuple(earlier_blocks))
 
 
 def encode_offer_header(header: OfferHeader) -> BitWriter:
@@ -169,6 +187,8 @@ def encode_offer(header: OfferHeader, builder: BatchBuilder, base: BlockId | Non
     if builder.has_deltas:
         assert base is not None
         _write_block_id(writer, base)
+    backlog = -(-builder.refused_size_bits // (8 * BACKLOG_UNIT_BYTES))
+    writer.write_unsigned(min(backlog, MAX_BACKLOG))
     return writer
 
 
@@ -180,7 +200,8 @@ def _read_offer(reader: BitReader, network: Network, sender: int, session_id: in
         reader.read_flag(),
     )
     batch = read_batch(reader, network, (sender, session_id))
-    return Offer(header, _read_block_id(reader) if batch.deltas else None, batch)
+    base = _read_block_id(reader) if batch.deltas else None
+    return Offer(header, base, batch, BACKLOG_UNIT_BYTES * reader.read_unsigned(0, MAX_BACKLOG))
 
 
 def encode_request(request: Request) -> BitWriter:
@@ -201,6 +222,7 @@ def encode_request(request: Request) -> BitWriter:
         writer.write_bits(request.start, BLOCK_NUMBER_BITS)
         writer.write_flag(request.has_more)
         writer.write_flag(request.requests_lease)
+        writer.write_flag(request.is_open)
     writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
     return writer
 
@@ -209,7 +231,9 @@ def _read_request(reader: BitReader) -> Request:
     server, kind = reader.read_bits(ADDRESS_BITS), RequestKind(reader.read_bits(2))
     if kind is not RequestKind.ENTRIES:
         log_tag, start = reader.read_bits(LOG_TAG_BITS), reader.read_bits(BLOCK_NUMBER_BITS)
-        return Request(server, kind, log_tag, start, reader.read_flag(), reader.read_flag())
+        return Request(
+            server, kind, log_tag, start, reader.read_flag(), reader.read_flag(), reader.read_flag()
+        )
     needs_all_bodies = reader.read_flag()
     ranges = []
     sender = -1
@@ -267,7 +291,7 @@ def decode_body(
 ) -> FrameBody:
     reader = BitReader(data)
     body: FrameBody
-    if frame_type == FrameType.REPORT:
+    if frame_type in REPORT_TYPES:
         body = read_delta(reader, sender)
     elif frame_type == FrameType.OFFER:
         body = _read_offer(reader, network, sender, session_id)

@@ -1,0 +1,178 @@
+"""What a node sends toward the sequencer in a round: reports, wide frames, messages, poll answers.
+
+Every frame starts with a slot, because a receiver that has locked on one frame misses all that
+start later, however strong they are.
+"""
+
+from functools import partial
+
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.replication.custody import is_urgent
+from cellmesh.protocol.replication.pace import GUARD_US
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, MESSAGE_SLOT_COUNT, Entry, Schedule
+
+MAX_MESSAGE_FRAME_SIZE_BYTES = 110  # Unless one message alone is larger.
+WIDE_FRAME_SIZE_BYTES = 44  # Two slots.
+UNPOLLED_ROUND_COUNT = 20  # After this many rounds without a poll, a repeater uses the slots.
+MIN_WIDE_PROBABILITY = 0.15
+POLL_WAIT_US = 150 * SECOND_US
+EARLY_OWN_ROW_ROUND_COUNT = 10
+WHOLE_ROW_ATTEMPT_INTERVAL = 5  # Every fifth attempt is an offer, which needs no shared base.
+
+
+class SlotSender:
+    def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
+        self._uplink = replicator.uplink
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._pace = replicator.state.pace
+        self._transmitter = transmitter
+        self._agenda = agenda
+        self._unpolled_round_count = 0
+
+    def plan_round(self, schedule: Schedule, first_slot: int, start_us: int) -> None:
+        """Slots before `first_slot` are taken by requests and replies."""
+        self._unpolled_round_count += 1
+        if not self._state.is_sequencer and (schedule.is_polled or not self._context.is_repeater):
+            self._plan_row(schedule, first_slot, start_us)
+            self.plan_messages(start_us)
+
+    def plan_poll(self, time_us: int, size_bytes: int) -> None:
+        self._unpolled_round_count = 0
+        self._agenda.add_action(time_us, partial(self._answer_poll, size_bytes))
+
+    def plan_messages(self, now_us: int) -> None:
+        """A long frame starts early, so that it overlaps reports and not polls."""
+        schedule, slot_us = self._pace.schedule, self._pace.slot_us
+        if schedule is None or self._state.is_sequencer:
+            return
+        start_us = self._pace.get_round_start_us(now_us + GUARD_US)
+        end_slot = schedule.message_slot + MESSAGE_SLOT_COUNT
+        size_bytes = self._measure_messages(start_us + end_slot * slot_us)
+        if size_bytes:
+            airtime_us = self._context.radio.airtime_us[size_bytes]
+            slot_count = -(-(airtime_us + GUARD_US) // slot_us)
+            if slot_count <= 2 * MESSAGE_SLOT_COUNT:
+                slot_count += slot_count % 2  # Start with the wide slot.
+            time_us = start_us + max(0, end_slot - max(slot_count, MESSAGE_SLOT_COUNT)) * slot_us
+            if time_us >= now_us - GUARD_US:
+                size_bytes = max(size_bytes, WIDE_FRAME_SIZE_BYTES)
+                self._agenda.add_action(time_us, partial(self._send_messages, size_bytes))
+
+    @property
+    def _is_collector(self) -> bool:
+        """A repeater that polls reach hands in others' rows and items when it is polled."""
+        if not self._context.is_repeater:
+            return False
+        _, parent = self._state.neighbours.get_route(self._pace.anchor_us)
+        is_near = parent is not None and parent.rank == 0
+        return is_near or self._unpolled_round_count < UNPOLLED_ROUND_COUNT
+
+    def _plan_row(self, schedule: Schedule, first_slot: int, start_us: int) -> None:
+        publisher, slot_us, rng = self._state.publisher, self._pace.slot_us, self._context.rng
+        end_us = start_us + schedule.message_slot * slot_us
+        own_due_us = publisher.get_due_us()
+        if self._context.is_repeater and not publisher.is_urgent:
+            own_due_us += POLL_WAIT_US
+        background_due_us, attempt_count = self._get_background_need()
+        if min(own_due_us, background_due_us) > end_us:
+            return
+        first_wide_slot = schedule.message_slot - 2 * schedule.wide_slot_count
+        wide_slots = range(first_wide_slot, schedule.message_slot, 2)
+        if background_due_us > end_us and self._can_report():
+            # Adjacent addresses are often side by side, so first attempts keep them apart.
+            slots = [*range(1, first_wide_slot), *wide_slots[1:]]
+            log = self._state.follower.log
+            index = self._context.address + (0 if log is None else log.newest_number)
+            slot = rng.choice(slots) if publisher.attempt_count else slots[index % len(slots)]
+            action = self._send_report
+        else:
+            # Wide slots are few, and the sequencer cannot see them collapse.
+            if own_due_us <= end_us:
+                attempt_count = publisher.attempt_count
+            probability = self._context.options.wide_backoff ** max(attempt_count - 1, 0)
+            if not wide_slots or rng.random() > max(MIN_WIDE_PROBABILITY, probability):
+                return
+            slot, action = rng.choice(wide_slots), self._send_wide_frame
+        if slot >= first_slot:
+            self._agenda.add_action(start_us + slot * slot_us, action)
+
+    def _can_report(self) -> bool:
+        """Return whether the own row fits a report, and a collector is likely to hear it."""
+        neighbours, publisher = self._state.neighbours, self._state.publisher
+        _, parent = neighbours.get_route(self._pace.anchor_us)
+        return (
+            (neighbours.repeater_count > 0 or (parent is not None and parent.rank == 0))
+            and (publisher.attempt_count + 1) % WHOLE_ROW_ATTEMPT_INTERVAL != 0
+            and publisher.base_row is not None
+            and not publisher.is_urgent
+        )
+
+    def _get_background_need(self) -> tuple[int, int]:
+        """Return when a wide frame is due for the custody, and how often that task has failed.
+
+        In a deep mesh a forwarder sends others' rows in the open part of the round instead.
+        """
+        custody = self._state.custody
+        if not (custody.items or custody.rows) or self._is_collector:
+            return NEVER_US, 0
+        tasks = [task for item, task in custody.items.items() if not is_urgent(item, task)]
+        if self._pace.is_polled:
+            tasks += custody.rows.values()
+        return min(((task.due_us, task.attempt_count) for task in tasks), default=(NEVER_US, 0))
+
+    def _measure_messages(self, due_by_us: int) -> int:
+        """Return the size of a frame with the messages that are due, or 0."""
+        size_bytes = 0
+        for item, task in self._state.custody.items.items():
+            is_due = isinstance(item, Entry) and is_urgent(item, task) and task.due_us <= due_by_us
+            if isinstance(item, Entry) and is_due and (task.is_own or not self._is_collector):
+                is_implied = item.id.session_id == self._state.owner.row.session_id
+                entry_size_bytes = len(item.body or b"") + (5 if is_implied else 10)
+                if size_bytes and size_bytes + entry_size_bytes > MAX_MESSAGE_FRAME_SIZE_BYTES:
+                    break
+                size_bytes += entry_size_bytes
+        overhead_bytes = self._state.envelope.get_overhead_bytes(
+            self._state.publisher.base_row is not None
+        )
+        return size_bytes and min(size_bytes + overhead_bytes + 6, MAX_FRAME_SIZE_BYTES)
+
+    def _send_report(self, now_us: int) -> None:
+        if self._state.publisher.get_due_us() <= now_us:
+            self._transmitter.transmit(self._uplink.build_report(now_us), now_us)
+
+    def _send_wide_frame(self, now_us: int) -> None:
+        has_own_row = self._state.publisher.get_due_us() <= now_us + SECOND_US
+        for size_bytes in (WIDE_FRAME_SIZE_BYTES, MAX_FRAME_SIZE_BYTES):
+            offer = self._uplink.build_offer(
+                now_us,
+                size_bytes,
+                has_own_row=has_own_row,
+                has_entries=False,
+                has_background=not self._is_collector,
+            )
+            if self._transmitter.transmit(offer, now_us):
+                return
+
+    def _send_messages(self, size_bytes: int, now_us: int) -> None:
+        for limit_bytes in (size_bytes, min(size_bytes + 11, MAX_FRAME_SIZE_BYTES)):
+            offer = self._uplink.build_offer(
+                now_us,
+                limit_bytes,
+                has_own_row=self._state.owner.row.is_ended,
+                has_background=False,
+            )
+            if self._transmitter.transmit(offer, now_us):
+                return
+
+    def _answer_poll(self, size_bytes: int, now_us: int) -> None:
+        # The slot is reserved anyway, so the own row goes early rather than in a shared slot.
+        lead_us = EARLY_OWN_ROW_ROUND_COUNT * self._pace.block_interval_us
+        has_own_row = self._state.publisher.get_due_us() <= now_us + lead_us
+        offer = self._uplink.build_offer(
+            now_us, size_bytes, has_own_row=has_own_row, is_poll_answer=True
+        )
+        self._transmitter.transmit(offer, now_us)
