@@ -36,10 +36,6 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
             run_gateway("meshtastic", mesh.data_directory, sender) as gateway,
             open_node_page(browser, mesh.data_directory, reader) as page,
         ):
-            with mesh.connect(sender) as node:  # It learns of the 15 walk-in radios on air.
-                wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
-            node_table = run_meshtastic_cli(gateway, "--nodes")
-            assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
             arguments = ("--sendtext", DIRECT_TEXT, "--dest", reader_id, "--ack")
             assert "Received an ACK." in run_meshtastic_cli(gateway, *arguments)
             # One other node holds this message at the kill, so the mesh must carry it onward.
@@ -58,3 +54,9 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
         with mesh.connect(sender) as node:
             states = {message.text: message.state for message in node.list_sent_messages()}
         assert (states[DIRECT_TEXT], states[CHANNEL_TEXT]) == ("delivered", "acknowledged")
+
+        with mesh.connect(sender) as node:  # It learns of the 15 walk-in radios on air.
+            wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
+        with run_gateway("meshtastic", mesh.data_directory, sender) as gateway:
+            node_table = run_meshtastic_cli(gateway, "--nodes")
+        assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640

@@ -1,0 +1,72 @@
+# The gateways
+
+Two servers in front of one node: a Meshtastic device and the coordinator's page. Both are separate
+processes on the node API, so a mesh of 1,000 nodes loads neither protobuf nor an HTTP server.
+
+## The Meshtastic codec
+
+The official package, generated protobuf modules included, is GPL-3.0-only.
+
+| Option | Result |
+|---|---|
+| `pure-protobuf` 3.1.5, typed dataclasses | First choice, dropped after reading its source: it reads `fixed64` with a 4-byte format, and treats a message that ends inside a tag as complete. |
+| Own `.proto` file and generated code | Not built. It needs `protoc` in the build, or a generated file in the repository. |
+| `protobuf`, with descriptors built from a table | Chosen. 19 messages. The messages are untyped, so a test compares each field number, type and constant with the official descriptors. |
+
+The descriptors use edition 2023, where every field has presence. Under proto3 a zero `error_reason`
+is not encoded, and the official client then fails on the acknowledgement.
+
+## Acknowledgements
+
+A client acts on the first routing reply alone, and calls it a delivery unless it comes from the
+local node. Sending a local reply at `acknowledged` and the recipient's at `delivered` would hide
+every delivery. So a direct message gets one reply, at `delivered`.
+
+## Texts that arrive between connections
+
+The first version forwarded only what arrived during a connection. The reason was a wrong guess: the
+CLI's source closes the interface when a direct text arrives during `--sendtext`, so a backlog would
+break `--ack`. Tried with 2.7.11, the acknowledgement still arrived, because that branch compares a
+port's name with its number and never runs.
+
+| Option | Result |
+|---|---|
+| No backlog | A text sent just before `--listen` starts is never shown. |
+| The next connection consumes it | `--info` discards texts that nobody saw. |
+| A connection of 5 s consumes it | `--sendtext --ack` often waits longer than that, and prints no texts. |
+| The same, but not while a packet is unacknowledged, nor for 5 s after | Chosen. It can repeat a text, under the same packet ID. |
+
+## Positions never regress
+
+A queued change can be older than a handshake, and clients accept any position. Comparing versions
+in the gateway would duplicate the protocol's rule for ordering sessions. The gateway instead takes a
+change as a signal and reads that node again, so it only compares versions for equality.
+
+## A port that cannot have a token
+
+The Meshtastic framing skips stray bytes. Any web page can make a browser post to a loopback port,
+so a frame in the request's body would be sent as a message. The gateway closes a connection when
+the skipped bytes contain an HTTP request line.
+
+## The map
+
+Leaflet was the alternative, and was not built. Without tiles it adds only panning and zooming; it
+places no labels; and the package index has it only as third-party repackagings. The page draws on
+one canvas, and redraws all of it for each frame. With 1,000 markers whose ages all changed at each
+poll, from a stub node, 4 of 360 frames took over 20 ms in headless Chromium, so there is no
+clustering and no spatial index.
+
+Screenshots and test output showed faults that no assertion had:
+
+- Labels covered other radios' markers. They now try both sides, and only alerts may cover one.
+- With no data from the node, the roll call said that nobody was overdue.
+- A radio read "Not heard yet" and "Heard 29 s ago" at once. The state is now "Catching up".
+
+List rows are patched in place, because a row that is replaced between the press and the release
+of the mouse button loses the click.
+
+## Polling
+
+Messages come from a subscription, because their delay is the product's main figure. Radios are
+polled every 2 s, because "last heard" changes without a notification. Browsers read the gateway's
+copy, so the node's load does not grow with their number.
