@@ -41,9 +41,6 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stream_request_probability: float = 0.15
     poll_slack: float = 1.0
     radio_target_db: float = 42
-    flood_count: float = 6
-    crowd: float = 10
-    target_load: float = 0.6
 
 
 def parse_options(options: Mapping[str, str]) -> Options:

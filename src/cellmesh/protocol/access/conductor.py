@@ -4,7 +4,7 @@ import bisect
 from dataclasses import replace
 from functools import partial
 
-from cellmesh.protocol.access.planner import OPEN_SCHEDULE, PASS_GAP_US, Planner
+from cellmesh.protocol.access.planner import PASS_GAP_US, Planner
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.custody import is_urgent
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
@@ -33,21 +33,11 @@ class Conductor:
             if offer.header.has_repair_demand:
                 self._state.repair_demand_us = now_us
 
-    def choose_mode(self, now_us: int) -> bool | None:
-        """Return whether the next block opens a polled round, or None for no rounds at all."""
+    def choose_mode(self, now_us: int) -> bool:
+        """Return whether the next block opens a round."""
         if self._planner is None or not self._replicator.sequencer.is_active:
             self._planner = Planner(self._replicator, now_us)
         return self._planner.choose_mode()
-
-    def prepare_unpolled_block(self, mode: bool | None, now_us: int) -> None:
-        pace = self._state.pace
-        if mode is None:
-            pace.set_schedule(None)
-        elif pace.round_us is None or pace.is_polled:
-            assert self._planner is not None
-            self._planner.limit_report_delay()
-            end_us = now_us + (OPEN_SCHEDULE.slot_count // 2) * pace.slot_us
-            pace.set_schedule(OPEN_SCHEDULE, end_us)
 
     def build_polled_block(self, anchor_us: int | None, now_us: int) -> Transmission:
         """`anchor_us` is the start of the next round, if rounds are already running."""

@@ -17,7 +17,7 @@ MIN_POLLED_COLLECTOR_COUNT = 5
 SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep the mesh is.
 MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
-OPEN_SCHEDULE = Schedule(slot_count=32, message_slot=9, wide_slot_count=2)
+LIVE_LOG_AGE_US = 90 * SECOND_US  # An older log's schedule may have timed out.
 PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio around.
 PASS_OVERHEAD_BYTES = 31  # The mean of a pass's frame header, tag, prefix and schedule.
 STARTUP_ALLOWANCE_US = 200 * SECOND_US
@@ -41,19 +41,21 @@ class Planner:
         owner_count = len(state.context.network.roster)
         self.rate_control = RateControl(replicator.sequencer, owner_count, self._options)
         self._round_count = 0
-        self._is_deep = state.pace.schedule is not None and not state.pace.is_polled
+        log = state.follower.log
+        is_live = log is not None and now_us - log.newest_arrival_us < LIVE_LOG_AGE_US
+        self._is_deep = is_live and not state.pace.is_polled
         self._demand_bytes = 100.0
         self._wide_rate = 0.0
         self._recent_sizes_bytes = deque([0], maxlen=8)
         self._repair_countdown = 0
 
-    def choose_mode(self) -> bool | None:
-        """Return whether rounds are to be polled, or None for no rounds at all."""
+    def choose_mode(self) -> bool:
+        """Return whether the next block opens a round; otherwise the mesh uses carrier sense."""
         state = self._state
         if self._options.access == "contention":
-            return None
+            return False
         if len(state.directory.list_members()) < MIN_ROUNDS_OWNER_COUNT:
-            return None
+            return False
         collector_count = len(self.polling.collectors)
         if not state.context.is_repeater or collector_count < MIN_POLLED_COLLECTOR_COUNT:
             return False

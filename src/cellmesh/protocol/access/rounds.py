@@ -4,8 +4,7 @@
     ^ anchor
 
 Many radios send in one slot, and each repeater captures the nearest. Neighbours answer requests
-every few rounds, or at reduced power during the polls. In a deep mesh there are no polls or
-passes: the time after the message slots goes to forwarders, which use carrier sense.
+every few rounds, or at reduced power during the polls.
 """
 
 import bisect
@@ -189,13 +188,12 @@ class RoundAccess:
         self._context.effects.sense_carrier = self.is_sensing
 
     def _send_block(self, anchor_us: int, now_us: int) -> None:
-        mode = self._conductor.choose_mode(now_us)
-        if mode:
+        if self._conductor.choose_mode(now_us):
             self._transmitter.transmit(
                 self._conductor.build_polled_block(anchor_us, now_us), now_us
             )
         else:
-            self._conductor.prepare_unpolled_block(mode, now_us)
+            self._pace.set_schedule(None)
 
     def _plan_relay(
         self, frame: BlockFrame, schedule: Schedule, size_bytes: int, now_us: int

@@ -3,6 +3,7 @@
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.contention import ContentionAccess
 from cellmesh.protocol.access.flooding import BlockFlooding
+from cellmesh.protocol.access.phased import PhasedAccess
 from cellmesh.protocol.access.rounds import PASS_ROLES, RoundAccess
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
@@ -24,9 +25,8 @@ class Access:
         self._pace = replicator.state.pace
         self._flooding = BlockFlooding(replicator)
         self._conductor = Conductor(replicator)
-        self._contention = ContentionAccess(
-            replicator, transmitter, self._flooding, self._conductor
-        )
+        method = PhasedAccess if self._pace.is_phased else ContentionAccess
+        self._contention = method(replicator, transmitter, self._flooding, self._conductor)
         self._rounds = RoundAccess(replicator, transmitter, self._flooding, self._conductor)
         self._schedule_heard_us = 0
 
@@ -93,5 +93,5 @@ class Access:
             elif frame.role is not BlockRole.REPLY:
                 pace.set_schedule(None)
         self._flooding.note_block_frame(frame, sender, is_new, arrival_us)
-        self._contention.note_block_frame(frame, is_new, arrival_us)
+        self._contention.note_block_frame(frame, sender.address, is_new, arrival_us)
         self._rounds.note_block_frame(frame, sender, is_new, size_bytes, arrival_us)

@@ -1,18 +1,59 @@
 """The round timing that a node follows, if any. Replication derives its timeouts from it."""
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.provisioning import RadioSettings
+from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 from cellmesh.protocol.wire.frames import PHASE_STEPS_PER_SLOT, Schedule
 
 CONTENTION_BLOCK_INTERVAL_US = 12 * SECOND_US
 REPORT_SIZE_BYTES = 16  # Most reports take 11 bytes, but one that overran would spoil two slots.
 GUARD_US = 12_000  # Covers the turnaround, clock drift, and the rounding of the phase.
+# Smaller rosters do better without phases; see journal/carrier-sense.md.
+MIN_PHASED_NODE_COUNT = 128
+MIN_PHASED_REPEATER_COUNT = 6
+RELAY_GUARD_US = 100_000
+
+
+@dataclass(frozen=True, slots=True)
+class PhaseLengths:
+    """The cycle that a block starts under carrier sense; see `access.phases`."""
+
+    relay_slot_count: int
+    max_airtime_us: int
+    radio_phase_us: int
+    repeater_phase_us: int
+
+    @property
+    def max_relay_time_us(self) -> int:
+        return self.get_relay_time_us(self.max_airtime_us)
+
+    @property
+    def cycle_us(self) -> int:
+        return self.max_relay_time_us + self.radio_phase_us + self.repeater_phase_us
+
+    def get_relay_time_us(self, airtime_us: int) -> int:
+        """Return the time from the start of a block to the end of its last relay slot."""
+        return (1 + self.relay_slot_count) * (airtime_us + RELAY_GUARD_US)
+
+
+def compute_phase_lengths(network: Network) -> PhaseLengths | None:
+    node_count = len(network.roster)
+    repeater_count = sum(member.kind is NodeKind.REPEATER for member in network.roster.values())
+    if node_count < MIN_PHASED_NODE_COUNT or repeater_count < MIN_PHASED_REPEATER_COUNT:
+        return None
+    max_airtime_us = network.radio.airtime_us[-1]
+    return PhaseLengths(
+        relay_slot_count=min(3 + repeater_count // 16, 6),
+        max_airtime_us=max_airtime_us,
+        radio_phase_us=int(max_airtime_us * (2 + node_count / 160)),
+        repeater_phase_us=int(max_airtime_us * (1.5 + repeater_count / 16)),
+    )
 
 
 class Pace:
-    def __init__(self, radio: RadioSettings) -> None:
+    def __init__(self, radio: RadioSettings, phase_lengths: PhaseLengths | None) -> None:
+        self.phase_lengths = phase_lengths  # Set if the mesh uses phases and never rounds.
         self.slot_us = radio.airtime_us[REPORT_SIZE_BYTES] + GUARD_US
         self.schedule: Schedule | None = None
         self.anchor_us = 0  # The start of the round that `schedule` describes.
@@ -20,13 +61,15 @@ class Pace:
         self.is_polled = False
 
     @property
+    def is_phased(self) -> bool:
+        return self.phase_lengths is not None
+
+    @property
     def block_interval_us(self) -> int:
         """The longest time between two blocks of a running sequencer."""
-        if self.round_us is None:
-            return CONTENTION_BLOCK_INTERVAL_US
-        return (
-            self.round_us if self.is_polled else self.round_us + CONTENTION_BLOCK_INTERVAL_US // 2
-        )
+        if self.phase_lengths is not None:
+            return self.phase_lengths.cycle_us
+        return self.round_us or CONTENTION_BLOCK_INTERVAL_US
 
     def set_schedule(self, schedule: Schedule | None, anchor_us: int = 0) -> None:
         self.schedule, self.anchor_us = schedule, anchor_us

@@ -31,6 +31,7 @@ NEEDY_TIMEOUT_US = 20 * SECOND_US
 SCHEDULED_USEFUL_MARGIN_DB = 40
 GUESSED_MARGIN_DB = 25
 USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
+PHASED_REPEATER_PENALTY_DB = 15
 OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
 
 
@@ -46,7 +47,7 @@ class Requester:
     def __init__(self, state: NodeState) -> None:
         self._state = state
         self._context = state.context
-        self._awaited_server: int | None = None
+        self.awaited_server: int | None = None
         self._is_bulk_awaited = False
         self._shared_gap_grace_us = self._context.draw_delay_us(90, 400)
         self.catch_up_us = 0  # When a snapshot or a reply last brought heads or entries.
@@ -59,7 +60,7 @@ class Requester:
 
     @property
     def is_awaiting(self) -> bool:
-        return self._awaited_server is not None
+        return self.awaited_server is not None
 
     def note_request(self, request: Request, now_us: int) -> None:
         follower = self._state.follower
@@ -74,9 +75,9 @@ class Requester:
             self.stream_us = now_us if self._is_stream_awaited else DISTANT_PAST_US
         elif self._is_bulk_awaited:
             return
-        if server.address == self._awaited_server:
+        if server.address == self.awaited_server:
             server.failure_count = 0
-        self._awaited_server = None
+        self.awaited_server = None
         self.failure_count = 0
 
     def get_need_us(self) -> int:
@@ -100,10 +101,10 @@ class Requester:
         state, log = self._state, self._state.follower.log
         if log is None:
             return None
-        if self._awaited_server is not None:
-            state.neighbours.note_failure(self._awaited_server)
+        if self.awaited_server is not None:
+            state.neighbours.note_failure(self.awaited_server)
             self.failure_count += 1
-            self._awaited_server = None
+            self.awaited_server = None
         server = server or self.choose_server(now_us)
         if server is None:
             return None
@@ -115,7 +116,7 @@ class Requester:
                 return None
             request = self._request_next_block(log, server.address, requests_lease)
         else:
-            self._awaited_server = server.address
+            self.awaited_server = server.address
             self._request_count += 1
             is_next_block = request.kind is RequestKind.BLOCKS and request.start > log.newest_number
             self._is_bulk_awaited = not is_next_block
@@ -141,7 +142,13 @@ class Requester:
                     margin_db
                     - self._context.options.repeater_server_penalty_db * neighbour.is_repeater
                 )
+            if self._state.pace.is_phased and not self._context.is_repeater:
+                # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
+                return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater
             margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
+            if self.failure_count >= 2 and not self._context.is_repeater:
+                # A near radio hears this node even through frames that hide it from a repeater.
+                return neighbours.get_two_way_margin_db(neighbour) - 10 * neighbour.is_repeater
             return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
 
         if needs_repeater and neighbours.repeater_count:
@@ -225,7 +232,8 @@ class Requester:
         retry_us = min(
             ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
         )
-        grace_us = ENTRY_GRACE_US
+        pace = self._state.pace
+        grace_us = 3 * pace.block_interval_us if pace.is_phased else ENTRY_GRACE_US
         if self._state.pace.is_polled and missing.since_us > self.catch_up_us + ENTRY_GRACE_US:
             # The node has missed no block, so its neighbours lack the entry too.
             if missing.announcement_count:

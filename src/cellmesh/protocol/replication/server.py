@@ -24,6 +24,7 @@ from cellmesh.protocol.wire.frame_codec import (
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     PARITY_WINDOW_SIZE,
+    AgedBlock,
     AgedRow,
     Block,
     BlockId,
@@ -40,6 +41,8 @@ MAX_JOB_COUNT = 8
 MAX_PARITY_BLOCK_SIZE_BYTES = 225
 LONG_HEADER_BLOCK_COUNT = 20
 LONG_HEADER_PERIOD = 3
+MAX_REPEATED_BLOCK_SIZE_BYTES = 64
+MAX_BUNDLE_SIZE_BYTES = 200
 MIN_REPLY_SIZE_BYTES = 70
 REPLY_OVERHEAD_BYTES = 23
 STREAM_FRAME_COUNT = 6
@@ -251,7 +254,8 @@ class Server:
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.FIRST_PASS)
         age_us = now_us - log.blocks[number].created_us
-        body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule)
+        earlier_blocks = self._list_earlier_blocks(log, number, role, now_us)
+        body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule, earlier_blocks)
         body.append_writer(content)
         is_pass = role <= BlockRole.SECOND_PASS and state.pace.is_polled
         is_short = is_pass and has_short_header(number) and state.can_use_short_header(now_us)
@@ -262,6 +266,22 @@ class Server:
         return state.envelope.seal_frame(
             now_us, frame_type, body, is_short, power_reduction_db=power_reduction_db
         )
+
+    def _list_earlier_blocks(
+        self, log: Log, number: int, role: BlockRole, now_us: int
+    ) -> list[AgedBlock]:
+        """Repeat a small block with the next one: that costs less than a request and a reply."""
+        earlier = log.blocks.get(number - 1)
+        if (
+            earlier is None
+            or role is BlockRole.REPLY
+            or self._state.pace.is_phased
+            or self._state.pace.is_polled
+            or len(earlier.data) > MAX_REPEATED_BLOCK_SIZE_BYTES
+            or len(earlier.data) + len(log.blocks[number].data) > MAX_BUNDLE_SIZE_BYTES
+        ):
+            return []
+        return [AgedBlock(log.get_block(number - 1), now_us - earlier.created_us)]
 
     def build_pass(self, block: Block, role: BlockRole, now_us: int) -> Transmission | None:
         log_id, number = block.header.id

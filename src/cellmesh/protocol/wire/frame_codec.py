@@ -3,7 +3,7 @@
 Decoders are pure and return immutable values, so their caches never change a result.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from functools import lru_cache
 
 from cellmesh.protocol.cells.rows import RowDelta
@@ -21,11 +21,13 @@ from cellmesh.protocol.wire.frames import (
     BLOCK_NUMBER_BITS,
     LOG_ID_BITS,
     LOG_TAG_BITS,
+    MAX_FRAME_SIZE_BYTES,
     MAX_RANK,
     MAX_SCORE,
     PARITY_WINDOW_SIZE,
     REPORT_TYPES,
     SESSION_TAG_BITS,
+    AgedBlock,
     Batch,
     Block,
     BlockFrame,
@@ -52,6 +54,7 @@ SNAPSHOT_HEADER_SIZE_BITS = 1 + BLOCK_ID_BITS + 2 * ADDRESS_BITS + 7
 MAX_SNAPSHOT_RECORD_COUNT = 127
 SNAPSHOT_GAP_ORDER = 0
 RANGE_GAP_ORDER = 4
+BLOCK_SIZE_ORDER = 5
 BACKLOG_UNIT_BYTES = 12
 MAX_BACKLOG = 14
 MAX_BACKLOG_SIZE_BITS = 7
@@ -126,7 +129,11 @@ def measure_block(network: Network, data: bytes) -> dict[Purpose, int]:
 
 
 def encode_block_prefix(
-    role: BlockRole, rank: int, age_us: int, schedule: Schedule | None
+    role: BlockRole,
+    rank: int,
+    age_us: int,
+    schedule: Schedule | None,
+    earlier_blocks: Sequence[AgedBlock] = (),
 ) -> BitWriter:
     """Encode the part of a block frame that changes at each hop, padded to whole bytes."""
     writer = BitWriter()
@@ -136,8 +143,17 @@ def encode_block_prefix(
     writer.write_flag(schedule is not None)
     if schedule is not None:
         write_schedule(writer, schedule)
+    else:
+        for block, earlier_age_us in earlier_blocks:
+            writer.write_flag(True)
+            write_age(writer, earlier_age_us, SECOND_US)
+            writer.write_unsigned(len(block.data), BLOCK_SIZE_ORDER)
+            writer.write_bytes(block.data)
+            writer.attribute_bits(Purpose.REPAIR, 8 * len(block.data))
+        writer.write_flag(False)
     writer.write_bits(0, -writer.size_bits % 8)
-    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
+    repair_size_bits = writer.purpose_sizes_bits.get(Purpose.REPAIR, 0)
+    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits - repair_size_bits)
     return writer
 
 
@@ -148,8 +164,18 @@ def _read_block_prefix(reader: BitReader) -> tuple[BlockRole, int, int, Schedule
     rank = reader.read_bits(MAX_RANK.bit_length())
     age_us = read_age(reader, SECOND_US)
     schedule = read_schedule(reader) if reader.read_flag() else None
-    reader.read_bits(reader.remaining_bits % 8)
     return BlockRole(role), rank, age_us, schedule
+
+
+def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
+    role, rank, age_us, schedule = _read_block_prefix(reader)
+    earlier_blocks = []
+    while schedule is None and reader.read_flag():
+        earlier_age_us = read_age(reader, SECOND_US)
+        data = reader.read_bytes(reader.read_unsigned(BLOCK_SIZE_ORDER, MAX_FRAME_SIZE_BYTES))
+        earlier_blocks.append(AgedBlock(decode_block(network, data), earlier_age_us))
+    block = decode_block(network, reader.read_remainder())
+    return BlockFrame(role, rank, age_us, schedule, block, tuple(earlier_blocks))
 
 
 def encode_parity(block_id: BlockId, numbers: Collection[int], data: bytes) -> BitWriter:
@@ -166,6 +192,7 @@ def encode_parity(block_id: BlockId, numbers: Collection[int], data: bytes) -> B
 
 def _read_parity_frame(reader: BitReader) -> ParityFrame:
     _, rank, age_us, schedule = _read_block_prefix(reader)
+    reader.read_bits(reader.remaining_bits % 8)
     block_id = _read_block_id(reader)
     offsets = [0, *(offset for offset in range(1, PARITY_WINDOW_SIZE) if reader.read_flag())]
     if offsets[-1] > block_id.number:
@@ -301,9 +328,7 @@ def decode_body(
     elif frame_type == FrameType.OFFER:
         body = _read_offer(reader, network, sender, session_id)
     elif frame_type == FrameType.BLOCK:
-        body = BlockFrame(
-            *_read_block_prefix(reader), decode_block(network, reader.read_remainder())
-        )
+        body = _read_block_frame(reader, network)
     elif frame_type == FrameType.REQUEST:
         body = _read_request(reader)
     elif frame_type == FrameType.SNAPSHOT:

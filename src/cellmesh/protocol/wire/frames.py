@@ -158,6 +158,11 @@ class BlockRole(IntEnum):
     REPLY = 6
 
 
+class AgedBlock(NamedTuple):
+    block: Block
+    age_us: int
+
+
 class Poll(NamedTuple):
     address: int
     size_bytes: int
@@ -188,6 +193,7 @@ class BlockFrame:
     age_us: int
     schedule: Schedule | None
     block: Block
+    earlier_blocks: tuple[AgedBlock, ...] = ()  # Oldest first; they save their readers a request.
 
 
 @dataclass(frozen=True, slots=True)
