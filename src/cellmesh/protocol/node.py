@@ -145,6 +145,7 @@ class CellNode:
         if not self._state.owner.row.is_ended:
             self._state.owner.end_session(now_us)
             self._state.publisher.clear_retry()
+            self._access.note_message(now_us)
             self._shutdown_deadline_us = now_us + SHUTDOWN_TIMEOUT_US
             self._update_deadline()
 

@@ -4,19 +4,16 @@ import bisect
 from dataclasses import replace
 from functools import partial
 
-from cellmesh.protocol.access.planner import PASS_GAP_US, Planner
+from cellmesh.protocol.access.passes import PassTiming
+from cellmesh.protocol.access.planner import Planner
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.custody import is_urgent
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
-from cellmesh.protocol.replication.server import has_short_header
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockRole, Entry, Offer
 
-SCHEDULE_SIZE_BYTES = 9  # With the rest of the block frame's prefix.
-LIST_SIZE_BYTES = 13  # Relays and polls of typical number. The second pass omits them.
 EMPTY_BLOCK_SIZE_BYTES = 14
 ENTRY_OVERHEAD_BYTES = 9
-PARITY_OVERHEAD_BYTES = 7
-MESSAGE_SHARE_BYTES = 80
+MESSAGE_SHARE_BYTES = 110
 
 
 class Conductor:
@@ -67,53 +64,23 @@ class Conductor:
                 assert schedule.relays, "a block of MAX_BLOCK_SIZE_BYTES fits without lists"
                 schedule = replace(schedule, relays=schedule.relays[:-1])
 
-    def _fit_block(self, duration_us: int, pass_count: int) -> tuple[int, int]:
+    def _fit_block(self, duration_us: int, relay_set_count: int) -> tuple[int, int]:
         """Return the largest block, and the most relay passes, that end within `duration_us`.
 
-        Readers ask for repair as soon as the next round starts, so no pass may be later.
+        Readers ask for repair as soon as the next round starts, so no pass may be later. The
+        second pass gives way to messages that would otherwise wait a round.
         """
-        state, log = self._state, self._state.follower.log
-        is_short = (
-            log is not None
-            and state.is_sequencer
-            and has_short_header(log.newest_number + 1)
-            and state.publisher.base_row is not None
-        )
-        overhead_bytes = state.envelope.get_overhead_bytes(is_short) + SCHEDULE_SIZE_BYTES
+        message_size_bytes = self._measure_messages()
+        timing = PassTiming(self._state, message_size_bytes)
         least_bytes = max(self._reserved_bytes, EMPTY_BLOCK_SIZE_BYTES)
-        sizes_bytes = range(
-            least_bytes,
-            max(least_bytes, MAX_FRAME_SIZE_BYTES - overhead_bytes - LIST_SIZE_BYTES) + 1,
-        )
-        if self._context.options.second_pass == "messages" and not self._measure_messages():
-            pass_count = min(pass_count, 1)
-        # The second pass gives way to messages that would otherwise wait a round.
-        for count in range(pass_count, 0, -1):
-            measure = partial(self._measure_passes, overhead_bytes, count)
+        sizes_bytes = range(least_bytes, max(least_bytes, timing.max_block_size_bytes) + 1)
+        needed_bytes = min(EMPTY_BLOCK_SIZE_BYTES + message_size_bytes, MESSAGE_SHARE_BYTES)
+        for pass_count in range(min(relay_set_count, timing.max_pass_count), 0, -1):
+            measure = partial(timing.measure_passes, pass_count)
             index = bisect.bisect_right(sizes_bytes, duration_us, key=measure)
-            needed_bytes = min(
-                EMPTY_BLOCK_SIZE_BYTES + self._measure_messages(), MESSAGE_SHARE_BYTES
-            )
-            if index and (count == 1 or sizes_bytes[index - 1] >= needed_bytes):
-                return sizes_bytes[index - 1], count
+            if index and (pass_count == 1 or sizes_bytes[index - 1] >= needed_bytes):
+                return sizes_bytes[index - 1], pass_count
         return least_bytes, 0
-
-    def _measure_passes(self, overhead_bytes: int, pass_count: int, size_bytes: int) -> int:
-        """Return the time from the sequencer's frame to the end of the last pass."""
-        log, second_pass = self._state.follower.log, self._context.options.second_pass
-        frame_sizes_bytes = [size_bytes + overhead_bytes + LIST_SIZE_BYTES] * 2
-        if second_pass == "messages":
-            frame_sizes_bytes.append(self._measure_messages() + overhead_bytes)
-        elif second_pass == "parity" and log is not None:
-            parity_bytes = max(size_bytes, log.get_parity_size_bytes(log.newest_number + 1))
-            frame_sizes_bytes.append(parity_bytes + overhead_bytes + PARITY_OVERHEAD_BYTES)
-        else:
-            frame_sizes_bytes.append(size_bytes + overhead_bytes)
-        airtime_us = self._context.radio.airtime_us
-        return sum(
-            airtime_us[min(each, MAX_FRAME_SIZE_BYTES)] + PASS_GAP_US
-            for each in frame_sizes_bytes[: 1 + pass_count]
-        )
 
     def _measure_messages(self) -> int:
         sizes_bytes = [

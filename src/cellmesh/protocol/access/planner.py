@@ -3,6 +3,7 @@
 from collections import deque
 
 from cellmesh.protocol.access.layout import choose_layout
+from cellmesh.protocol.access.passes import PassTiming
 from cellmesh.protocol.access.polling import Polling
 from cellmesh.protocol.access.rate_control import RateControl
 from cellmesh.protocol.access.relay_choice import RelayChoice
@@ -10,7 +11,13 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.pace import GUARD_US
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.replication.server import REPLY_OVERHEAD_BYTES
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, MESSAGE_SLOT_COUNT, Block, Schedule
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    MESSAGE_SLOT_COUNT,
+    Block,
+    Notice,
+    Schedule,
+)
 
 MIN_ROUNDS_OWNER_COUNT = 44  # A smaller mesh is quicker with carrier sense alone.
 MIN_POLLED_COLLECTOR_COUNT = 5
@@ -18,10 +25,9 @@ SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep th
 MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
 LIVE_LOG_AGE_US = 90 * SECOND_US  # An older log's schedule may have timed out.
-PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio around.
-PASS_OVERHEAD_BYTES = 31  # The mean of a pass's frame header, tag, prefix and schedule.
+TYPICAL_MESSAGE_SIZE_BYTES = 20
 STARTUP_ALLOWANCE_US = 200 * SECOND_US
-STARTUP_UNLOGGED_SHARE = 0.06
+STARTUP_UNLOGGED_SHARE = 0.04
 MIN_BLOCK_SIZE_BYTES = 50
 MIN_REPAIR_SIZE_BYTES = 80
 MAX_REPAIR_SLOT_COUNT = 9
@@ -80,10 +86,14 @@ class Planner:
         layout = choose_layout(collector_count, is_starting, options)
         round_us = layout.slot_count * slot_us
         self._note_demand(block)
-        if not (is_starting or block.header.is_blank):
-            backlog_bytes = self.polling.mean_backlog_bytes
+        backlog_bytes = self.polling.mean_backlog_bytes
+        if is_starting:
+            self.rate_control.pace_startup(backlog_bytes)
+        elif not block.header.is_blank:
             self.rate_control.adapt_delay(block.batch, layout, backlog_bytes, round_us)
         wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / options.wide_per_slot)
+        if wide_slot_count == 1 and self._round_count % options.wide_period:
+            wide_slot_count = int(self._wide_rate > options.wide_per_slot / 2)
         self._repair_countdown = (self._repair_countdown - 1) % options.repair_period
         has_demand = now_us - state.repair_demand_us < REPAIR_DEMAND_ROUND_COUNT * round_us
         repair_slot_count = self._count_repair_slots() if has_demand else 0
@@ -115,11 +125,9 @@ class Planner:
         )
 
     def _measure_passes(self, block_size_bytes: int) -> int:
-        size_bytes = max(block_size_bytes, MIN_BLOCK_SIZE_BYTES) + PASS_OVERHEAD_BYTES
-        airtime_us = self._state.context.radio.airtime_us[min(size_bytes, MAX_FRAME_SIZE_BYTES)]
-        return int(
-            (2.3 if self._options.second_pass == "messages" else 3) * (airtime_us + PASS_GAP_US)
-        )
+        timing = PassTiming(self._state, TYPICAL_MESSAGE_SIZE_BYTES)
+        size_bytes = min(max(block_size_bytes, MIN_BLOCK_SIZE_BYTES), timing.max_block_size_bytes)
+        return timing.measure_passes(timing.max_pass_count, size_bytes)
 
     def _note_demand(self, block: Block) -> None:
         self._recent_sizes_bytes.append(len(block.data))
@@ -127,7 +135,9 @@ class Planner:
             unsent_bytes = self._sequencer.unsent_size_bits / 8 * self._options.backlog_weight
             demand_bytes = min(len(block.data) + unsent_bytes, MAX_FRAME_SIZE_BYTES)
             self._demand_bytes += DEMAND_SMOOTHING * (demand_bytes - self._demand_bytes)
-            wide_count = len(block.batch.rows) + len(block.batch.items) // 2
+            wide_count = len(block.batch.rows) + sum(
+                isinstance(item, Notice) for item in block.batch.items
+            )
             self._wide_rate += WIDE_RATE_SMOOTHING * (wide_count - self._wide_rate)
 
     def _count_repair_slots(self) -> int:

@@ -21,6 +21,17 @@ class RateControl:
     def limit_delay(self) -> None:
         self._sequencer.report_delay_us = min(self._sequencer.report_delay_us, self.max_delay_us)
 
+    def pace_startup(self, backlog_bytes: float) -> None:
+        """Owners spread their first rows over the delay, so a longer one slows the arrivals."""
+        sequencer = self._sequencer
+        load = (backlog_bytes + sequencer.unsent_size_bits / 16) / self._options.startup_backlog
+        step_us = int(self.max_delay_us * self._options.startup_gain * min(load - 1, 1))
+        delay_us = min(
+            max(sequencer.report_delay_us + step_us, self.max_delay_us * 3 // 4),
+            self.max_delay_us * 3 // 2,
+        )
+        sequencer.report_delay_us = delay_us
+
     def adapt_delay(
         self, batch: Batch, layout: Layout, backlog_bytes: float, round_us: int
     ) -> None:

@@ -31,7 +31,14 @@ class RelayChoice:
             self._relay_sets = self._plan_relay_sets(now_us)
         sets = self._relay_sets
         if len(sets) > 2:
-            sets = [sets[0], sets[1 + self._round_count % (len(sets) - 1)]]
+            sets = [
+                sets[0],
+                sets[
+                    1
+                    + self._state.context.rng.randrange(len(sets) - 1)
+                    * (self._state.context.rng.random() < self._state.context.options.rotation)
+                ],
+            ]
         return tuple(sets)
 
     def _is_suspect(self, address: int) -> bool:

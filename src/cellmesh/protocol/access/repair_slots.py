@@ -108,7 +108,11 @@ class RepairSlots:
     def _can_wait_for_parity(self, is_next_block_due: bool, now_us: int) -> bool:
         """Return whether the node lacks only a few recent blocks, which the next passes repair."""
         follower, log = self._state.follower, self._state.follower.log
-        if log is None or not self._pace.is_polled or self._options.second_pass != "parity":
+        if (
+            log is None
+            or not self._pace.is_polled
+            or self._options.second_pass in ("copy", "messages")
+        ):
             return False
         if self._flooding.is_dependent:
             return False

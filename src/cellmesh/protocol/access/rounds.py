@@ -13,7 +13,7 @@ from functools import partial
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding
-from cellmesh.protocol.access.planner import PASS_GAP_US
+from cellmesh.protocol.access.passes import PASS_GAP_US, SecondPass, choose_second_pass
 from cellmesh.protocol.access.repair_slots import RepairSlots
 from cellmesh.protocol.access.slots import SlotSender
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -209,10 +209,10 @@ class RoundAccess:
 
     def _send_pass(self, block: Block, index: int, now_us: int) -> None:
         server = self._replicator.server
-        second_pass = self._context.options.second_pass
-        if index == 0 or second_pass == "copy":
+        second_pass = choose_second_pass(block.header.id.number, self._context.options)
+        if index == 0 or second_pass is SecondPass.COPY:
             transmission = server.build_pass(block, PASS_ROLES[1 + index], now_us)
-        elif second_pass == "parity":
+        elif second_pass is SecondPass.PARITY:
             transmission = server.build_parity_pass(block, now_us)
         else:
             transmission = server.build_message_pass(block, now_us)

@@ -55,6 +55,8 @@ class SlotSender:
         start_us = self._pace.get_round_start_us(now_us + GUARD_US)
         end_slot = schedule.message_slot + MESSAGE_SLOT_COUNT
         size_bytes = self._measure_messages(start_us + end_slot * slot_us)
+        if self._state.owner.row.is_ended and self._state.is_row_unlogged(self._state.owner.row):
+            size_bytes = max(size_bytes, WIDE_FRAME_SIZE_BYTES)
         if size_bytes:
             airtime_us = self._context.radio.airtime_us[size_bytes]
             slot_count = -(-(airtime_us + GUARD_US) // slot_us)

@@ -156,5 +156,8 @@ def _pack_rows(
                 order_us += STATIONARY_HANDICAP_US
             queue.append((order_us, address, aged_row, base, task))
     for _, address, aged_row, base, task in sorted(queue, key=lambda queued: queued[:2]):
-        if builder.add_row(aged_row, base):
+        # A reader that cannot follow the deltas must still learn of a shutdown.
+        if builder.add_row(
+            aged_row, None if aged_row.row.is_ended and state.is_sequencer else base
+        ):
             packing.row_tasks.append((address, task))

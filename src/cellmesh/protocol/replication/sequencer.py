@@ -41,6 +41,7 @@ COMPACT_ROW_SIZE_BITS = 22
 # A large mesh's first blocks carry no rows, so that the nodes still booting need no repair.
 BLANK_BLOCK_COUNT = 7
 BLANK_OWNER_COUNT = 44
+SHUTDOWN_REPEAT_DELAYS_US = (5 * SECOND_US, 25 * SECOND_US, 45 * SECOND_US)
 LATE_SHARE_SMOOTHING = 0.08
 
 
@@ -57,6 +58,7 @@ class Sequencer:
         loaded_count = max(0, len(roster) - UNLOADED_OWNER_COUNT)
         self.report_delay_us = INITIAL_DELAY_PER_OWNER_US * loaded_count
         self._blank_block_count = BLANK_BLOCK_COUNT if len(roster) > BLANK_OWNER_COUNT else 0
+        self._repeats: list[tuple[int, int]] = []  # (due time, address) of shutdown notices.
         self.late_share = 0.0  # Of the radios' frames, those that follow failed attempts.
         self.last_block_us = -NEVER_US
         self.unsent_size_bits = 0
@@ -148,13 +150,31 @@ class Sequencer:
         if has_rows and state.publisher.get_due_us() <= now_us:
             pack_own_row(state, builder, packing, now_us)
         if has_rows:
+            self._repeat_shutdowns(builder, now_us)
             pack_background(state, builder, packing, now_us, now_us)
+        for address, _ in packing.row_tasks:
+            if (row := state.replica.get_row(address)) is not None and row.is_ended:
+                self._repeats += [
+                    (now_us + delay_us, address) for delay_us in SHUTDOWN_REPEAT_DELAYS_US
+                ]
         for _, task in packing.item_tasks:
             task.attempt_count += 1
             task.due_us = now_us + OWN_ENTRY_RETRY_US * min(task.attempt_count, 6)
         self.row_load = builder.row_size_bits / COMPACT_ROW_SIZE_BITS
         self.unsent_size_bits = builder.refused_size_bits
         self.oversized_bytes = count_bytes(builder.oversized_bits)
+
+    def _repeat_shutdowns(self, builder: BatchBuilder, now_us: int) -> None:
+        """Readers that miss one block may take longer to repair it than a notice may take."""
+        for address in sorted({address for due_us, address in self._repeats if due_us <= now_us}):
+            aged_row = self._state.get_aged_row(address, now_us)
+            if (
+                aged_row is not None
+                and aged_row.row.is_ended
+                and address not in self._state.custody.rows
+            ):
+                builder.add_row(aged_row, None)
+        self._repeats = [repeat for repeat in self._repeats if repeat[0] > now_us]
 
     def _has_retired(self, header: BlockHeader) -> bool:
         return header.is_handover and header.deputy != self._context.address
