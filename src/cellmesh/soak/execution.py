@@ -15,7 +15,7 @@ from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.case import FAULT_SCRIPTS, SoakCase
 from cellmesh.soak.context import FaultContext
 from cellmesh.soak.findings import Finding
-from cellmesh.soak.injection_check import check_injected_frames
+from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
 
 MAX_CONVERGENCE_S = 120  # Promise 5.
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
@@ -85,9 +85,15 @@ def run_case(
         play_faults(case, context)
         play_recovery(case, context)
         result = simulation.finish()
-        findings += (Finding(violation.kind, str(violation)) for violation in result.violations)
+        injections = InjectionResult()
         if context.has_injected_frames:
-            findings += check_injected_frames(History(output_directory))
+            injections = check_injected_frames(History(output_directory))
+        findings += injections.findings
+        findings += (
+            Finding(violation.kind, str(violation))
+            for violation in result.violations
+            if not injections.is_replay_effect(violation)
+        )
         findings += check_convergence(result)
     except Exception as error:
         findings.append(describe_exception(error))

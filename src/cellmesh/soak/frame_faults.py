@@ -41,10 +41,11 @@ def inject_corrupt_frames(context: FaultContext, rng: random.Random) -> Script:
 
 
 def replay_frames(context: FaultContext, rng: random.Random) -> Script:
-    """Replay to a node frames that it received, or that precede one of the same sender that it did.
+    """Replay to a node frames that it received since its boot, or earlier ones of their senders.
 
-    Only receptions since the node's last boot count.
+    One script in four replays any frame to any node, which a node cannot always detect.
     """
+    is_unrestricted = rng.random() < 0.25
     for _ in range(rng.randint(5, 40)):
         yield draw_log_uniform(rng, 0.01, 60)
         receiver = context.draw_node(rng)
@@ -54,6 +55,8 @@ def replay_frames(context: FaultContext, rng: random.Random) -> Script:
             for frame in context.frames[-1000:]
             if frame.start_us > boot_us and receiver in frame.receivers
         ]
+        if is_unrestricted:
+            received = context.frames
         if not received or not context.is_running(receiver):
             continue
         frame = latest = rng.choice(received)

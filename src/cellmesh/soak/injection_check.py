@@ -2,11 +2,34 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from dataclasses import dataclass, field
 
+from cellmesh.analysis.details import NamedViolation
 from cellmesh.analysis.history.reading import Event, History
 from cellmesh.analysis.history.schema import INJECTED_SENDER, EventType
+from cellmesh.analysis.violations import ViolationKind
 from cellmesh.soak.findings import Finding
+
+# What docs/guarantees.md says that an undetectable replay can cause, and for how long.
+REPLAY_EFFECT_KINDS = (
+    ViolationKind.VERSION_REGRESSION,
+    ViolationKind.OLD_SESSION_PREFERRED,
+    ViolationKind.LATER_WRITE_DISPLACED,
+    ViolationKind.LATE_GONE,
+)
+REPLAY_EFFECT_US = 930_000_000
+
+
+@dataclass(slots=True)
+class InjectionResult:
+    findings: list[Finding] = field(default_factory=list)
+    undetectable_replay_times_us: list[int] = field(default_factory=list)  # Accepted ones.
+
+    def is_replay_effect(self, violation: NamedViolation) -> bool:
+        return violation.kind in REPLAY_EFFECT_KINDS and any(
+            0 <= violation.time_us - time_us <= REPLAY_EFFECT_US
+            for time_us in self.undetectable_replay_times_us
+        )
 
 
 class EventIndex:
@@ -20,13 +43,14 @@ class EventIndex:
         return events[bisect_right(events, time_us, key=lambda event: event.time_us) - 1]
 
 
-def check_injected_frames(history: History) -> Iterator[Finding]:
+def check_injected_frames(history: History) -> InjectionResult:
     """A replay is detectable if the receiver accepted that or a later frame of its sender.
 
     Only acceptances since the receiver's last boot count, and only those whose epoch is at least
     the replay's. After the sender lost its disk, an old frame with a higher epoch than any that
     the receiver knows is byte for byte what a new boot could send.
     """
+    result = InjectionResult()
     columns = (history.frames[name].tolist() for name in ("sender", "start_us", "payload"))
     frames = dict(zip(history.frames["frame_id"].tolist(), zip(*columns, strict=True), strict=True))
     original_ids = {frame[2]: key for key, frame in frames.items() if frame[0] != INJECTED_SENDER}
@@ -40,7 +64,7 @@ def check_injected_frames(history: History) -> Iterator[Finding]:
         _, time_us, payload = frames[frame_id]
         prefix = f"{time_us / 1e6:.3f} s {history.scenario.nodes[receiver].name} accepted"
         if payload not in original_ids:
-            yield Finding("corrupt_frame_accepted", f"{prefix} {payload.hex()}")
+            result.findings.append(Finding("corrupt_frame_accepted", f"{prefix} {payload.hex()}"))
             continue
         original_id = original_ids[payload]
         sender, sent_us, _ = frames[original_id]
@@ -50,5 +74,9 @@ def check_injected_frames(history: History) -> Iterator[Finding]:
             other_epoch >= epoch and other_id >= original_id
             for other_epoch, other_id in newest_ids.items()
         ):
-            yield Finding("replay_accepted", f"{prefix} frame_id={original_id} of {sender=} again")
+            description = f"{prefix} frame_id={original_id} of {sender=} again"
+            result.findings.append(Finding("replay_accepted", description))
+        elif original_id < frame_id:
+            result.undetectable_replay_times_us.append(time_us)
         newest_ids[epoch] = max(newest_ids.get(epoch, -1), original_id)
+    return result
