@@ -18,6 +18,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     direct_margin_db: float = 14
     min_poll_margin_db: float = 9
     crew_request_probability: float = 0.35
+    min_poll_size: int = 0
     harmless_db: float = -6
     startup_slot_count: int = 40
     open_margin_db: float = 28
@@ -36,12 +37,12 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     heartbeat_s: int = 390
     backlog_weight: float = 0.3
     forward_reserve_ms: int = 350
-    retry_factor: float = 0.35
+    retry_factor: float = 0.45
     slot_yield: float = 0.85
     delay_gain: float = 0.5
     delay_release: float = 0.3
     repeater_server_penalty_db: float = 5
-    late_share: float = 0.3
+    late_share: float = 0.45
     late_gain: float = 4
     stream_request_probability: float = 0.15
     poll_slack: float = 1.0

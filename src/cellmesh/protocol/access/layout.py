@@ -29,5 +29,5 @@ def choose_layout(collector_count: int, is_starting: bool, options: Options) -> 
         )
     slot_count = options.slot_count or min(26 + collector_count // 3, 38)
     return Layout(
-        slot_count, options.uplink_slot_count or (11 if is_small else 7), 1, rows_per_slot
+        slot_count, options.uplink_slot_count or (13 if is_small else 7), 1, rows_per_slot
     )

@@ -73,15 +73,18 @@ class Polling:
             weight = 1.0
             if is_silent:
                 heard_us = state.replica.heard_us[collector.address]
-                weight = 0.1 if now_us - heard_us < 300 * SECOND_US else 0.02
+                weight = 0.05 if now_us - heard_us < 600 * SECOND_US else 0.01
             elif 0 <= self._get_margin_db(collector.address) < options.min_poll_margin_db:
-                weight = 0.3
+                weight = 0.6
             waiting_us = due_us - collector.polled_us
             return weight * collector.estimate_size_bytes(due_us) * waiting_us
 
         polls: list[Poll] = []
+        min_size_bytes = options.min_poll_size * (len(self.collectors) >= 15)
         for collector in sorted(self.collectors.values(), key=get_priority, reverse=True):
-            size_bytes = options.poll_slack * collector.estimate_size_bytes(due_us)
+            size_bytes = max(
+                options.poll_slack * collector.estimate_size_bytes(due_us), min_size_bytes
+            )
             index = bisect.bisect_left(
                 POLL_SIZES_BYTES, min(POLL_OVERHEAD_BYTES + size_bytes, options.max_poll_size)
             )

@@ -19,8 +19,9 @@ MAX_MESSAGE_FRAME_SIZE_BYTES = 110  # Unless one message alone is larger.
 MAX_POLLED_BODY_SIZE_BYTES = 90
 OVERSIZED_SLOT_COUNT = 4
 WIDE_FRAME_SIZE_BYTES = 55  # Two slots.
-UNPOLLED_ROUND_COUNT = 20  # After this many rounds without a poll, a repeater uses the slots.
-MIN_WIDE_PROBABILITY = 0.15
+MIN_COLLECTOR_MARGIN_DB = 3
+FAR_COLLECTOR_ROUND_COUNT = 5
+MIN_WIDE_PROBABILITY = 0.25
 POLL_WAIT_US = 150 * SECOND_US
 EARLY_OWN_ROW_ROUND_COUNT = 10
 WHOLE_ROW_ATTEMPT_INTERVAL = 5  # Every fifth attempt is an offer, which needs no shared base.
@@ -34,17 +35,14 @@ class SlotSender:
         self._pace = replicator.state.pace
         self._transmitter = transmitter
         self._agenda = agenda
-        self._unpolled_round_count = 0
         self._is_oversized = False
 
     def plan_round(self, schedule: Schedule, start_us: int) -> None:
-        self._unpolled_round_count += 1
-        if not self._state.is_sequencer and (schedule.is_polled or not self._context.is_repeater):
+        if not self._state.is_sequencer:
             self._plan_row(schedule, start_us)
             self.plan_messages(start_us)
 
     def plan_poll(self, time_us: int, size_bytes: int) -> None:
-        self._unpolled_round_count = 0
         self._agenda.add_action(time_us, partial(self._answer_poll, size_bytes))
 
     def plan_messages(self, now_us: int) -> None:
@@ -69,42 +67,45 @@ class SlotSender:
 
     @property
     def _is_collector(self) -> bool:
-        """A repeater that polls reach hands in others' rows and items when it is polled."""
-        if not self._context.is_repeater:
-            return False
-        _, parent = self._state.neighbours.get_route(self._pace.anchor_us)
-        is_near = parent is not None and parent.rank == 0
-        return is_near or self._unpolled_round_count < UNPOLLED_ROUND_COUNT
+        """A repeater that the sequencer hears hands in others' rows and items when it is polled."""
+        return (
+            self._context.is_repeater
+            and self._state.get_sequencer_margin_db() >= MIN_COLLECTOR_MARGIN_DB
+        )
 
     def _plan_row(self, schedule: Schedule, start_us: int) -> None:
         publisher, slot_us, rng = self._state.publisher, self._pace.slot_us, self._context.rng
         end_us = start_us + schedule.message_slot * slot_us
         own_due_us = publisher.get_due_us()
-        if self._context.is_repeater and not publisher.is_urgent:
+        if self._is_collector and not publisher.is_urgent:
             own_due_us += POLL_WAIT_US
         background_due_us, attempt_count = self._get_background_need()
         if min(own_due_us, background_due_us) > end_us:
             return
         first_wide_slot = schedule.message_slot - 2 * schedule.wide_slot_count
         wide_slots = range(first_wide_slot, schedule.message_slot, 2)
-        if background_due_us > end_us and self._can_report():
+        if own_due_us <= end_us:
+            attempt_count = publisher.attempt_count
+        can_report = own_due_us <= end_us and self._can_report()
+        needs_offer = background_due_us <= end_us or not can_report
+        needs_offer |= (publisher.attempt_count + 1) % WHOLE_ROW_ATTEMPT_INTERVAL == 0
+        # Wide slots are few, and the sequencer cannot see them collapse.
+        probability = self._context.options.wide_backoff ** max(attempt_count - 1, 0)
+        action: Action
+        if needs_offer and wide_slots and rng.random() < max(MIN_WIDE_PROBABILITY, probability):
+            slot = rng.choice(wide_slots)
+            if self._is_oversized:
+                slot = max(1, min(slot, schedule.message_slot - OVERSIZED_SLOT_COUNT))
+            action = partial(self._send_wide_frame, end_us)
+        elif can_report:
             # Adjacent addresses are often side by side, so first attempts keep them apart.
             slots = [*range(1, first_wide_slot), *wide_slots[first_wide_slot > 1 :]]
             log = self._state.follower.log
             index = self._context.address + (0 if log is None else log.newest_number)
             slot = rng.choice(slots) if publisher.attempt_count else slots[index % len(slots)]
-            action: Action = self._send_report
+            action = self._send_report
         else:
-            # Wide slots are few, and the sequencer cannot see them collapse.
-            if own_due_us <= end_us:
-                attempt_count = publisher.attempt_count
-            probability = self._context.options.wide_backoff ** max(attempt_count - 1, 0)
-            if not wide_slots or rng.random() > max(MIN_WIDE_PROBABILITY, probability):
-                return
-            slot = rng.choice(wide_slots)
-            if self._is_oversized:
-                slot = max(1, min(slot, schedule.message_slot - OVERSIZED_SLOT_COUNT))
-            action = partial(self._send_wide_frame, end_us)
+            return
         self._agenda.add_action(start_us + slot * slot_us, action)
 
     def _can_report(self) -> bool:
@@ -113,28 +114,41 @@ class SlotSender:
         _, parent = neighbours.get_route(self._pace.anchor_us)
         return (
             (neighbours.repeater_count > 0 or (parent is not None and parent.rank == 0))
-            and (publisher.attempt_count + 1) % WHOLE_ROW_ATTEMPT_INTERVAL != 0
             and publisher.base_row is not None
             and not publisher.is_urgent
         )
 
     def _get_background_need(self) -> tuple[int, int]:
-        """Return when a wide frame is due for the custody, and how often that task has failed.
-
-        In a deep mesh a forwarder sends others' rows in the open part of the round instead.
-        """
+        """Return when a wide frame is due for the custody, and how often that task has failed."""
         custody = self._state.custody
         if not (custody.items or custody.rows) or self._is_collector:
             return NEVER_US, 0
         tasks = [task for item, task in custody.items.items() if not is_urgent(item, task)]
-        if self._pace.is_polled:
-            tasks += custody.rows.values()
-        return min(((task.due_us, task.attempt_count) for task in tasks), default=(NEVER_US, 0))
+        tasks += custody.rows.values()
+        # Other repeaters heard most of the same reports, and their polls come first.
+        wait_us = (
+            self._context.is_repeater * FAR_COLLECTOR_ROUND_COUNT * self._pace.block_interval_us
+        )
+        return min(
+            ((max(task.due_us, task.since_us + wait_us), task.attempt_count) for task in tasks),
+            default=(NEVER_US, 0),
+        )
 
     def _takes_message_slot(self, entry: Entry, task: Task) -> bool:
         """A repeater drowns the radios in the slot, so it sends only what no poll could hold."""
         is_oversized = task.is_named and len(entry.body or b"") > MAX_POLLED_BODY_SIZE_BYTES
-        return task.is_own or is_oversized or not self._is_collector
+        return (
+            task.is_own
+            or is_oversized
+            or (
+                not self._is_collector
+                and (
+                    task.is_named
+                    or not self._context.is_repeater
+                    or task.since_us < self._pace.anchor_us - self._pace.block_interval_us
+                )
+            )
+        )
 
     def _measure_messages(self, due_by_us: int) -> int:
         """Return the size of a frame with the messages that are due, or 0."""

@@ -17,6 +17,7 @@ from cellmesh.protocol.values import CellCopy, CellKind
 from cellmesh.protocol.wire.frames import Correction, EpochFloor
 
 GONE_TIMEOUT_US = 900 * SECOND_US
+MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US
 CATCH_UP_TIMEOUT_US = 240 * SECOND_US
 
 
@@ -106,6 +107,7 @@ class Replica:
                     self._hide_owner(record)
                 else:
                     self.next_expiry_us = min(self.next_expiry_us, heard_us + GONE_TIMEOUT_US)
+        self.next_expiry_us = max(self.next_expiry_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
     def get_row(self, address: int) -> Row | None:
         record = self.records[address]

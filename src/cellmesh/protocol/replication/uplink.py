@@ -307,7 +307,7 @@ class Uplink:
         """Back off only after several attempts: the first failures are ordinary collisions."""
         pace = self._state.pace
         if pace.schedule is not None and pace.is_polled:
-            factor = min(max(1, attempt_count - 2), MAX_BACKOFF_FACTOR)
+            factor = 1 + (attempt_count > 5)
             round_count = pace.schedule.retry_round_count * factor
             if self._state.publisher.base_row is None:
                 round_count *= 2
