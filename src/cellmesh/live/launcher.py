@@ -68,13 +68,13 @@ class Launcher:
         local_nodes = self._manifest.list_share_addresses(0)
         agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
         boot_events = [asyncio.Event() for _ in range(agent_count)]
-        timer = self._player.start_playing(self._clock)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._supervise_channel())
                 for index, booted in enumerate(boot_events):
                     nodes = local_nodes[index::agent_count]
                     tasks.create_task(self._supervise_agent(nodes, booted))
+                tasks.create_task(self._player.play_scenario(self._clock))
                 if remote_access:
                     listener = RemoteListener(
                         self._manifest, self._router, self._clock, self._create_assignment
@@ -86,7 +86,6 @@ class Launcher:
                 await server.listen(self._directory.control_socket_path)
                 report_ready(self._get_status())
         finally:
-            timer.set_deadline(None)
             self._directory.control_socket_path.unlink(missing_ok=True)
 
     def _create_assignment(self, share: int, nodes: Sequence[int]) -> Assignment:

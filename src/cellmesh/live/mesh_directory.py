@@ -73,9 +73,7 @@ class TimeCheckpoint:
     def write_time_us(self, time_us: int) -> None:
         with self._path.open("r+b", buffering=0) as file:
             file.write(self.encode_time(time_us))
-
-    def sync(self) -> None:
-        sync_path(self._path)
+            os.fsync(file.fileno())
 
 
 @contextlib.contextmanager

@@ -4,15 +4,14 @@ import asyncio
 import logging
 from functools import partial
 
-from cellmesh.live.clock import MeshClock, MeshTimer
+from cellmesh.live.clock import MeshClock
 from cellmesh.live.mesh_directory import TimeCheckpoint
 from cellmesh.live.messages import WorkloadWrite
 from cellmesh.live.router import Router
 from cellmesh.scenario.model import Action, Event, Scenario, to_microseconds
-from cellmesh.simulation.workload import ScheduledWrite, Workload
+from cellmesh.simulation.workload import ScheduledWrite, Workload, WorkloadItem
 
-# At a speed that the machine cannot sustain, the player yields and falls behind.
-MAX_ITEM_COUNT_PER_STEP = 200
+CHECKPOINT_INTERVAL_S = 2  # Real time.
 
 _logger = logging.getLogger(__name__)
 
@@ -38,37 +37,33 @@ class ScenarioPlayer:
                 router.conditions.loss_probability = float(event.value or 0)
         router.enabled_nodes = set(range(len(scenario.nodes))) - unstarted_nodes
 
-    def start_playing(self, clock: MeshClock) -> MeshTimer:
-        def play_due_items() -> None:
-            for _ in range(MAX_ITEM_COUNT_PER_STEP):
-                if self._workload.next_time_us > clock.read_us():
-                    break
-                self._play_instant()
-            timer.set_deadline(self._workload.next_time_us)
-
+    async def play_scenario(self, clock: MeshClock) -> None:
         self._router.handle_node_start = partial(self._write_boot_position, clock)
-        timer = MeshTimer(clock, play_due_items)
-        timer.set_deadline(self._workload.next_time_us)
-        return timer
+        next_checkpoint_us = 0
+        while True:
+            time_us = self._workload.next_time_us
+            await asyncio.sleep(clock.to_real_duration_s(time_us - clock.read_us()))
+            is_scripted = time_us in self._scripted_times_us  # These are never played twice.
+            if is_scripted or time_us >= next_checkpoint_us:
+                # In a thread, because this loop also routes frames and a sync can take a second.
+                await asyncio.to_thread(self._checkpoint.write_time_us, time_us + 1)
+                next_checkpoint_us = time_us + clock.to_mesh_duration_us(CHECKPOINT_INTERVAL_S)
+            while self._workload.next_time_us == time_us:
+                for item in self._workload.pop_items():
+                    self._play_item(item, clock.read_us() if is_scripted else time_us)
 
-    def _play_instant(self) -> None:
-        time_us = self._workload.next_time_us
-        self._checkpoint.write_time_us(time_us + 1)
-        if time_us in self._scripted_times_us:  # Only a periodic write may be played twice.
-            self._checkpoint.sync()
-        while self._workload.next_time_us == time_us:
-            for item in self._workload.pop_items():
-                if isinstance(item, ScheduledWrite):
-                    self._router.send_to_node(WorkloadWrite(item.node, time_us, item.write))
-                else:
-                    result = self._router.run_action(item.action, item.nodes, item.value)
-                    result.add_done_callback(log_action_errors)
+    def _play_item(self, item: WorkloadItem, time_us: int) -> None:
+        if isinstance(item, ScheduledWrite):
+            self._router.send_to_node(WorkloadWrite(item.node, time_us, item.write))
+        else:
+            result = self._router.run_action(item.action, item.nodes, item.value)
+            result.add_done_callback(log_action_errors)
 
     def _write_boot_position(self, clock: MeshClock, node: int) -> None:
         time_us = clock.read_us()
         for item in self._workload.expand_event(time_us, Event(0, Action.START, (node,))):
             if isinstance(item, ScheduledWrite):
-                self._router.send_to_node(WorkloadWrite(node, time_us, item.write))
+                self._play_item(item, time_us)
 
 
 def log_action_errors(result: asyncio.Future[list[list[str]]]) -> None:
