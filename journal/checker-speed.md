@@ -59,3 +59,16 @@ checks, and the final percentiles.
 
 Six nodes and 1,900 s with 68 fault periods take about 30 ms to convert and 64 ms to check, with no
 dominant cost. Over 30 seeds of the fault search that was 4% of the time, so it was left there.
+
+## Real histories
+
+In-process `millbrook` runs of the `cells` protocol, on one loaded core. Neither kept up, so neither
+has the copy count that the synthetic history covers.
+
+| Run | Copies | False gone reports | Conversion | Check | Whole command |
+|---|---|---|---|---|---|
+| Untuned rounds, 4,800 s | 2.3 million | 613,000 | 13.3 s | 13.8 s | 459 s |
+| Rounds with parity, `--duration 2100` | 3.2 million | 31,000 | 2.8 s | 7.0 s | 167 s |
+
+Events, not copies, set the cost of the first. Its 13 s of conversion is three times what as many
+synthetic events take, and the difference was not traced.
