@@ -89,7 +89,7 @@ class Medium:
 
     def set_listening(self, now_us: int, node: int, is_listening: bool) -> None:
         """Turn the receiver of `node` on or off. A transmission in progress continues."""
-        self._advance(now_us)
+        self.advance_to(now_us)
         if not is_listening:
             self._receiving_since_us[node] = _NEVER_US
             self._release_lock(node)
@@ -111,7 +111,7 @@ class Medium:
             )
         if self.is_transmitting(now_us, sender):
             raise ValueError(f"sender={sender} is already transmitting at now_us={now_us}")
-        self._advance(now_us)
+        self.advance_to(now_us)
         start_us = now_us + self.timing.turnaround_us
         end_us = start_us + self.timing.airtime_us[payload_size_bytes]
         frame = Frame(sender, start_us, end_us, tx_power_dbm)
@@ -128,13 +128,13 @@ class Medium:
     def end_transmission(self, frame: Frame) -> Receptions:
         """Advance to `frame.end_us`, unless that has passed, and return the frame's receptions."""
         if frame.receptions is None:
-            self._advance(frame.end_us)
+            self.advance_to(frame.end_us)
         assert frame.receptions is not None
         return frame.receptions
 
     def abort_transmission(self, now_us: int, frame: Frame) -> None:
         """Cut off `frame`, as a power loss does, unless it has ended. No node receives it."""
-        self._advance(now_us)
+        self.advance_to(now_us)
         if frame.receptions is not None:
             return
         if frame in self._requested:
@@ -153,7 +153,7 @@ class Medium:
 
     def sense_carrier(self, now_us: int, node: int) -> bool:
         """Return whether the carrier sense of `node` that ends at `now_us` reports a frame."""
-        self._advance(now_us)
+        self.advance_to(now_us)
         window_start_us = now_us - self.timing.carrier_sense_us
         is_busy = any(
             signal.frame.start_us <= window_start_us
@@ -175,12 +175,12 @@ class Medium:
         self._assign_group(now_us, list(nodes) or list(range(len(self._groups))), MAIN_GROUP)
 
     def set_loss_probability(self, now_us: int, loss_probability: float) -> None:
-        self._advance(now_us)
+        self.advance_to(now_us)
         self._loss_probability = loss_probability
 
     def set_link_blocked(self, now_us: int, sender: int, receiver: int, is_blocked: bool) -> None:
         """Stop or resume all power from `sender` at `receiver`, in that direction only."""
-        self._advance(now_us)
+        self.advance_to(now_us)
         receivers = self._blocked_receivers.setdefault(sender, set())
         if is_blocked:
             receivers.add(receiver)
@@ -188,7 +188,7 @@ class Medium:
             receivers.discard(receiver)
 
     def _assign_group(self, now_us: int, nodes: list[int], group: int) -> None:
-        self._advance(now_us)
+        self.advance_to(now_us)
         self._groups[nodes] = group
         self._is_partitioned = bool(self._groups.any())
 
@@ -200,7 +200,7 @@ class Medium:
     def _release_lock(self, node: int) -> None:
         self._locked_until_us[node] = 0
 
-    def _advance(self, now_us: int) -> None:
+    def advance_to(self, now_us: int) -> None:
         """Process ends and locks up to `now_us`, and starts before it, in time order."""
         if now_us < self._now_us:
             raise ValueError(f"now_us={now_us} precedes the previous call at {self._now_us}")
