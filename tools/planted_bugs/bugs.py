@@ -110,7 +110,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "never offer messages that the log lacks",
         "replication/audit.py",
-        "if is_logged is False:",
-        "if False:",
+        "self._audit_entries(now_us)",
+        "pass",
     ),
 )
