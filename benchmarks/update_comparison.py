@@ -18,7 +18,7 @@ from cellmesh.simulation.output import create_default_output_directory
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
 MAX_COMPARISON_JOB_COUNT = 4
-RADIO_COUNTS = "20,32,40,50,64,100,128,160,200,256,320,400,500,640"
+RADIO_COUNTS = "10,20,32,40,50,64,100,128,160,200,256,320,400,500,640"
 # The winners among all variants, which journal/flooding-baselines.md lists.
 MILLBROOK_VARIANTS = "texts-5-routers 300s-1-hop-5-routers 120s-1-hop-7-routers"
 

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from cellmesh.baselines.options import ManagedFloodOptions, RepeaterFloodOptions, parse_options
+from cellmesh.cli.experiment import finish_experiment
 from cellmesh.planning import capacity
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.planning.comparison import select_rows
@@ -152,3 +153,12 @@ def test_failed_case_is_named():
     case = Case(create_line_scenario(), Variant("flood", "typo", {"hop_limt": "3"}))
     with pytest.raises(SimulationError, match=r"flood \(typo\) on line, seed 1 failed"):
         list(run_cases([case], 1))
+
+
+def test_broken_promise_is_named_and_fails_the_command(tmp_path):
+    summary = {"safety_violation_count": 0, "false_gone_count": 3, "late_gone_count": 0}
+    result = CaseResult(Case(create_line_scenario(), Variant("cells")), {}, summary, 1)
+    with pytest.raises(SystemExit, match="1"):
+        finish_experiment(tmp_path, "table", [result])
+    expected = "A promise is broken by cells (default) on line, seed 1: false_gone_count=3\n"
+    assert (tmp_path / "table.txt").read_text().endswith(expected)

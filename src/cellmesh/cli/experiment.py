@@ -69,11 +69,13 @@ def print_progress(result: "CaseResult") -> None:
 
 def finish_experiment(directory: Path, text: str, results: Iterable["CaseResult"]) -> None:
     """Print and save `text`. Exit with status 1 if a protocol that makes promises broke one."""
-    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS
+    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS, PROMISE_KEYS
 
-    broken_cases = [escape_text(each.case.describe()) for each in results if each.exit_status]
-    text += "".join(f"\nA promise is broken by {description}." for description in broken_cases)
+    broken_results = [result for result in results if result.exit_status]
+    for case, _, summary, _ in broken_results:
+        counts = ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
+        text += f"\nA promise is broken by {escape_text(case.describe())}: {counts}"
     (directory / TABLE_FILE_NAME).write_text(text + "\n", encoding="utf-8")
     click.echo(f"{text}\n\nTable, chart, and each run's options and summary: {directory}")
-    if broken_cases:
+    if broken_results:
         raise SystemExit(BROKEN_PROMISE_EXIT_STATUS)
