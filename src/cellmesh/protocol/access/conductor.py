@@ -80,7 +80,16 @@ class Conductor:
             index = bisect.bisect_right(sizes_bytes, duration_us, key=measure)
             if index and (pass_count == 1 or sizes_bytes[index - 1] >= needed_bytes):
                 return sizes_bytes[index - 1], pass_count
-        return least_bytes, 0
+        if least_bytes > timing.max_block_size_bytes or not relay_set_count:
+            return least_bytes, min(
+                relay_set_count, timing.measure_passes(1, least_bytes) <= duration_us
+            )
+        self._reserved_bytes = 0
+        return (
+            (least_bytes, 0)
+            if least_bytes == EMPTY_BLOCK_SIZE_BYTES
+            else self._fit_block(duration_us, relay_set_count)
+        )
 
     def _measure_messages(self) -> int:
         sizes_bytes = [

@@ -3,7 +3,7 @@
 from enum import Enum
 
 from cellmesh.protocol.options import Options
-from cellmesh.protocol.replication.server import has_short_header
+from cellmesh.protocol.replication.server import MAX_PARITY_BLOCK_SIZE_BYTES, has_short_header
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES
 
@@ -41,8 +41,9 @@ class PassTiming:
         self.max_pass_count = (
             1 if self._second_pass is SecondPass.MESSAGES and not message_size_bytes else 2
         )
-        self.max_block_size_bytes = (
-            MAX_FRAME_SIZE_BYTES - self._header_bytes - SCHEDULE_SIZE_BYTES - LIST_SIZE_BYTES
+        self.max_block_size_bytes = min(
+            MAX_PARITY_BLOCK_SIZE_BYTES,
+            MAX_FRAME_SIZE_BYTES - self._header_bytes - SCHEDULE_SIZE_BYTES - LIST_SIZE_BYTES,
         )
 
     def measure_passes(self, pass_count: int, block_size_bytes: int) -> int:

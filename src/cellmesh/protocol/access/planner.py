@@ -105,7 +105,10 @@ class Planner:
         least_poll_us = min(
             MIN_POLL_SLOT_COUNT * slot_us, free_us - self._measure_passes(reserved_bytes)
         )
-        poll_us = max(free_us - self._measure_passes(int(self._demand_bytes)), least_poll_us)
+        poll_us = max(
+            free_us - self._measure_passes(int(self._demand_bytes * options.block_slack)),
+            least_poll_us,
+        )
         polls = self.polling.choose_polls(
             min(poll_us, free_us - self._measure_passes(reserved_bytes)), now_us
         )

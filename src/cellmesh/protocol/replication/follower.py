@@ -10,7 +10,7 @@ from cellmesh.protocol.wire.frames import Block, BlockHeader, BlockId
 MAX_LOG_COUNT = 6
 MAX_ANCESTOR_DEPTH = 3
 FRESH_BLOCK_AGE_US = 90 * SECOND_US
-STALL_TIMEOUT_US = 400 * SECOND_US
+STALL_TIMEOUT_US = 600 * SECOND_US
 MIN_REPLAY_BLOCK_COUNT = 10
 OWNERS_PER_REPLAY_BLOCK = 10  # A snapshot of this many owners is about as large as a block.
 

@@ -30,7 +30,7 @@ from cellmesh.protocol.wire.item_codec import decode_preface
 
 RETAINED_BLOCK_COUNT = 64
 UNDO_BLOCK_COUNT = 8
-PARITY_SIZE_BLOCK_COUNT = 3
+PARITY_SIZE_BLOCK_COUNT = 5
 
 
 class Unknown(Enum):

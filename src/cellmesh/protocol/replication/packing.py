@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field, replace
 
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import POSITION
+from cellmesh.protocol.cells.rows import POSITION, TICK_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.custody import Task, is_urgent
 from cellmesh.protocol.replication.state import NodeState
@@ -14,6 +14,7 @@ TASK_TIMEOUT_US = 180 * SECOND_US
 MAX_ATTEMPT_COUNT = 4
 # A row goes this much later than its arrival suggests if its position has not changed.
 STATIONARY_HANDICAP_US = 15 * SECOND_US
+EXPIRING_AGE_US = 420 * SECOND_US  # A row this far ahead of the log keeps its owner from expiring.
 URGENT_HEAD_START_US = 30 * SECOND_US
 
 
@@ -150,7 +151,10 @@ def _pack_rows(
         if aged_row is not None and task.due_us <= due_by_us:
             row, base = aged_row.row, state.follower.get_logged_row(address)
             order_us = task.since_us
-            if base is None or row.has_urgent_change(base):
+            is_known = base is not None and base.session_id == row.session_id
+            if base is not None and is_known and (row.tick - base.tick) * TICK_US > EXPIRING_AGE_US:
+                order_us -= GONE_TIMEOUT_US
+            elif base is None or row.has_urgent_change(base):
                 order_us -= URGENT_HEAD_START_US
             elif row.cells[POSITION] == base.cells[POSITION]:
                 order_us += STATIONARY_HANDICAP_US

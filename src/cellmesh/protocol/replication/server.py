@@ -38,7 +38,8 @@ from cellmesh.protocol.wire.item_codec import write_heads
 from cellmesh.protocol.wire.row_codec import encode_row
 
 MAX_JOB_COUNT = 8
-MAX_PARITY_BLOCK_SIZE_BYTES = 225
+REPEATER_VOLUNTEER_PROBABILITY = 0.15
+MAX_PARITY_BLOCK_SIZE_BYTES = 222
 LONG_HEADER_BLOCK_COUNT = 20
 LONG_HEADER_PERIOD = 3
 MAX_REPEATED_BLOCK_SIZE_BYTES = 64
@@ -104,16 +105,22 @@ class Server:
         self._add_job(Job(request, requester, margin_db, due_us))
 
     def _should_volunteer(self, request: Request, margin_db: float) -> bool:
-        options = self._context.options
-        if self.jobs or (request.kind is RequestKind.BLOCKS and self._find_block(request) is None):
-            return False
+        """Answer an open request that names another server, about once in each neighbourhood."""
+        state, options = self._state, self._context.options
+        is_block = request.kind is RequestKind.BLOCKS
         if (
-            not self._state.pace.is_polled
-            or self._context.is_repeater
-            or margin_db < options.open_margin_db
+            self.jobs
+            or not state.pace.is_polled
+            or (is_block and self._find_block(request) is None)
         ):
             return False
-        table = self._state.neighbours.table
+        if self._context.is_repeater:
+            return is_block and (
+                state.is_sequencer or self._context.rng.random() < REPEATER_VOLUNTEER_PROBABILITY
+            )
+        if margin_db < options.open_margin_db:
+            return False
+        table = state.neighbours.table
         rival_count = sum(each.margin_db >= options.open_margin_db for each in table.values())
         return self._context.rng.random() * max(rival_count, 3) < 1.5
 

@@ -299,7 +299,7 @@ class Uplink:
     def _get_end_to_end_timeout_us(self, now_us: int) -> int:
         state = self._state
         if state.pace.is_polled:
-            return state.pace.block_interval_us * max(2, state.get_rank(now_us) // 3) // 2
+            return state.pace.block_interval_us * max(3, state.get_rank(now_us) // 3) // 2
         hop_allowance_us = min(state.get_rank(now_us), 60) * SECOND_US
         return 8 * SECOND_US + hop_allowance_us + state.publisher.overload_delay_us // 8
 
@@ -309,8 +309,6 @@ class Uplink:
         if pace.schedule is not None and pace.is_polled:
             factor = 1 + (attempt_count > 5)
             round_count = pace.schedule.retry_round_count * factor
-            if self._state.publisher.base_row is None:
-                round_count *= 2
             return pace.block_interval_us * (2 * round_count - 1) // 2
         factor = min(max(1, attempt_count - PROMPT_RETRY_COUNT), MAX_BACKOFF_FACTOR)
         delay_us = self._state.publisher.overload_delay_us

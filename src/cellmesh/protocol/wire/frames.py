@@ -17,7 +17,7 @@ BLOCK_NUMBER_BITS = 10
 SESSION_TAG_BITS = 8
 MAX_HEAD_COUNT = 6
 MESSAGE_SLOT_COUNT = 2
-PARITY_WINDOW_SIZE = 15
+PARITY_WINDOW_SIZE = 23
 PHASE_STEPS_PER_SLOT = 96
 # The largest sizes with equal airtime at spreading factor 11, where a step is 5.5 bytes.
 POLL_SIZES_BYTES = tuple(22 + 11 * index // 2 for index in range(32))
