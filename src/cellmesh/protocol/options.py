@@ -8,7 +8,7 @@ import msgspec
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     access: Literal["rounds", "contention"] = "rounds"
-    repair_period: int = 4
+    repair_period: int = 0
     wide_per_slot: float = 3.5
     backlog_target: float = 80
     min_overlap_db: float = 25
@@ -20,13 +20,14 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     crew_request_probability: float = 0.35
     min_poll_size: int = 45
     block_slack: float = 1.12
+    polled_margin_db: float = 16
     harmless_db: float = -6
-    startup_slot_count: int = 43
+    startup_slot_count: int = 41
     open_margin_db: float = 28
     max_delay_per_owner: float = 1.1
     slot_count: int = 0
     uplink_slot_count: int = 0
-    second_pass: Literal["alternate", "parity", "copy", "messages"] = "alternate"
+    second_pass: Literal["alternate", "parity", "copy", "messages"] = "parity"
     parity_period: int = 2
     rotation: float = 0.7
     wide_period: int = 2
@@ -37,13 +38,13 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_poll_size: int = 160
     heartbeat_s: int = 390
     backlog_weight: float = 1.0
-    forward_reserve_ms: int = 350
+    forward_reserve_ms: int = 650
     retry_factor: float = 0.55
     slot_yield: float = 0.85
     delay_gain: float = 0.5
     delay_release: float = 0.3
     repeater_server_penalty_db: float = 5
-    late_share: float = 0.45
+    late_share: float = 0.65
     late_gain: float = 4
     stream_request_probability: float = 0.15
     poll_slack: float = 1.0

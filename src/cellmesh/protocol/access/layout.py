@@ -9,6 +9,7 @@ class Layout(NamedTuple):
     slot_count: int
     report_slot_count: int  # Wide slots included.
     min_wide_slot_count: int
+    repair_period: int
     rows_per_slot: float  # The load at which most reports still reach a collector.
 
 
@@ -20,14 +21,20 @@ def choose_layout(collector_count: int, is_starting: bool, options: Options) -> 
     """
     rows_per_slot = options.slot_yield * (1 + collector_count) ** 0.52
     is_small = collector_count < 15
+    repair_period = options.repair_period or (2 if is_small else 4)
     if is_starting:
         return Layout(
             options.startup_slot_count + 2 * is_small,
             8 if is_small else 7,
             4 if is_small else 3,
+            repair_period,
             rows_per_slot,
         )
-    slot_count = options.slot_count or min(26 + collector_count // 3, 38)
+    slot_count = options.slot_count or min(28 + collector_count // 3, 40)
     return Layout(
-        slot_count, options.uplink_slot_count or (13 if is_small else 7), 1, rows_per_slot
+        slot_count,
+        options.uplink_slot_count or (12 if is_small else 8),
+        1,
+        repair_period,
+        rows_per_slot,
     )

@@ -94,7 +94,7 @@ class Planner:
         wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / options.wide_per_slot)
         if wide_slot_count == 1 and self._round_count % options.wide_period:
             wide_slot_count = int(self._wide_rate > options.wide_per_slot / 2)
-        self._repair_countdown = (self._repair_countdown - 1) % options.repair_period
+        self._repair_countdown = (self._repair_countdown - 1) % layout.repair_period
         has_demand = now_us - state.repair_demand_us < REPAIR_DEMAND_ROUND_COUNT * round_us
         repair_slot_count = self._count_repair_slots() if has_demand else 0
 
@@ -120,7 +120,7 @@ class Planner:
             True,
             poll_slot + poll_us // slot_us,
             repair_slot_count,
-            options.repair_period,
+            layout.repair_period,
             self._repair_countdown,
             min(8, 1 + int(options.retry_factor * collector_count / self.polling.mean_poll_count)),
             relays,

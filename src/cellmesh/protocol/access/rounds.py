@@ -17,7 +17,7 @@ from cellmesh.protocol.access.passes import PASS_GAP_US, SecondPass, choose_seco
 from cellmesh.protocol.access.repair_slots import RepairSlots
 from cellmesh.protocol.access.slots import SlotSender
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.custody import is_urgent
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.pace import GUARD_US
@@ -35,6 +35,7 @@ MIN_SENSES_AFTER_BUSY = 3
 FORWARD_WAIT_SENSE_COUNT = 9
 TAKEOVER_SENSE_COUNT = 18
 FORWARD_SLOT_COUNT = 5
+COVERAGE_GAP_US = 400 * SECOND_US
 # A forwarder that the sequencer might not sense would collide with the block.
 MIN_FORWARD_MARGIN_DB = 8
 
@@ -161,9 +162,10 @@ class RoundAccess:
             self._agenda.add_action(time_us, self._end_gathering)
 
     def _has_unforwarded_message(self) -> bool:
+        """A message that missed one block is forwarded by any holder, not only the named one."""
         return any(
             is_urgent(item, task)
-            and (task.is_named or task.is_own)
+            and (task.is_named or task.is_own or task.since_us < self._round_start_us)
             and task.due_us <= self._gather_end_us
             for item, task in self._state.custody.items.items()
         )
@@ -206,6 +208,25 @@ class RoundAccess:
                 self._agenda.add_action(time_us, partial(self._send_pass, frame.block, index))
                 return
             time_us += pass_us
+        # A neighbour whose requests keep failing is in a gap that the listed relays leave.
+        is_needed = now_us - self._state.coverage_gap_us < COVERAGE_GAP_US
+        if (
+            self._context.is_repeater
+            and is_needed
+            and len(schedule.relays) == 2
+            and frame.role < BlockRole.SECOND_PASS
+            and self._state.duty.has_reserve(now_us)
+        ):
+            self._agenda.add_action(time_us - pass_us, partial(self._send_copy, frame.block))
+
+    def _send_copy(self, block: Block, now_us: int) -> None:
+        if (
+            choose_second_pass(block.header.id.number, self._context.options)
+            is not SecondPass.MESSAGES
+        ):
+            self._transmitter.transmit(
+                self._replicator.server.build_pass(block, BlockRole.SECOND_PASS, now_us), now_us
+            )
 
     def _send_pass(self, block: Block, index: int, now_us: int) -> None:
         server = self._replicator.server

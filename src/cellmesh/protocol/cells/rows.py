@@ -136,6 +136,12 @@ def update_row(network: Network, base: Row, tick: int, cells: Cells, is_ended: b
     )
 
 
+def strip_row(network: Network, row: Row, tick: int) -> Row:
+    """Return the row without position and telemetry: a base that does not go out of date."""
+    cells = (row.cells[IDENTITY], None, None, row.cells[STATUS])
+    return update_row(network, row, tick, cells, False)
+
+
 class CellChange(NamedTuple):
     kind: int
     tick_offset: int  # The row's tick minus the write's.

@@ -77,6 +77,8 @@ class Log:
         self.log_id = header.id.log_id
         self.newest_header = header
         self.newest_arrival_us = now_us
+        self.activity_us = now_us  # When a frame last showed that the log grows.
+        self._seen_number = header.id.number
         self.progress_us = now_us  # When the tables last advanced, or first fell behind.
         self.blocks: dict[int, StoredBlock] = {}
         self.position: int | None = None  # The last applied block; None before the tables exist.
@@ -109,9 +111,14 @@ class Log:
                 self.progress_us = now_us
             self.newest_header = block.header
             self.newest_arrival_us = now_us
+            self.note_activity(number, now_us)
             for old in [old for old in self.blocks if old <= number - RETAINED_BLOCK_COUNT]:
                 del self.blocks[old]
         return True
+
+    def note_activity(self, number: int, now_us: int) -> None:
+        if number > self._seen_number:
+            self._seen_number, self.activity_us = number, now_us
 
     def get_block(self, number: int) -> Block:
         return decode_block(self._network, self.blocks[number].data)

@@ -120,7 +120,10 @@ def list_due_items(
 def pack_own_row(state: NodeState, builder: BatchBuilder, packing: Packing, now_us: int) -> None:
     """After two failures the row goes whole, in case this node's log table is of another fork."""
     row = state.publisher.refresh_row(now_us)
-    is_suspect = state.publisher.attempt_count >= 3 and state.publisher.attempt_count % 2
+    is_suspect = state.publisher.attempt_count >= 3 and state.publisher.attempt_count % 2 == 1
+    is_suspect |= state.pace.is_polled and (
+        state.publisher.attempt_count >= 3 or not state.is_current
+    )
     base = None if is_suspect else state.follower.get_logged_row(row.address)
     packing.has_own_row = builder.add_row(AgedRow(row, state.owner.get_tick_age_us(now_us)), base)
 

@@ -14,6 +14,7 @@ class Publisher:
         self._context = context
         self._owner = owner
         self.logged_row: Row | None = None  # The newest own row seen in the followed log.
+        self.is_presumed = False  # `logged_row` is a guess, made while the tables lag.
         self.sent_row: Row | None = None
         self.attempt_count = 0
         self.report_delay_us = 0
@@ -57,7 +58,7 @@ class Publisher:
             self._first_contact_us = now_us
 
     def set_logged_row(self, row: Row | None, now_us: int) -> None:
-        previous, self.logged_row = self.logged_row, row
+        previous, self.logged_row, self.is_presumed = self.logged_row, row, False
         if row is None and previous is not None:
             self._first_contact_us = now_us
         if (base := self.base_row) is not None and base.supersedes(previous):
@@ -67,6 +68,11 @@ class Publisher:
             self._jitter = self._context.rng.random()
             for kind, writes in enumerate(self._write_times_us):
                 writes[:] = [write for write in writes if write[0] > base.order[2 + kind]]
+
+    def presume_logged(self, now_us: int) -> None:
+        if self.sent_row is not None:
+            self.set_logged_row(self.sent_row, now_us)
+            self.is_presumed = True
 
     def note_sent(self, now_us: int, timeout_us: int) -> None:
         self.sent_row = self._owner.row
@@ -116,7 +122,9 @@ class Publisher:
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )
-        if base.order[2:] == self._owner.row.order[2:] and not self._owner.is_acknowledged:
+        if base.order[2:] == self._owner.row.order[2:] and not (
+            self._owner.is_acknowledged or self.is_presumed
+        ):
             interval_us = min(interval_us, 2 * TICK_US)
         spread_us = int(
             self._jitter * min(interval_us - TICK_US, TICK_US) + self._jitter * SECOND_US

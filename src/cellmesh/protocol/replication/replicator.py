@@ -59,6 +59,8 @@ class Replicator:
                 uptime_us = (frame.counter + 1) * COUNTER_UNIT_US * MAX_TICK_US // TICK_US
                 self.uplink.receive_report(frame.report_base, body, sent_us - uptime_us, now_us)
         elif isinstance(body, Offer):
+            if body.base is not None and body.base.log_id in state.follower.logs:
+                state.follower.logs[body.base.log_id].note_activity(body.base.number, now_us)
             self.uplink.receive_offer(body, sender, sent_us, now_us)
         elif isinstance(body, BlockFrame):
             for block, age_us in body.earlier_blocks:
@@ -67,6 +69,8 @@ class Replicator:
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
             sender.needy_us = now_us
+            if body.requests_lease and body.server == self._context.address:
+                state.coverage_gap_us = now_us
             if (
                 body.kind is not RequestKind.BLOCKS
                 or body.is_open
@@ -209,10 +213,14 @@ class Replicator:
     def _track_own_row(self, log: Log, block: Block | None, now_us: int) -> None:
         state, address = self.state, self._context.address
         row, publisher = log.rows[address], state.publisher
-        if row is UNKNOWN:
-            if block is not None and any(d.address == address for d in block.batch.deltas):
-                publisher.set_logged_row(publisher.sent_row, now_us)
-        elif row is not publisher.logged_row:
+        if row is UNKNOWN or not log.is_current:
+            # The delta cannot be decoded yet, but it is most likely the row that was last sent.
+            is_new = block is not None and block.header.id == log.newest_header.id
+            if block and is_new and any(delta.address == address for delta in block.batch.deltas):
+                publisher.presume_logged(now_us)
+            if row is UNKNOWN or row is None or not row.supersedes(publisher.logged_row):
+                return
+        if row is not publisher.logged_row or publisher.is_presumed:
             publisher.set_logged_row(row, now_us)
             if row is not None:
                 is_foreign = log.has_recent_row(address) and log.newest_header.sequencer != address

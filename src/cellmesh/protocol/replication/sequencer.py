@@ -88,14 +88,14 @@ class Sequencer:
             return 14 * SECOND_US + spread_us
         header, interval_us = log.newest_header, state.pace.block_interval_us
         if not log.is_complete:
-            return log.newest_arrival_us + 6 * interval_us + spread_us
+            return log.activity_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
-            timeout_us = interval_us * 3 // 2 if state.pace.is_polled else interval_us * 3
-            return log.newest_arrival_us + (0 if header.is_handover else timeout_us)
+            timeout_us = interval_us * 5 // 2 if state.pace.is_polled else interval_us * 3
+            return log.newest_arrival_us if header.is_handover else log.activity_us + timeout_us
         if not state.pace.is_polled:
             spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
         hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
-        return log.newest_arrival_us + 3 * interval_us + hop_allowance_us + spread_us
+        return log.activity_us + 3 * interval_us + hop_allowance_us + spread_us
 
     def note_owner(self, address: int, now_us: int) -> None:
         self._served_us[address] = now_us

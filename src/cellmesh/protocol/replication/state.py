@@ -43,6 +43,7 @@ class NodeState:
         self.duty = DutyBudget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica, self.follower.get_logged_row)
         self.repair_demand_us = DISTANT_PAST_US  # When a request last needed a repair round.
+        self.coverage_gap_us = DISTANT_PAST_US  # When a neighbour last asked for a lease.
         self.own_log_id: int | None = None  # The log that this node last wrote.
         self.unaudited_senders = set(self.rings.streams)  # May have entries that the log lacks.
         for entry in self.outbox.list_pending_entries():
@@ -52,6 +53,10 @@ class NodeState:
     def is_sequencer(self) -> bool:
         log = self.follower.log
         return log is not None and log.log_id == self.own_log_id
+
+    @property
+    def is_current(self) -> bool:
+        return self.follower.log is not None and self.follower.log.is_current
 
     def get_rank(self, now_us: int) -> int:
         return 0 if self.is_sequencer else self.neighbours.get_route(now_us)[0]

@@ -41,6 +41,7 @@ DESPERATE_RANK = 40  # Radios forward for a sender of this rank although repeate
 ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
+POLLED_MESSAGE_OVERHEAD_BYTES = 30
 REPAIR_DEMAND_US = 50 * SECOND_US
 PROMPT_RETRY_COUNT = 4
 RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
@@ -117,9 +118,12 @@ class Uplink:
         base = publisher.base_row
         if base is None or not state.can_use_short_header(now_us):
             return None
-        is_late = publisher.attempt_count >= ESCALATION_ATTEMPT_COUNT
-        frame_type = FrameType.LATE_REPORT if is_late else FrameType.REPORT
-        body = encode_delta(compute_delta(base, publisher.refresh_row(now_us)))
+        row, frame_type = publisher.refresh_row(now_us), FrameType.REPORT
+        if publisher.attempt_count or publisher.is_presumed or not state.is_current:
+            late_base = state.envelope.get_late_report_base(now_us)
+            if not publisher.is_urgent and row.tick >= late_base.tick:
+                base, frame_type = late_base, FrameType.LATE_REPORT
+        body = encode_delta(compute_delta(base, row))
         publisher.note_sent(now_us, self._get_row_timeout_us(publisher.attempt_count, now_us))
         return state.envelope.seal_frame(now_us, frame_type, body, True, base)
 
@@ -184,10 +188,7 @@ class Uplink:
             rank += ESCALATION_RANK_STEP * (attempt_count - ESCALATION_ATTEMPT_COUNT + 1)
         next_hop = None if parent is None or parent.rank == 0 else parent.address
         if state.pace.is_polled and parent and parent.is_repeater and not self._context.is_repeater:
-            is_near = (
-                not attempt_count
-                and state.get_sequencer_margin_db() >= self._context.options.direct_margin_db
-            )
+            is_near = not attempt_count and self._is_near_collector(now_us)
             # Every repeater collects; one is named to forward a message that no poll takes.
             forwarder = (
                 state.neighbours.choose_forwarder(now_us) if has_entries and not is_near else None
@@ -201,6 +202,23 @@ class Uplink:
             self._context.is_repeater and now_us - state.repair_demand_us < REPAIR_DEMAND_US
         )
         return OfferHeader(min(rank, MAX_RANK), score, next_hop, is_escalated, has_demand)
+
+    def _is_near_collector(self, now_us: int) -> bool:
+        """Return whether the sequencer, or a repeater in this round's polls, hears the node."""
+        state, schedule, options = self._state, self._state.pace.schedule, self._context.options
+        if state.get_sequencer_margin_db() >= options.direct_margin_db:
+            return True
+        if schedule is None or now_us - state.pace.anchor_us > state.pace.block_interval_us:
+            return False
+        sizes_bytes = [
+            len(item.body or b"") for item in state.custody.items if isinstance(item, Entry)
+        ]
+        return any(
+            (neighbour := state.neighbours.table.get(poll.address)) is not None
+            and state.neighbours.estimate_margin_db(neighbour, now_us) >= options.polled_margin_db
+            and poll.size_bytes >= sum(sizes_bytes) + POLLED_MESSAGE_OVERHEAD_BYTES
+            for poll in schedule.polls
+        )
 
     def _list_rows(self, offer: Offer, sent_us: int, is_forwarder: bool) -> list[tuple[Row, int]]:
         state, batch = self._state, offer.batch

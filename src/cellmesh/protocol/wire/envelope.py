@@ -12,13 +12,13 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
-from cellmesh.protocol.cells.rows import TICK_US, Row
+from cellmesh.protocol.cells.rows import TICK_US, Row, strip_row
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.effects import Purpose, Transmission
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, count_bytes
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_data, encrypt_data
-from cellmesh.protocol.wire.frames import REPORT_TYPES, EpochFloor, FrameType
+from cellmesh.protocol.wire.frames import EpochFloor, FrameType
 from cellmesh.protocol.wire.row_codec import SESSION_ID_BITS
 
 COUNTER_UNIT_US = 250_000
@@ -31,6 +31,7 @@ EPOCH_ORDER = 7  # One byte up to epoch 127.
 COUNTER_LEAD = 64
 # The session is renewed at this uptime, 97 days, well before the counter or the tick overflows.
 MAX_SESSION_COUNTER = 1 << LONG_COUNTER_BITS - 1
+LATE_REPORT_TICK_LEAD = 2  # A late report's base is this many ticks before its counter.
 ROW_DIGEST_FORMAT = struct.Struct(">I6q")
 
 
@@ -81,6 +82,9 @@ class Envelope:
     def can_use_short_header(self, now_us: int) -> bool:
         uptime = (now_us - self._owner.session_start_us) // COUNTER_UNIT_US
         return self._get_next_counter(now_us) - uptime < COUNTER_LEAD // 2
+
+    def get_late_report_base(self, now_us: int) -> Row:
+        return self._strip_row(self._owner.row, self._get_next_counter(now_us))
 
     def get_overhead_bytes(self, is_short: bool) -> int:
         if is_short:
@@ -139,7 +143,6 @@ class Envelope:
         prefix = int.from_bytes(payload[:SHORT_HEADER_SIZE_BYTES])
         frame_type, sender = prefix >> 20 & 7, prefix >> SHORT_COUNTER_BITS & MAX_NODE_COUNT - 1
         known = self._get_known_session(sender, arrival_us)
-        base = self._get_report_base(sender) if frame_type in REPORT_TYPES else None
         if is_long := payload[0] >> 7:
             header = payload[:LONG_HEADER_SIZE_BYTES]
             counter, session_id = divmod(int.from_bytes(header), 1 << SESSION_ID_BITS)
@@ -152,6 +155,9 @@ class Envelope:
             counter = limit - (limit - prefix) % (1 << SHORT_COUNTER_BITS)
         if sender == self._context.address or not 0 <= counter < 1 << LONG_COUNTER_BITS:
             return None
+        base = self._get_report_base(sender) if frame_type == FrameType.REPORT else None
+        if frame_type == FrameType.LATE_REPORT and (held := self._replica.get_row(sender)):
+            base = self._strip_row(held, counter)
         body = decrypt_data(
             self._context.network.key,
             sender,
@@ -176,6 +182,10 @@ class Envelope:
 
     def accept_frame(self, frame: OpenedFrame, arrival_us: int) -> None:
         self._peers[frame.sender] = Peer(frame.epoch, frame.session_id, frame.counter, arrival_us)
+
+    def _strip_row(self, row: Row, counter: int) -> Row:
+        tick = max(0, counter * COUNTER_UNIT_US // TICK_US - LATE_REPORT_TICK_LEAD)
+        return strip_row(self._context.network, row, tick)
 
     def _get_known_session(self, sender: int, now_us: int) -> tuple[int, int, int] | None:
         """Return the epoch, id and estimated counter of the sender's highest known session."""

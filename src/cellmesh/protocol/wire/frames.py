@@ -34,7 +34,7 @@ class FrameType(IntEnum):
     REQUEST = 3
     SNAPSHOT = 4
     ENTRIES = 5  # Ring entries, in reply to a request or in a message pass.
-    LATE_REPORT = 6  # A report after two failed attempts: a sign of congestion.
+    LATE_REPORT = 6  # A report with absolute values, after a failure or from a lagging owner.
     PARITY = 7
 
 
