@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import shutil
+import socket
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -24,6 +25,8 @@ VIRTUAL_TIME_MODE = b"virtual"  # The server's first message.
 # A host first waits for its own hung node, so that the error can name the node.
 HOST_TIMEOUT_MARGIN_S = 10.0
 HISTORY_TRANSFER_INTERVAL_US = 60_000_000
+# TCP keepalive does not run while a reply is unacknowledged, and retransmission lasts 15 minutes.
+UNACKNOWLEDGED_DATA_TIMEOUT_MS = 60_000
 
 
 class _Assignment(msgspec.Struct):
@@ -145,6 +148,10 @@ def serve_virtual_time_run(connection: Connection) -> int:
 
     Raise `OSError` if the connection is lost. Other errors are also sent to the scheduler.
     """
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        connection.socket.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS
+        )
     directory = Path(tempfile.mkdtemp(prefix="cellmesh-host-"))
     try:
         return _serve_rounds(connection, directory)
