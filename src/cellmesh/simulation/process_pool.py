@@ -121,13 +121,13 @@ class ProcessPool:
                 raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
             yield node, reply
 
-    def close(self) -> None:
+    def close(self, timeout_s: float | None = None) -> None:
         """Let the nodes write the rest of their history. Raise if one of them does not."""
         try:
             for stream in self._streams.values():
                 with contextlib.suppress(OSError):
                     stream.shutdown(socket.SHUT_WR)
-            deadline_s = time.monotonic() + self._node_timeout_s
+            deadline_s = time.monotonic() + (timeout_s or self._node_timeout_s)
             errors = [self._wait_for_exit(node, deadline_s) for node in list(self.process_ids)]
         finally:
             self._release_nodes()

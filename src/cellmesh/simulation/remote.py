@@ -99,10 +99,11 @@ class RemoteHost:
             raise SimulationError(f"host {self._connection.peer}: {reply.error}")
         return reply.reports
 
-    def close(self) -> None:
+    def close(self, timeout_s: float | None = None) -> None:
         """End the host's nodes, and store the rest of their history."""
         with contextlib.closing(self._connection):
             if self._is_connected:
+                self._connection.socket.settimeout(timeout_s or self._timeout_s)
                 self.send_grants([], [])
                 while self._pending_reply_count:
                     self.receive_reports()

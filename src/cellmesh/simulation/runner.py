@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -29,6 +30,7 @@ if TYPE_CHECKING:
     from cellmesh.analysis.checker import CheckResult
 
 PROGRESS_INTERVAL_US = 10_000_000
+ABORT_TIMEOUT_S = 10.0  # For each machine's nodes to write their history after a failure.
 # Nodes hold millions of objects and make cyclic garbage only when they stop. At the default
 # thresholds, collections take a fifth of an in-process run (journal/simulator-speed.md).
 GARBAGE_COLLECTION_THRESHOLDS = (100_000, 10, 5)
@@ -172,15 +174,6 @@ def _open_process_pool(
     mode: ProcessMode,
 ) -> Iterator[NodePool]:
     with contextlib.ExitStack() as stack:
-
-        def close_on_exit(resource: ProcessPool | RemoteHost) -> None:
-            def close(_type: object, error: BaseException | None, _traceback: object) -> None:
-                # The first error is the cause; later ones follow from it.
-                with contextlib.suppress(*([SimulationError] if error else [])):
-                    resource.close()
-
-            stack.push(close)
-
         connections = mode.connect_hosts()
         machine_count = len(connections) + 1
         hosts = []
@@ -189,11 +182,21 @@ def _open_process_pool(
             hosts.append(
                 RemoteHost(connection, setup, nodes, output_directory, mode.node_timeout_s)
             )
-            close_on_exit(hosts[-1])
+            stack.push(partial(_close_nodes, hosts[-1]))
         local_pool = ProcessPool(
             settings, provisionings[::machine_count], output_directory, mode.node_timeout_s
         )
-        close_on_exit(local_pool)
+        stack.push(partial(_close_nodes, local_pool))
         for host in hosts:
             host.receive_reports()
         yield DistributedPool(local_pool, hosts) if hosts else local_pool
+
+
+def _close_nodes(
+    nodes: ProcessPool | RemoteHost, _type: object, error: BaseException | None, _traceback: object
+) -> None:
+    if error is None:
+        nodes.close()
+        return
+    with contextlib.suppress(SimulationError):  # `error` is the cause; later ones follow from it.
+        nodes.close(ABORT_TIMEOUT_S)
