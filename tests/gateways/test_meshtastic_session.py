@@ -66,7 +66,8 @@ class Client:
 
 
 @pytest.fixture
-def connect_client(stub_node):
+def connect_client(stub_node, monkeypatch):
+    monkeypatch.setattr(session, "FORWARDING_DELAY_S", 0)
     locator = locate_node(stub_node.data_directory, stub_node.name)
     with MeshtasticServer(locator, 0) as server, contextlib.ExitStack() as stack:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -283,3 +284,13 @@ def test_http_request_closes_connection(connect_client, stub_node):
     request = mesh_pb2.ToRadio(want_config_id=1).SerializeToString()
     client.socket.sendall(b"POST / HTTP/1.1\r\n\r\n" + encode_frame(request))
     assert list(client.messages) == []
+
+
+def test_nothing_is_forwarded_before_forwarding_delay(connect_client, stub_node, monkeypatch):
+    monkeypatch.setattr(session, "FORWARDING_DELAY_S", TIMEOUT_S)
+    stub_node.deliver_message(1, "#all", "in the backlog")
+    client = connect_client()
+    client.read_handshake()
+    client.socket.settimeout(0.5)
+    with pytest.raises(TimeoutError):
+        client.read_text()

@@ -34,7 +34,7 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
         page.get_by_label("Overdue when not heard for").select_option("5 min")
         expect(page.locator("#radio-list li")).to_have_text(
             [
-                re.compile(r"anaGoneHeard 16 min agoLast seen at 39\.41000, -121\.02000"),
+                re.compile(r"anaGoneHeard 16 min ago · fix .*Last seen at 39\.41000, -121\.02000"),
                 re.compile(r"benOverdueHeard 6 min ago"),
             ]
         )

@@ -48,9 +48,12 @@ class NodeFollower(ABC):
     `handle_connection` must read the current state.
     """
 
-    def __init__(self, locator: NodeLocator, topics: tuple[Topic, ...]) -> None:
+    def __init__(
+        self, locator: NodeLocator, topics: tuple[Topic, ...], start_delay_s: float = 0
+    ) -> None:
         self.locator = locator
         self._topics = topics
+        self._start_delay_s = start_delay_s
         self.inbox_position = InboxPosition("", 0)  # Of the last handled entry.
         self._stop_event = threading.Event()
         self._thread = threading.Thread(target=self._follow_node, daemon=True)
@@ -80,6 +83,7 @@ class NodeFollower(ABC):
         """Called when the connection ends, and after each failed attempt to connect."""
 
     def _follow_node(self) -> None:
+        self._stop_event.wait(self._start_delay_s)
         while not self._stop_event.is_set():
             try:
                 with self.locator.connect() as node:

@@ -24,6 +24,9 @@ from cellmesh.gateways.meshtastic.translation import Translator
 # The backlog advances only for a client that stays this long after its handshake and its last
 # acknowledgement, because `meshtastic --info` and `--sendtext --ack` print no received messages.
 MIN_READER_DURATION_S = 5.0
+# From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
+# thread handles a text while it prints the node list.
+FORWARDING_DELAY_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +56,7 @@ class Session(NodeFollower):
     def __init__(
         self, locator: NodeLocator, backlog: Backlog, send_payloads: Callable[[list[bytes]], None]
     ) -> None:
-        super().__init__(locator, ("nodes", "inbox", "writes"))
+        super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
         self._reader_deadline_s = math.inf
         self._send_payloads = send_payloads

@@ -13,7 +13,7 @@ const LABEL_OFFSET_PX = 12;
 const MAX_LABEL_CANDIDATE_COUNT = 250;
 const MIN_OVERVIEW_METRES_PER_PIXEL = 12;
 
-// The drawing order of markers. A landmark is a repeater or a search result.
+// The drawing order of markers. A landmark is a repeater, a search result or one of many alerts.
 export const PRIORITIES = { dimmed: 0, normal: 1, landmark: 2, alert: 3, local: 4, selected: 5 };
 
 /** Return the largest of 1, 2 and 5 times a power of ten that does not exceed `maximum`. */

@@ -7,6 +7,7 @@ import { AGE_CLASSES } from "./radios.js";
 import { Viewport } from "./viewport.js";
 
 const HIT_RADIUS_PX = 14;
+const MAX_ALERT_COUNT = 15;
 const CLICK_TOLERANCE_PX = 5;
 const ZOOM_FACTOR = 1.6;
 const SELECTION_METRES_PER_PIXEL = 4;
@@ -72,11 +73,19 @@ export class RadioMap {
 
   renderRadios(radios, matches, selectedName) {
     const matchSet = new Set(matches);
+    const countRadios = (condition) =>
+      matches.filter((radio) => radio.condition === condition).length;
+    const alertCounts = { gone: countRadios("gone"), overdue: countRadios("overdue") };
     const getPriority = (radio) => {
       if (radio.name === selectedName) return PRIORITIES.selected;
       if (!matchSet.has(radio)) return PRIORITIES.dimmed;
       if (radio.isLocal) return PRIORITIES.local;
-      if (radio.condition === "gone" || radio.condition === "overdue") return PRIORITIES.alert;
+      if (radio.condition in alertCounts) {
+        // The labels of many alerts would hide the map.
+        return alertCounts[radio.condition] <= MAX_ALERT_COUNT
+          ? PRIORITIES.alert
+          : PRIORITIES.landmark;
+      }
       const isLandmark = radio.kind === "repeater" || matches.length < radios.length;
       return isLandmark ? PRIORITIES.landmark : PRIORITIES.normal;
     };

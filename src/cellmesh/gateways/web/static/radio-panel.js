@@ -12,6 +12,8 @@ const describeHeard = (radio) =>
   radio.heardAgeS === null ? "Not heard yet" : `Heard ${formatAge(radio.heardAgeS)}`;
 const describeFix = (radio) =>
   radio.latitude === null ? "no position" : `fix ${formatAge(radio.fixAgeS)}`;
+const describeRadio = (radio) =>
+  [describeHeard(radio), describeFix(radio), radio.status].filter(Boolean).join(" · ");
 
 const TABS = {
   rollCall: {
@@ -20,19 +22,17 @@ const TABS = {
       ROLL_CALL_ORDER.indexOf(a.condition) - ROLL_CALL_ORDER.indexOf(b.condition) ||
       compareNames(a, b),
     describe: (radio) => [
-      describeHeard(radio) + (radio.status ? ` · ${radio.status}` : ""),
+      describeRadio(radio),
       radio.latitude === null
         ? "No position in this page's log"
-        : `Last seen at ${formatCoordinates(radio)}, ${describeFix(radio)}`,
+        : `Last seen at ${formatCoordinates(radio)}`,
     ],
     emptyText: "Nobody is overdue or gone.",
   },
   radios: {
     includes: (radio) => !isRepeater(radio),
     compare: compareNames,
-    describe: (radio) => [
-      [describeHeard(radio), describeFix(radio), radio.status].filter(Boolean).join(" · "),
-    ],
+    describe: (radio) => [describeRadio(radio)],
     emptyText: "No radios.",
   },
   repeaters: {

@@ -28,7 +28,7 @@ export const normalizeSearchText = (text) =>
     .replace(/[\p{M}\s#_-]/gu, "");
 
 function getCondition(state, heardAgeS, overdueThresholdS) {
-  if (heardAgeS !== null && state === "gone") return "gone";
+  if (state === "gone") return "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
   return state === "alive" ? "alive" : "catchingUp";
 }
