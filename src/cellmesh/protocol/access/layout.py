@@ -25,7 +25,7 @@ def choose_layout(collector_count: int, is_starting: bool, options: Options) -> 
     if is_starting:
         return Layout(
             options.startup_slot_count + 2 * is_small,
-            8 if is_small else 7,
+            8,
             4 if is_small else 3,
             repair_period,
             rows_per_slot,

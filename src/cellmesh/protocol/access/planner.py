@@ -26,7 +26,7 @@ MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
 LIVE_LOG_AGE_US = 90 * SECOND_US  # An older log's schedule may have timed out.
 TYPICAL_MESSAGE_SIZE_BYTES = 20
-STARTUP_ALLOWANCE_US = 200 * SECOND_US
+STARTUP_ALLOWANCE_US = 400 * SECOND_US
 STARTUP_UNLOGGED_SHARE = 0.04
 MIN_BLOCK_SIZE_BYTES = 50
 MIN_REPAIR_SIZE_BYTES = 80
@@ -116,7 +116,7 @@ class Planner:
         return Schedule(
             layout.slot_count,
             1 + layout.report_slot_count,
-            min(wide_slot_count, layout.report_slot_count // 2),
+            min(wide_slot_count, (layout.report_slot_count - 2 * (collector_count >= 15)) // 2),
             True,
             poll_slot + poll_us // slot_us,
             repair_slot_count,

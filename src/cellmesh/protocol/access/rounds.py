@@ -35,6 +35,8 @@ MIN_SENSES_AFTER_BUSY = 3
 FORWARD_WAIT_SENSE_COUNT = 9
 TAKEOVER_SENSE_COUNT = 18
 FORWARD_SLOT_COUNT = 5
+UNLISTED_MARGIN_DB = 6
+BACKUP_FORWARD_PROBABILITY = 0.3
 COVERAGE_GAP_US = 400 * SECOND_US
 # A forwarder that the sequencer might not sense would collide with the block.
 MIN_FORWARD_MARGIN_DB = 8
@@ -63,6 +65,7 @@ class RoundAccess:
         self._remaining_sense_count = 0  # Consecutive idle senses before a forward or a block.
         self._sense_deadline_us = 0
         self._is_taking_over = False
+        self._is_backup = False
         self._can_forward = False  # The node knows when this round's polls end.
 
     @property
@@ -162,10 +165,14 @@ class RoundAccess:
             self._agenda.add_action(time_us, self._end_gathering)
 
     def _has_unforwarded_message(self) -> bool:
-        """A message that missed one block is forwarded by any holder, not only the named one."""
+        """A message that missed one block is forwarded by a few more of its holders."""
         return any(
             is_urgent(item, task)
-            and (task.is_named or task.is_own or task.since_us < self._round_start_us)
+            and (
+                task.is_named
+                or task.is_own
+                or (self._is_backup and task.since_us < self._round_start_us)
+            )
             and task.due_us <= self._gather_end_us
             for item, task in self._state.custody.items.items()
         )
@@ -173,6 +180,7 @@ class RoundAccess:
     def _end_gathering(self, now_us: int) -> None:
         """Repeaters forward the messages that no poll took; the sequencer waits for silence."""
         sequencer = self._replicator.sequencer
+        self._is_backup = self._context.rng.random() < BACKUP_FORWARD_PROBABILITY
         self._is_taking_over = sequencer.get_takeover_us() <= now_us
         if sequencer.is_active:
             self._remaining_sense_count = FORWARD_WAIT_SENSE_COUNT
@@ -208,8 +216,9 @@ class RoundAccess:
                 self._agenda.add_action(time_us, partial(self._send_pass, frame.block, index))
                 return
             time_us += pass_us
-        # A neighbour whose requests keep failing is in a gap that the listed relays leave.
+        # The sequencer cannot list a repeater that it does not hear, so that one joins by itself.
         is_needed = now_us - self._state.coverage_gap_us < COVERAGE_GAP_US
+        is_needed &= self._state.get_sequencer_margin_db() < UNLISTED_MARGIN_DB
         if (
             self._context.is_repeater
             and is_needed

@@ -6,6 +6,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 
 HEARTBEAT_INTERVAL_US = 270 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 480 * SECOND_US
+EXPIRING_AGE_US = 600 * SECOND_US
 TELEMETRY_DELAY_FACTOR = 4
 
 
@@ -42,6 +43,14 @@ class Publisher:
     @property
     def is_urgent(self) -> bool:
         return self.base_row is not None and self._owner.row.has_urgent_change(self.base_row)
+
+    def is_expiring(self, now_us: int) -> bool:
+        """Return whether readers will soon report this node gone."""
+        base = self.base_row
+        return (
+            base is not None
+            and now_us - self._owner.session_start_us - base.tick * TICK_US > EXPIRING_AGE_US
+        )
 
     def note_write(self, kind: int, sequence: int, now_us: int) -> None:
         """Record the first and the last write that the log lacks."""

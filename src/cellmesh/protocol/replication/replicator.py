@@ -69,7 +69,7 @@ class Replicator:
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
             sender.needy_us = now_us
-            if body.requests_lease and body.server == self._context.address:
+            if body.is_open or body.has_more or body.server == self._context.address:
                 state.coverage_gap_us = now_us
             if (
                 body.kind is not RequestKind.BLOCKS

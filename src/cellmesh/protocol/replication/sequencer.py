@@ -33,6 +33,7 @@ MIN_DEPUTY_MARGIN_DB = 6
 MIN_TERM_US = 150 * SECOND_US
 MIN_PHASED_TERM_US = 600 * SECOND_US
 HANDOVER_SCORE_ADVANTAGE = 4
+POLLED_HANDOVER_ADVANTAGE = 7
 OWN_ENTRY_RETRY_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 1500 * SECOND_US
 INITIAL_DELAY_PER_OWNER_US = 1_500_000
@@ -233,6 +234,9 @@ class Sequencer:
         min_term_us = MIN_PHASED_TERM_US if state.pace.is_phased else MIN_TERM_US
         if now_us - self.term_start_us < min_term_us or now_us - deputy.heard_us > 60 * SECOND_US:
             return False
+        if state.pace.is_polled:
+            # A new sequencer has to learn every collector again, so only a clear gain counts.
+            return deputy.score >= score + POLLED_HANDOVER_ADVANTAGE
         is_peer = deputy.is_repeater == self._context.is_repeater
         is_spent = is_peer and not state.duty.has_reserve(now_us)
         return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE

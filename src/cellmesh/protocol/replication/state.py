@@ -43,7 +43,9 @@ class NodeState:
         self.duty = DutyBudget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica, self.follower.get_logged_row)
         self.repair_demand_us = DISTANT_PAST_US  # When a request last needed a repair round.
-        self.coverage_gap_us = DISTANT_PAST_US  # When a neighbour last asked for a lease.
+        self.coverage_gap_us = (
+            DISTANT_PAST_US  # When a neighbour last showed that it misses blocks.
+        )
         self.own_log_id: int | None = None  # The log that this node last wrote.
         self.unaudited_senders = set(self.rings.streams)  # May have entries that the log lacks.
         for entry in self.outbox.list_pending_entries():

@@ -327,6 +327,8 @@ class Uplink:
         if pace.schedule is not None and pace.is_polled:
             factor = 1 + (attempt_count > 5)
             round_count = pace.schedule.retry_round_count * factor
+            if self._state.publisher.is_expiring(now_us):
+                round_count = min(round_count, 2)
             return pace.block_interval_us * (2 * round_count - 1) // 2
         factor = min(max(1, attempt_count - PROMPT_RETRY_COUNT), MAX_BACKOFF_FACTOR)
         delay_us = self._state.publisher.overload_delay_us
