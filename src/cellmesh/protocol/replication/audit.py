@@ -37,6 +37,8 @@ class Audit:
             self._audit_rows(log, now_us)
             self._audit_entries(now_us)
         self._announce_missing_entries(is_volunteer, now_us)
+        if not log.is_complete:  # Receipts can wait until this node has caught up.
+            return
         entries = state.outbox.list_unconfirmed_entries(now_us)
         entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
         for entry in entries[:MAX_QUERY_COUNT]:

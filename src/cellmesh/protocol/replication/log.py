@@ -30,6 +30,7 @@ from cellmesh.protocol.wire.item_codec import decode_preface
 
 RETAINED_BLOCK_COUNT = 64
 UNDO_BLOCK_COUNT = 8
+MAX_EARLY_SNAPSHOT_COUNT = 8
 PARITY_SIZE_BLOCK_COUNT = 3
 
 
@@ -85,6 +86,7 @@ class Log:
         self._undos: dict[int, Undo] = {}
         self._is_complete = False
         self._parity_decoder = ParityDecoder()
+        self._early_snapshots: list[Snapshot] = []  # Taken after `position`.
 
     @property
     def newest_number(self) -> int:
@@ -176,11 +178,15 @@ class Log:
             self._undos.pop(self.position - UNDO_BLOCK_COUNT, None)
             dated_rows += self._apply_rows(self.position, undo.rows, None)
             self._apply_heads(self.position, undo.heads, None)
+        snapshots, self._early_snapshots = self._early_snapshots, []
+        for snapshot in snapshots:
+            dated_rows += self.apply_snapshot(snapshot)
         return dated_rows
 
     def apply_snapshot(self, snapshot: Snapshot) -> list[DatedRow]:
         """Fill unknown entries, and bring them up to `position`."""
         if self.position is None or snapshot.id.number > self.position:
+            self._early_snapshots = [*self._early_snapshots, snapshot][-MAX_EARLY_SNAPSHOT_COUNT:]
             return []
         numbers = range(snapshot.id.number + 1, self.position + 1)
         if any(number not in self.blocks for number in numbers):
