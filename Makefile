@@ -39,3 +39,8 @@ text-model: $(VENV)/runtime-installed
 .PHONY: soak
 soak: $(VENV)/runtime-installed
 	$(BIN)/cellmesh soak --seeds 10000
+
+# How many seeds the fault search needs to find each of the deliberate protocol defects.
+.PHONY: planted-bugs
+planted-bugs: $(VENV)/runtime-installed
+	$(BIN)/python -m tools.planted_bugs.search
