@@ -59,12 +59,14 @@ Leaflet was the alternative, and was not built. Without tiles it adds only panni
 places no labels; and the package index has it only as third-party repackagings. The page draws on
 one canvas, and redraws all of it for each frame. With 1,000 markers whose ages all changed at each
 poll, from a stub node, 4 of 360 frames took over 20 ms in headless Chromium, so there is no
-clustering and no spatial index.
+clustering and no spatial index. In that run the page loaded in 207 ms, a search keystroke took 35 ms
+(93 at worst), and the GeoJSON and GPX exports took 18 and 25 ms.
 
 Screenshots and test output showed faults that no assertion had:
 
 - Labels covered other radios' markers. They now try both sides, and only alerts may cover one.
 - With no data from the node, the roll call said that nobody was overdue.
+- On a live mesh with 111 overdue radios, their labels hid the map. Beyond 15, alerts cover nothing.
 - A radio read "Not heard yet" and "Heard 29 s ago" at once. The state is now "Catching up".
 
 List rows are patched in place, because a row that is replaced between the press and the release
