@@ -77,3 +77,18 @@ of the mouse button loses the click.
 Messages come from a subscription, because their delay is the product's main figure. Radios are
 polled every 2 s, because "last heard" changes without a notification. Browsers read the gateway's
 copy, so the node's load does not grow with their number.
+
+## The test on the live Millbrook mesh
+
+`tests/gateways/test_millbrook.py` boots 640 nodes at once and sends from the west end to the east
+end straight away, so it tests the protocol's cold start as much as the gateways. Every run that
+reached the sending step:
+
+| Protocol at | Result |
+|---|---|
+| `32da1de` | Both messages arrived and were on both nodes after the kill and the restart. Stopped by hand 4 minutes later, when the sender still knew none of the 15 walk-in radios. |
+| `b3b3f44` | Failed. The direct message was delivered. The channel message, whose sender was killed, was missing at 42 radios after about 6 minutes, and at the reader after 7. |
+| `b3b3f44` | Failed. The direct message was acknowledged, but not in the reader's inbox after 3 minutes. |
+
+In both failures the reader's own inbox lacked the message, so the gateways reported the truth. The
+test was left as it is.
