@@ -3,6 +3,7 @@
 from cellmesh.protocol.effects import Purpose
 
 MAX_GOLOMB_PREFIX_BITS = 31
+MAX_UNSIGNED = (1 << 31) - 1  # Of a field with no other limit.
 
 
 class MalformedFrameError(ValueError):
@@ -80,7 +81,7 @@ class BitReader:
     def read_flag(self) -> bool:
         return self.read_bits(1) == 1
 
-    def read_unsigned(self, order: int = 0, maximum: int = (1 << 31) - 1) -> int:
+    def read_unsigned(self, order: int = 0, maximum: int = MAX_UNSIGNED) -> int:
         zero_count = self.remaining_bits - self.value.bit_length()
         if zero_count > MAX_GOLOMB_PREFIX_BITS:
             raise MalformedFrameError(f"Exp-Golomb prefix has zero_count={zero_count}")

@@ -19,7 +19,7 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, count_bytes
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_data, encrypt_data
 from cellmesh.protocol.wire.frames import REPORT_TYPES, EpochFloor, FrameType
-from cellmesh.protocol.wire.row_codec import SESSION_ID_BITS
+from cellmesh.protocol.wire.row_codec import MAX_WIRE_EPOCH, SESSION_ID_BITS
 
 COUNTER_UNIT_US = 250_000
 SHORT_COUNTER_BITS = 10
@@ -164,7 +164,7 @@ class Envelope:
             return None
         if is_long:
             reader = BitReader(body)
-            epoch = reader.read_unsigned(EPOCH_ORDER)
+            epoch = reader.read_unsigned(EPOCH_ORDER, MAX_WIRE_EPOCH)
             body = reader.read_remainder()
         if known is not None and session_id != known[1] and epoch <= known[0]:
             self._replica.epoch_floors[sender] = EpochFloor(sender, known[0], known[1])

@@ -26,6 +26,7 @@ from cellmesh.protocol.wire.frames import (
     StreamHead,
 )
 from cellmesh.protocol.wire.row_codec import (
+    MAX_WIRE_EPOCH,
     SESSION_ID_BITS,
     read_member,
     read_stamp,
@@ -180,7 +181,8 @@ def read_item(reader: BitReader, network: Network, code: int, implied: ImpliedSt
         return Notice(NoticeKind(kind), _read_id(reader, implied))
     address = reader.read_bits(ADDRESS_BITS)
     if code == EPOCH_FLOOR_CODE:
-        return EpochFloor(address, reader.read_unsigned(), reader.read_bits(SESSION_ID_BITS))
+        epoch = reader.read_unsigned(0, MAX_WIRE_EPOCH)
+        return EpochFloor(address, epoch, reader.read_bits(SESSION_ID_BITS))
     if code == CORRECTION_CODE:
         kind = reader.read_bits(2)
         return Correction(address, kind, read_stamp(reader), read_value(reader, kind))

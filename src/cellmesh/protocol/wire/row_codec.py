@@ -30,10 +30,12 @@ from cellmesh.protocol.values import (
     pack_telemetry,
     unpack_telemetry,
 )
-from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import AgedRow
 
 SESSION_ID_BITS = 32
+# Twice the highest epoch that an owner adopts from a frame, so that its later boots still encode.
+MAX_WIRE_EPOCH = 2 * MAX_UNSIGNED
 ROW_AGE_UNIT_US = 4 * SECOND_US
 MAX_NAME_SIZE_BYTES = 32
 MAX_CHANNEL_COUNT = 8
@@ -47,6 +49,7 @@ NODE_KINDS = tuple(NodeKind)
 # Prefix codes of the width of a position step: (code, code width). Other widths are escaped.
 STEP_WIDTH_CODES = {2: (0b00, 2), 3: (0b01, 2), 4: (0b100, 3), 5: (0b101, 3), 6: (0b110, 3)}
 STEP_WIDTH_ESCAPE = 0b111
+MAX_STEP_WIDTH = 32  # Holds the difference of any two coordinates.
 # (battery, temperature) steps with a 3-bit code. The last code is the escape.
 TELEMETRY_STEPS = ((-1, 0), (0, 1), (0, -1), (-1, 1), (-1, -1), (0, 0), (-2, 0))
 # Changed kinds of a compact delta, in the order of their unary code. The next code is "general".
@@ -71,7 +74,8 @@ def read_text(reader: BitReader, max_size_bytes: int) -> str:
 
 
 def write_age(writer: BitWriter, age_us: int, unit_us: int = ROW_AGE_UNIT_US) -> None:
-    writer.write_unsigned(max(0, -(-age_us // unit_us)), 3)
+    """The age saturates at 68 years or more, which is older than any session."""
+    writer.write_unsigned(min(max(0, -(-age_us // unit_us)), MAX_UNSIGNED), 3)
 
 
 def read_age(reader: BitReader, unit_us: int = ROW_AGE_UNIT_US) -> int:
@@ -146,7 +150,7 @@ def write_stamp(writer: BitWriter, stamp: Stamp) -> None:
 
 
 def read_stamp(reader: BitReader) -> Stamp:
-    epoch, session_id = reader.read_unsigned(), reader.read_bits(SESSION_ID_BITS)
+    epoch, session_id = reader.read_unsigned(0, MAX_WIRE_EPOCH), reader.read_bits(SESSION_ID_BITS)
     tick, subtick = reader.read_unsigned(4, MAX_TICK), reader.read_unsigned(0, SUBTICK_MASK)
     return Stamp(epoch, session_id, tick << SUBTICK_BITS | subtick)
 
@@ -215,7 +219,7 @@ def encode_row(network: Network, aged_row: AgedRow) -> BitWriter:
 
 
 def read_row(reader: BitReader, network: Network, address: int) -> AgedRow:
-    epoch = reader.read_unsigned(1)
+    epoch = reader.read_unsigned(1, MAX_WIRE_EPOCH)
     session_id = reader.read_bits(SESSION_ID_BITS)
     tick = reader.read_unsigned(5, MAX_TICK)
     age_us = read_age(reader)
@@ -248,7 +252,7 @@ def _read_position_step(reader: BitReader) -> tuple[int, int]:
     else:
         width = code << 1 | reader.read_bits(1)
         if width == STEP_WIDTH_ESCAPE:
-            width += reader.read_unsigned(0, 24)
+            width += reader.read_unsigned(0, MAX_STEP_WIDTH - STEP_WIDTH_ESCAPE)
     bias = 1 << width - 1
     return reader.read_bits(width) - bias, reader.read_bits(width) - bias
 
