@@ -89,6 +89,7 @@ reached the sending step:
 | `32da1de` | Both messages arrived and were on both nodes after the kill and the restart. Stopped by hand 4 minutes later, when the sender still knew none of the 15 walk-in radios. |
 | `b3b3f44` | Failed. The direct message was delivered. The channel message, whose sender was killed, was missing at 42 radios after about 6 minutes, and at the reader after 7. |
 | `b3b3f44` | Failed. The direct message was acknowledged, but not in the reader's inbox after 3 minutes. |
+| `d685329` | Failed. The direct message arrived within 30 s, but its receipt had not reached the sender after 3 minutes. |
 
-In both failures the reader's own inbox lacked the message, so the gateways reported the truth. The
-test was left as it is.
+In each failure the nodes' own inboxes and message states agreed with what the gateways reported.
+The test was left as it is.
