@@ -39,9 +39,9 @@ MAX_WIRE_EPOCH = 2 * MAX_UNSIGNED
 ROW_AGE_UNIT_US = 4 * SECOND_US
 MAX_NAME_SIZE_BYTES = 32
 MAX_CHANNEL_COUNT = 8
-# Channels that no roster member has are spelt out, in this many bytes at most, so that the
-# largest row still fits a frame.
-MAX_SPELT_CHANNELS_SIZE_BYTES = 24
+# Channels that no roster member has are spelt out. They share this many compressed bytes with the
+# member's name, so that the largest row still fits a block.
+MAX_MEMBER_TEXT_SIZE_BYTES = 48
 COORDINATE_ORDER = 9
 TYPICAL_TEMPERATURE_C = 22
 NODE_KINDS = tuple(NodeKind)
@@ -87,14 +87,14 @@ def write_member(writer: BitWriter, network: Network, member: Member) -> None:
     writer.write_bits(NODE_KINDS.index(member.kind), 2)
     writer.write_bytes(member.public_key)
     roster_channels = list_roster_channels(network)
-    spelt_size_bytes = 0
+    spelt_size_bytes = len(compress_text(member.name))
     for channel in member.channels[:MAX_CHANNEL_COUNT]:
         if channel in roster_channels:
             writer.write_bits(0b10, 2)
             writer.write_unsigned(roster_channels.index(channel), 2)
             continue
         spelt_size_bytes += len(compress_text(channel))
-        if spelt_size_bytes <= MAX_SPELT_CHANNELS_SIZE_BYTES:
+        if spelt_size_bytes <= MAX_MEMBER_TEXT_SIZE_BYTES:
             writer.write_bits(0b11, 2)
             write_text(writer, channel)
     writer.write_flag(False)
