@@ -44,3 +44,8 @@ soak: $(VENV)/runtime-installed
 .PHONY: planted-bugs
 planted-bugs: $(VENV)/runtime-installed
 	$(BIN)/python -m tools.planted_bugs.search
+
+# For example: make audit SCENARIO=millbrook AUDIT_OPTIONS="--seed 2"
+.PHONY: audit
+audit: $(VENV)/runtime-installed
+	$(BIN)/python -m audit $(SCENARIO) $(AUDIT_OPTIONS)

@@ -1,0 +1,1 @@
+"""A black-box audit of a live mesh. See docs/audit.md."""

@@ -1,0 +1,147 @@
+"""Promise 1: readers never go back and show only written values. Ages are upper bounds."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from audit.checks import Finding
+from audit.checks.index import RecordIndex, list_cells
+from audit.record import Read, Write
+from cellmesh.client.model import Cell, CellName, Version
+
+POSITION_TOLERANCE_M = 20
+# The live channel may shift a frame by one airtime, and a node may read one up to 1 s late.
+AGE_TOLERANCE_S = 2
+_METRES_PER_DEGREE = 111_195
+
+
+def is_value_of(write: Write, value: Any) -> bool:
+    """Return whether `write` may have stored `value`, which is in its JSON form."""
+    if write.result:
+        return bool(write.result.value == value)
+    return write.outcome == "unknown" and _is_stored_form(write, value)
+
+
+def _is_stored_form(write: Write, value: Any) -> bool:
+    if write.cell != "position":
+        return bool(write.value == value)
+    north_m = (value["latitude"] - write.value["latitude"]) * _METRES_PER_DEGREE
+    east_m = (value["longitude"] - write.value["longitude"]) * _METRES_PER_DEGREE
+    east_m *= math.cos(math.radians(value["latitude"]))
+    return math.hypot(north_m, east_m) <= POSITION_TOLERANCE_M * 1.005  # Spherical earth.
+
+
+def check_write_results(index: RecordIndex) -> Iterator[Finding]:
+    for writes in index.writes.values():
+        for write in writes:
+            if write.outcome == "refused" or (
+                write.result and not _is_stored_form(write, write.result.value)
+            ):
+                yield Finding("write_not_stored", write.end_s, write.node, str(write))
+
+
+def check_shown_values(index: RecordIndex) -> Iterator[Finding]:
+    """Each version has one value, which a client had asked its owner to write."""
+    values: dict[tuple[str, CellName, Version], Any] = {
+        (node, write.cell, write.version): write.value for node, _, write in index.cell_updates
+    }
+    first_times_s: dict[tuple[str, CellName, Version], float] = {}
+    for read, owner, name, cell in _iterate_shown_cells(index):
+        key, value = (owner, name, cell.version), msgspec.to_builtins(cell.value)
+        if values.setdefault(key, value) != value:
+            detail = f"{owner} {name} {cell.version} is both {values[key]} and {value}"
+            yield Finding("version_with_two_values", read.end_s, read.node, detail)
+        if key not in first_times_s:
+            times_s = (w.start_s for w in index.writes[owner, name] if is_value_of(w, value))
+            first_times_s[key] = next(times_s, math.inf)
+        if first_times_s[key] > read.end_s:
+            yield Finding("unwritten_value", read.end_s, read.node, f"{owner} {name} {cell}")
+
+
+def check_version_order(index: RecordIndex) -> Iterator[Finding]:
+    """Sessions are in the order in which their owner reported them, whatever their epochs.
+
+    Polls and subscriptions are separate connections, so each is ordered only within itself.
+    """
+    session_times_s = get_session_times_s(index)
+    newest: dict[tuple[str, str, str, CellName], tuple[int, Version]] = {}
+    for read, owner, name, cell in _iterate_shown_cells(index):
+        key, version = (read.node, read.source, owner, name), cell.version
+        connection, previous = newest.get(key, (read.connection, version))
+        if version.session_id == previous.session_id:
+            is_older = version.sequence < previous.sequence
+        else:
+            is_older = (connection == read.connection and version.epoch < previous.epoch) or (
+                session_times_s.get((owner, version.session_id), math.inf)
+                < session_times_s.get((owner, previous.session_id), -math.inf)
+            )
+        newest[key] = read.connection, version
+        if is_older:
+            detail = f"{owner} {name}: {version} after {previous}"
+            yield Finding("older_version_shown", read.end_s, read.node, detail)
+
+
+def check_write_order(index: RecordIndex) -> Iterator[Finding]:
+    """A text that is republished in a new session does not displace one written after it."""
+    write_times_s = {
+        (write.node, write.value): write.start_s
+        for (_, name), writes in index.writes.items()
+        if name in ("status", "display_name")
+        for write in writes
+    }
+    newest: dict[tuple[str, str, str, CellName], tuple[int, str]] = {}
+    for read, owner, name, cell in _iterate_shown_cells(index):
+        if (owner, cell.value) not in write_times_s:
+            continue
+        key = read.node, read.source, owner, name
+        connection, previous = newest.get(key, (read.connection, cell.value))
+        newest[key] = read.connection, cell.value
+        time_s = write_times_s[owner, cell.value]
+        if time_s >= write_times_s[owner, previous]:
+            continue
+        # A restored owner republishes its old text, and a restarted reader has no other.
+        if connection == read.connection or not index.has_lost_disk(owner, time_s, read.end_s):
+            detail = f"{owner} {name}: {cell.value!r} after {previous!r}"
+            yield Finding("earlier_write_shown", read.end_s, read.node, detail)
+
+
+def check_ages(index: RecordIndex) -> Iterator[Finding]:
+    writes_by_version = defaultdict[tuple[str, CellName, Version], list[Write]](list)
+    for (owner, name), writes in index.writes.items():
+        for write in writes:
+            if write.result:
+                writes_by_version[owner, name, write.result.version].append(write)
+    for read, owner, name, cell in _iterate_shown_cells(index):
+        if read.source != "poll" or cell.age_s is None:
+            continue
+        writes = writes_by_version[owner, name, cell.version]
+        written_s = max((w.end_s for w in writes if w.start_s < read.end_s), default=math.inf)
+        if cell.age_s + AGE_TOLERANCE_S < read.start_s - written_s:
+            detail = f"{owner} {name}: age_s={cell.age_s:.1f}, written at {written_s:.1f} s"
+            yield Finding("age_understated", read.start_s, read.node, detail)
+
+
+def get_session_times_s(index: RecordIndex) -> dict[tuple[str, int], float]:
+    """Return when each owner first reported each of its sessions."""
+    reports = [(time_s, node, write.version) for node, time_s, write in index.cell_updates]
+    for node, connects in index.connects.items():
+        reports += [
+            (connect.start_s, node, cell.version)
+            for connect in connects
+            for _, cell in list_cells(connect.own_view)
+        ]
+    times_s: dict[tuple[str, int], float] = {}
+    for time_s, node, version in sorted(reports, key=lambda report: report[0]):
+        times_s.setdefault((node, version.session_id), time_s)
+    return times_s
+
+
+def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellName, Cell[Any]]]:
+    for reads in index.reads.values():
+        for read in reads:
+            for view in read.views:
+                for name, cell in list_cells(view):
+                    yield read, view.name, name, cell

@@ -1,0 +1,131 @@
+"""Promise 2: what a client was told is on a disk stays there, and a second node holds it."""
+
+import itertools
+import math
+from collections.abc import Iterator
+from typing import get_args
+
+import msgspec
+
+from audit.checks import Finding
+from audit.checks.cells import is_value_of
+from audit.checks.index import CELL_NAMES, RecordIndex
+from cellmesh.client.model import InboxMessage, MessageState, NodeView
+
+_STATE_RANKS = {state: rank for rank, state in enumerate(get_args(MessageState))}
+
+
+def check_own_cells(index: RecordIndex) -> Iterator[Finding]:
+    """After each boot and at each poll, an owner has its last confirmed write or a later one."""
+    for node in index.node_names:
+        for connect in index.connects[node]:
+            yield from _check_own_view(index, connect.own_view, connect.start_s)
+        for read, views in index.iterate_polls(node):
+            yield from _check_own_view(index, views[node], read.start_s)
+
+
+def _check_own_view(index: RecordIndex, view: NodeView, time_s: float) -> Iterator[Finding]:
+    for name in CELL_NAMES:
+        cell = getattr(view, name)
+        for write in reversed(index.writes[view.name, name]):
+            if write.start_s > time_s:
+                continue
+            if cell and is_value_of(write, msgspec.to_builtins(cell.value)):
+                break
+            if write.result:
+                if not index.has_lost_disk(view.name, write.start_s, time_s):
+                    detail = f"{name} is {cell}; expected {write.result}"
+                    yield Finding("confirmed_write_lost", time_s, view.name, detail)
+                break
+
+
+def check_sent_messages(index: RecordIndex) -> Iterator[Finding]:
+    """Sent messages and their states survive each restart with the same disk."""
+    for node, sends in index.sends.items():
+        for connect, send in itertools.product(index.connects[node], sends):
+            time_s = connect.start_s
+            if not send.result or send.end_s > time_s:
+                continue
+            if index.has_lost_disk(node, send.start_s, time_s):
+                continue
+            updates = index.message_updates[send.text]
+            expected = max((_STATE_RANKS[m.state] for t, m in updates if t < time_s), default=0)
+            if not any(
+                message.text == send.text and _STATE_RANKS[message.state] >= expected
+                for message in connect.sent_messages
+            ):
+                yield Finding("sent_message_lost", time_s, node, repr(send.text))
+
+
+def check_inbox_durability(index: RecordIndex) -> Iterator[Finding]:
+    """Cursors count from 1, and each boot's inbox extends the previous one's."""
+    for node, connects in index.connects.items():
+        for connect in connects:
+            entries = index.inboxes[node, connect.connection]
+            if [entry.item.cursor for entry in entries] != list(range(1, len(entries) + 1)):
+                yield Finding("inbox_cursor_skipped", connect.start_s, node, "in this boot")
+        for earlier, later in itertools.pairwise(connects):
+            if index.has_lost_disk(node, earlier.start_s, later.start_s):
+                continue
+            old, new = (index.inboxes[node, c.connection] for c in (earlier, later))
+            if later.inbox_cursor < len(old) or any(
+                first.item != second.item for first, second in zip(old, new, strict=False)
+            ):
+                detail = f"the {len(old)} entries of the previous boot are not a prefix"
+                yield Finding("inbox_entry_lost", later.start_s, node, detail)
+
+
+def check_isolated_acknowledgements(index: RecordIndex) -> Iterator[Finding]:
+    """No other node can hold what is written while its owner is alone in a partition."""
+    acknowledgement_times_s = {
+        (node, write.cell, write.version): time_s
+        for node, time_s, write in reversed(index.cell_updates)
+        if write.state == "acknowledged"
+    }
+    for node in index.node_names:
+        intervals = [(s.start_s, index.get_acknowledgement_time_s(s)) for s in index.sends[node]]
+        intervals += [
+            (w.start_s, acknowledgement_times_s.get((node, w.cell, w.result.version), math.inf))
+            for w in index.writes[node, "status"]
+            if w.result
+        ]
+        for first, last in index.list_outages(node, ["partition"], ["heal"]):
+            if first.nodes != [node] or last is None:
+                continue
+            for start_s, time_s in intervals:
+                if first.end_s < start_s and time_s < last.start_s:
+                    detail = f"written at {start_s:.0f} s"
+                    yield Finding("acknowledged_in_isolation", time_s, node, detail)
+
+
+def check_holders(index: RecordIndex) -> Iterator[Finding]:
+    """An acknowledged message outlives its sender's disk, and a receipt follows the delivery."""
+    delivery_times_s: dict[str, float] = {}
+    for entries in index.inboxes.values():
+        for item in (entry.item for entry in entries):
+            if isinstance(item, InboxMessage):
+                time_s = index.convert_unix_time(item.received_at)
+                delivery_times_s[item.text] = min(time_s, delivery_times_s.get(item.text, time_s))
+    for node, sends in index.sends.items():
+        for send in sends:
+            delivery_time_s = delivery_times_s.get(send.text, math.inf)
+            time_s = index.get_acknowledgement_time_s(send)
+            if delivery_time_s == math.inf and index.has_lost_disk(node, time_s):
+                detail = f"{send.text!r} to {send.recipient} reached no inbox"
+                yield Finding("acknowledged_message_lost", time_s, node, detail)
+            for time_s, message in index.message_updates[send.text]:
+                if message.state == "delivered" and time_s < delivery_time_s:
+                    yield Finding("receipt_without_delivery", time_s, node, repr(send.text))
+
+
+def check_exits(index: RecordIndex) -> Iterator[Finding]:
+    for disconnect in index.disconnects:
+        if not any(
+            first.start_s <= disconnect.time_s <= (last.end_s if last else math.inf)
+            for first, last in index.list_outages(disconnect.node, ["kill", "stop"], ["start"])
+        ):
+            yield Finding("unexpected_exit", disconnect.time_s, disconnect.node, "see mesh.log")
+    for node in index.node_names:
+        polls = index.reads.get((node, "poll"))
+        if not polls or polls[-1].start_s < index.phase_times_s["end"]:
+            yield Finding("unexpected_exit", index.phase_times_s["end"], node, "no final poll")

@@ -1,0 +1,132 @@
+"""A record's events by node, and the queries that several checks share."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Any, get_args
+
+from audit import record
+from cellmesh.client.model import Cell, CellName, CellWrite, InboxGap, NodeView, SentMessage
+
+CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
+Interval = tuple[float, float]
+
+
+def list_cells(view: NodeView) -> list[tuple[CellName, Cell[Any]]]:
+    return [(name, cell) for name in CELL_NAMES if (cell := getattr(view, name))]
+
+
+def is_in_gap(gap: InboxGap, send: record.Send) -> bool:
+    if send.result is None or gap.sender != send.node:
+        return False
+    _, session_id, number = send.result.message_id.split("-")
+    return (
+        gap.session_id == int(session_id, 16) and gap.first_number <= int(number) <= gap.last_number
+    )
+
+
+class RecordIndex:
+    def __init__(self, events: Iterable[record.Event]) -> None:
+        self.phase_times_s: dict[str, float] = {}
+        self.faults = defaultdict[str, list[record.Fault]](list)
+        self.writes = defaultdict[tuple[str, CellName], list[record.Write]](list)
+        self.sends = defaultdict[str, list[record.Send]](list)
+        self.connects = defaultdict[str, list[record.Connect]](list)
+        self.disconnects: list[record.Disconnect] = []
+        self.reads = defaultdict[tuple[str, record.Source], list[record.Read]](list)
+        self.inboxes = defaultdict[tuple[str, int], list[record.InboxEntry]](list)
+        self.cell_updates: list[tuple[str, float, CellWrite]] = []
+        self.message_updates = defaultdict[str, list[tuple[float, SentMessage]]](list)  # By text.
+        for event in events:
+            self._add_event(event)
+        self.node_names = list(self.header.channels_by_node)
+
+    def _add_event(self, event: record.Event) -> None:
+        match event:
+            case record.Header():
+                self.header = event
+            case record.Phase():
+                self.phase_times_s[event.name] = event.start_s
+            case record.Fault():
+                for name in event.nodes:
+                    self.faults[name].append(event)
+            case record.Write():
+                self.writes[event.node, event.cell].append(event)
+            case record.Send():
+                self.sends[event.node].append(event)
+            case record.Connect():
+                self.connects[event.node].append(event)
+                for message in event.sent_messages:
+                    self.message_updates[message.text].append((event.start_s, message))
+            case record.Disconnect():
+                self.disconnects.append(event)
+            case record.Read():
+                self.reads[event.node, event.source].append(event)
+            case record.InboxEntry():
+                self.inboxes[event.node, event.connection].append(event)
+            case record.WriteUpdate(node, time_s, CellWrite() as write):
+                self.cell_updates.append((node, time_s, write))
+            case record.WriteUpdate(_, time_s, SentMessage() as message):
+                self.message_updates[message.text].append((time_s, message))
+
+    def iterate_polls(self, reader: str) -> Iterator[tuple[record.Read, dict[str, NodeView]]]:
+        """Yield each poll with all its views. The ages of the omitted views are out of date."""
+        views: dict[str, NodeView] = {}
+        connection = None
+        for read in self.reads.get((reader, "poll"), ()):
+            if read.connection != connection:
+                views, connection = {}, read.connection
+            views.update((view.name, view) for view in read.views)
+            yield read, views
+
+    def get_final_inbox(self, reader: str) -> list[record.InboxEntry]:
+        connects = self.connects[reader]
+        return self.inboxes[reader, connects[-1].connection] if connects else []
+
+    def is_recipient(self, reader: str, send: record.Send) -> bool:
+        return reader != send.node and (
+            send.recipient == reader or send.recipient in self.header.channels_by_node[reader]
+        )
+
+    def get_acknowledgement_time_s(self, send: record.Send) -> float:
+        updates = self.message_updates.get(send.text, ())
+        return min((t for t, message in updates if message.state != "pending"), default=math.inf)
+
+    def convert_unix_time(self, unix_time_s: float) -> float:
+        return (unix_time_s - self.header.origin_unix_s) * self.header.speed
+
+    def has_lost_disk(self, node: str, start_s: float, end_s: float = math.inf) -> bool:
+        return any(
+            fault.action in ("wipe", "restore") and start_s <= fault.start_s <= end_s
+            for fault in self.faults[node]
+        )
+
+    def list_outages(
+        self, node: str, start_actions: Iterable[str], end_actions: Iterable[str]
+    ) -> list[tuple[record.Fault, record.Fault | None]]:
+        """Pair each of `start_actions` with the next of `end_actions`."""
+        outages: list[tuple[record.Fault, record.Fault | None]] = []
+        for fault in self.faults[node]:
+            is_open = bool(outages) and outages[-1][1] is None
+            if fault.action in start_actions and not is_open:
+                outages.append((fault, None))
+            elif fault.action in end_actions and is_open:
+                outages[-1] = outages[-1][0], fault
+        return outages
+
+    def list_absences(self, node: str) -> list[Interval]:
+        """Return the intervals in which `node` may be stopped, paused or partitioned."""
+        pairs = (
+            (("kill", "stop"), ("start",)),
+            (("pause",), ("resume",)),
+            (("partition",), ("heal",)),
+        )
+        return [(-math.inf, self.faults[node][0].end_s)] + [
+            (first.start_s, last.end_s if last else math.inf)
+            for actions in pairs
+            for first, last in self.list_outages(node, *actions)
+        ]
+
+
+def is_present(absences: list[Interval], start_s: float, end_s: float) -> bool:
+    return not any(first_s < end_s and start_s < last_s for first_s, last_s in absences)

@@ -1,0 +1,130 @@
+"""Promise 3: each sender's messages arrive once and in order, or a gap notice reports them."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from audit.checks import Finding
+from audit.checks.index import RecordIndex, is_in_gap
+from audit.record import Send
+from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
+
+RING_SIZE = 128
+
+
+def check_inboxes(index: RecordIndex) -> Iterator[Finding]:
+    sends_by_text = {send.text: send for sends in index.sends.values() for send in sends}
+    for reader, connects in index.connects.items():
+        earlier_texts: set[str] = set()  # On any earlier disk, which excuses an omission.
+        findings: dict[Finding, None] = {}  # Each boot lists the same entries again.
+        for connect in connects:
+            items = [entry.item for entry in index.inboxes[reader, connect.connection]]
+            checker = _InboxChecker(index, reader, sends_by_text, earlier_texts, items)
+            for item in items:
+                findings.update(dict.fromkeys(checker.check_item(item)))
+            earlier_texts |= checker.texts
+        yield from findings
+
+
+class _InboxChecker:
+    def __init__(
+        self,
+        index: RecordIndex,
+        reader: str,
+        sends_by_text: dict[str, Send],
+        earlier_texts: set[str],
+        items: list[InboxItem],
+    ) -> None:
+        self.texts: set[str] = set()
+        self._index = index
+        self._reader = reader
+        self._sends_by_text = sends_by_text
+        self._earlier_texts = earlier_texts
+        self._gaps: list[InboxGap] = []
+        self._newest_send_times_s = defaultdict[str, float](lambda: -math.inf)
+        self._listed_texts = {item.text for item in items if isinstance(item, InboxMessage)}
+
+    def check_item(self, item: InboxItem) -> Iterator[Finding]:
+        time_s = self._index.convert_unix_time(item.received_at)
+        if isinstance(item, InboxGap):
+            results = self._check_gap(item, time_s)
+        else:
+            results = self._check_message(item, time_s)
+        return (Finding(kind, time_s, self._reader, detail) for kind, detail in results)
+
+    def _check_message(self, message: InboxMessage, time_s: float) -> Iterator[tuple[str, str]]:
+        send = self._sends_by_text.get(message.text)
+        if (
+            send is None
+            or send.outcome == "refused"
+            or (send.node, send.recipient) != (message.sender, message.recipient)
+            or (send.result and send.result.message_id != message.message_id)
+        ):
+            yield "message_not_sent", str(message)
+            return
+        if not self._index.is_recipient(self._reader, send):
+            yield "message_misdelivered", str(message)
+        newest_s = self._newest_send_times_s[send.node]
+        if send.text in self.texts:
+            yield "message_duplicated", repr(send.text)
+        elif send.start_s < newest_s:
+            is_across_disks = self._index.has_lost_disk(send.node, send.start_s, newest_s)
+            kind = "reordered_across_disk_loss" if is_across_disks else "message_reordered"
+            yield kind, f"{send.text!r} follows the message sent at {newest_s:.0f} s"
+        self.texts.add(send.text)
+        self._newest_send_times_s[send.node] = max(newest_s, send.start_s)
+        for skipped in self._list_expected_sends(send.node):
+            if not newest_s < skipped.start_s < send.start_s or skipped.text in self._listed_texts:
+                continue
+            if not any(is_in_gap(gap, skipped) for gap in self._gaps):
+                is_across_disks = self._index.has_lost_disk(send.node, skipped.end_s, send.start_s)
+                suffix = ", from the sender's previous disk," if is_across_disks else ""
+                yield "silent_loss", f"{skipped.text!r}{suffix} precedes {send.text!r}"
+
+    def _check_gap(self, gap: InboxGap, time_s: float) -> Iterator[tuple[str, str]]:
+        self._gaps.append(gap)
+        for send in self._list_expected_sends(gap.sender):
+            if is_in_gap(gap, send) and _count_later_sends(self._index, send, time_s) < RING_SIZE:
+                yield "gap_within_ring", f"{send.text!r} is in {gap}"
+
+    def _list_expected_sends(self, sender: str) -> list[Send]:
+        """Leave out what the reader had on an earlier disk, and what was destroyed as pending."""
+        index = self._index
+        return [
+            send
+            for send in index.sends.get(sender, ())
+            if send.result
+            and index.is_recipient(self._reader, send)
+            and send.text not in self._earlier_texts
+            and not index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send))
+        ]
+
+
+def check_refusals(index: RecordIndex) -> Iterator[Finding]:
+    """A send is refused if, and only if, it would push a pending message out of the ring."""
+    for node, sends in index.sends.items():
+        for send in sends:
+            stored = [s for s in sends if s.outcome != "refused" and s.start_s < send.start_s]
+            oldest = stored[-RING_SIZE] if len(stored) >= RING_SIZE else None
+            time_s = index.get_acknowledgement_time_s(oldest) if oldest else -math.inf
+            if send.outcome == "refused" and time_s < send.start_s:
+                pending_count = sum(
+                    index.get_acknowledgement_time_s(s) > send.start_s for s in stored
+                )
+                detail = f"{send.text!r}, with {pending_count} messages pending"
+                yield Finding("send_refused_early", send.end_s, node, detail)
+            if (
+                oldest
+                and oldest.result
+                and send.result
+                and time_s == math.inf
+                and not index.has_lost_disk(node, oldest.start_s)
+            ):
+                yield Finding("pending_message_evicted", send.end_s, node, repr(oldest.text))
+
+
+def _count_later_sends(index: RecordIndex, send: Send, time_s: float) -> int:
+    return sum(
+        later.outcome != "refused" and send.start_s < later.start_s < time_s
+        for later in index.sends[send.node]
+    )

@@ -1,0 +1,135 @@
+"""Promise 4 and the second half of promise 5: staleness, message delay and convergence."""
+
+import bisect
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from audit.checks import Finding
+from audit.checks.index import CELL_NAMES, RecordIndex, is_in_gap, is_present
+from cellmesh.client.model import CellName, InboxGap, NodeView, Version
+
+MAX_STALENESS_S = 60
+MAX_CONVERGENCE_S = 120
+_SETTLING_S = 300
+
+
+@dataclass
+class Timing:
+    samples_s: dict[str, list[float]]  # By the name of a figure.
+    findings: list[Finding]
+
+
+def measure_timing(index: RecordIndex) -> Timing:
+    timing = Timing(defaultdict(list), [])
+    _measure_staleness(index, timing)
+    _measure_messages(index, timing)
+    _measure_cell_convergence(index, timing)
+    return timing
+
+
+def _get_phase_name(index: RecordIndex, time_s: float) -> str | None:
+    names = (name for name, start_s in reversed(index.phase_times_s.items()) if start_s <= time_s)
+    return next(names, None)
+
+
+def _measure_staleness(index: RecordIndex, timing: Timing) -> None:
+    """Staleness is the time since the owner stored the first version newer than the shown one."""
+    store_times_s = defaultdict[tuple[str, CellName], dict[Version, float]](dict)
+    for node, time_s, write in index.cell_updates:
+        store_times_s[node, write.cell].setdefault(write.version, time_s)
+    sorted_times_s = {key: sorted(times_s.values()) for key, times_s in store_times_s.items()}
+    absences = {node: index.list_absences(node) for node in index.node_names}
+    for reader in index.node_names:
+        worst = (0.0, 0.0, "")
+        for read, views in index.iterate_polls(reader):
+            time_s, phase = read.start_s, _get_phase_name(index, read.start_s)
+            interval = time_s - _SETTLING_S, time_s
+            if phase not in ("steady", "faults") or not is_present(absences[reader], *interval):
+                continue
+            for (owner, name), times_s in sorted_times_s.items():
+                if owner == reader or not is_present(absences[owner], *interval):
+                    continue
+                cell = getattr(views.get(owner), name, None)
+                shown_s = store_times_s[owner, name].get(cell.version, 0) if cell else 0
+                newer_index = bisect.bisect_right(times_s, shown_s)
+                staleness_s = max(0, time_s - times_s[newer_index]) if times_s[newer_index:] else 0
+                timing.samples_s[f"{name} staleness, {phase}"].append(staleness_s)
+                if phase == "steady":
+                    worst = max(worst, (staleness_s, time_s, f"{owner} {name}"))
+        if worst[0] > MAX_STALENESS_S:
+            detail = f"{worst[2]} is {worst[0]:.0f} s stale"
+            timing.findings.append(Finding("stale_copy", worst[1], reader, detail))
+
+
+def _measure_messages(index: RecordIndex, timing: Timing) -> None:
+    quiet_s = index.phase_times_s["quiet"]
+    absences = {node: index.list_absences(node) for node in index.node_names}
+    for reader in index.node_names:
+        times_s: dict[str, float] = {}
+        gaps: list[tuple[InboxGap, float]] = []
+        for connect in index.connects[reader]:
+            for item in (entry.item for entry in index.inboxes[reader, connect.connection]):
+                time_s = index.convert_unix_time(item.received_at)
+                if isinstance(item, InboxGap):
+                    gaps.append((item, time_s))
+                else:
+                    times_s.setdefault(item.text, time_s)
+        last = (0.0, "")
+        for sender, sends in index.sends.items():
+            for send in sends:
+                if not send.result or not index.is_recipient(reader, send):
+                    continue
+                time_s = times_s.get(send.text, math.inf)
+                phase = _get_phase_name(index, send.start_s)
+                interval = send.start_s - _SETTLING_S, send.start_s + 120
+                if phase in ("steady", "faults") and is_present(
+                    absences[reader] + absences[sender], *interval
+                ):
+                    timing.samples_s[f"message delay, {phase}"].append(time_s - send.start_s)
+                if index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send)):
+                    continue
+                time_s = min([time_s, *(t for gap, t in gaps if is_in_gap(gap, send))])
+                timing.samples_s["message convergence"].append(max(0, time_s - quiet_s))
+                last = max(last, (time_s - quiet_s, repr(send.text)))
+        _add_convergence_finding(timing, reader, quiet_s, *last)
+
+
+def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
+    """A copy converges at the first poll from which it equals the owner's final version."""
+    quiet_s = index.phase_times_s["quiet"]
+    final_versions: dict[str, list[Version | None]] = {}
+    for node in index.node_names:
+        for _, views in index.iterate_polls(node):
+            final_versions[node] = _list_versions(views[node])
+    for reader in index.node_names:
+        delays_s = dict.fromkeys(final_versions, math.inf)
+        poll_count = 0
+        for read, views in index.iterate_polls(reader):
+            if read.start_s < quiet_s:
+                continue
+            poll_count += 1
+            for owner, expected in final_versions.items():
+                is_current = _list_versions(views.get(owner)) == expected
+                delay_s = min(delays_s[owner], read.start_s - quiet_s)
+                delays_s[owner] = delay_s if is_current else math.inf
+        if poll_count > 1:
+            timing.samples_s["cell convergence"] += delays_s.values()
+        else:  # The final poll alone shows whether a copy converged, and not when.
+            delays_s = {owner: delay for owner, delay in delays_s.items() if delay == math.inf}
+        if delays_s:
+            owner = max(delays_s, key=delays_s.__getitem__)
+            _add_convergence_finding(timing, reader, quiet_s, delays_s[owner], f"{owner}'s cells")
+
+
+def _list_versions(view: NodeView | None) -> list[Version | None]:
+    cells = (getattr(view, name, None) for name in CELL_NAMES)
+    return [cell.version if cell else None for cell in cells]
+
+
+def _add_convergence_finding(
+    timing: Timing, reader: str, quiet_s: float, delay_s: float, subject: str
+) -> None:
+    if delay_s > MAX_CONVERGENCE_S:
+        kind = "not_converged" if delay_s == math.inf else "late_convergence"
+        timing.findings.append(Finding(kind, quiet_s, reader, f"{subject}: {delay_s:.0f} s"))

@@ -1,0 +1,106 @@
+"""Runs `cellmesh up`, applies faults to its processes and disks, and records them."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from audit.layout import CELLMESH_COMMAND
+from audit.record import Action, Fault, Recorder
+from cellmesh.client import MeshClient
+from cellmesh.client.model import MeshStatus
+from cellmesh.client.requests import DrillAction
+
+_POLL_INTERVAL_S = 0.05
+
+
+class Mesh:
+    def __init__(self, directory: Path, node_names: list[str], recorder: Recorder) -> None:
+        self.data_directory = directory / "mesh"
+        self._directory = directory
+        self._node_names = node_names
+        self._recorder = recorder
+        self._launcher: subprocess.Popen[str] | None = None
+
+    def launch(self) -> None:
+        log_path = self._directory / "mesh.log"
+        command = [*CELLMESH_COMMAND, "up", str(self._directory / "scenario")]
+        command += ["--data-directory", str(self.data_directory)]
+        command += ["--speed", str(self._recorder.speed)]
+        with self._record_fault("start", self._node_names), log_path.open("a") as log:
+            self._launcher = subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=log, text=True
+            )
+            assert self._launcher.stdout
+            if not any("Ctrl-C" in line for line in self._launcher.stdout):
+                raise RuntimeError(f"`cellmesh up` exited before it was ready; see {log_path}")
+
+    def terminate(self) -> None:
+        if self._launcher:
+            self._launcher.terminate()
+            self._launcher.communicate()
+
+    def kill_launcher(self) -> None:
+        """Return once the launcher's death has ended every node process."""
+        assert self._launcher
+        pids = [node.pid for node in self.get_status().nodes if node.pid]
+        with self._record_fault("kill", self._node_names):
+            self._launcher.kill()
+            self._launcher.communicate()
+            while pids := [pid for pid in pids if _is_process_running(pid)]:
+                time.sleep(_POLL_INTERVAL_S)
+
+    def kill_channel(self) -> None:
+        if pid := self.get_status().channel_pid:
+            with self._record_fault("kill_channel", []):
+                os.kill(pid, signal.SIGKILL)
+
+    def get_status(self) -> MeshStatus:
+        return MeshClient(self.data_directory).get_status()
+
+    def run_drill(self, action: DrillAction, *names: str) -> None:
+        with self._record_fault(action, names):
+            MeshClient(self.data_directory).run_drill(action, names)
+
+    def pause_node(self, name: str, duration_s: float) -> None:
+        pid = self.get_status().nodes[self._node_names.index(name)].pid
+        if pid is None:
+            return  # The checks report the unexpected exit.
+        with self._record_fault("pause", [name]):
+            os.kill(pid, signal.SIGSTOP)
+        self._recorder.sleep_for(duration_s)
+        with self._record_fault("resume", [name]):
+            os.kill(pid, signal.SIGCONT)
+
+    def wipe_disk(self, name: str) -> None:
+        with self._record_fault("wipe", [name]):
+            shutil.rmtree(self._get_store_directory(name))
+
+    def snapshot_disk(self, name: str) -> None:
+        shutil.copytree(self._get_store_directory(name), self._get_snapshot_directory(name))
+
+    def restore_disk(self, name: str) -> None:
+        with self._record_fault("restore", [name]):
+            shutil.rmtree(self._get_store_directory(name))
+            self._get_snapshot_directory(name).rename(self._get_store_directory(name))
+
+    def _get_store_directory(self, name: str) -> Path:
+        return self.data_directory / "nodes" / str(self._node_names.index(name))
+
+    def _get_snapshot_directory(self, name: str) -> Path:
+        return self._directory / f"snapshot-{self._node_names.index(name)}"
+
+    @contextlib.contextmanager
+    def _record_fault(self, action: Action, names: Sequence[str]) -> Iterator[None]:
+        start_s = self._recorder.get_time_s()
+        yield
+        self._recorder.add_event(Fault(action, list(names), start_s, self._recorder.get_time_s()))
+
+
+def _is_process_running(pid: int) -> bool:
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
+    return state.strip()[:1] not in (b"", b"Z")

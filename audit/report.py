@@ -1,0 +1,99 @@
+"""Runs every check on a record and prints the result."""
+
+import math
+from collections import defaultdict
+from pathlib import Path
+
+from audit.checks import Finding, cells, durability, liveness, messages
+from audit.checks.index import RecordIndex
+from audit.checks.timing import Timing, measure_timing
+
+CHECKS = (
+    cells.check_write_results,
+    cells.check_shown_values,
+    cells.check_version_order,
+    cells.check_write_order,
+    cells.check_ages,
+    durability.check_own_cells,
+    durability.check_sent_messages,
+    durability.check_inbox_durability,
+    durability.check_isolated_acknowledgements,
+    durability.check_holders,
+    durability.check_exits,
+    messages.check_inboxes,
+    messages.check_refusals,
+    liveness.check_stopped_owners,
+    liveness.check_gone_reports,
+)
+TIMING_KINDS = frozenset(
+    ("stale_copy", "late_convergence", "not_converged", "false_gone", "late_shutdown_notice")
+)
+# See "What no protocol can promise" in docs/guarantees.md.
+DOCUMENTED_EXCEPTION_KINDS = frozenset(("reordered_across_disk_loss",))
+_EXAMPLE_COUNT = 3
+
+
+def check_record(index: RecordIndex) -> tuple[list[Finding], Timing]:
+    timing = measure_timing(index)
+    return [finding for check in CHECKS for finding in check(index)] + timing.findings, timing
+
+
+def report_record(index: RecordIndex, findings_path: Path) -> int:
+    """Return the exit status: 1 for a broken safety promise, else 0."""
+    findings, timing = check_record(index)
+    findings_path.write_text("".join(f"{finding}\n" for finding in findings), encoding="utf-8")
+    _print_coverage(index)
+    safety_findings = [
+        finding
+        for finding in findings
+        if finding.kind not in TIMING_KINDS | DOCUMENTED_EXCEPTION_KINDS
+    ]
+    _print_findings("Safety violations", safety_findings)
+    _print_findings(
+        "Documented exceptions", [f for f in findings if f.kind in DOCUMENTED_EXCEPTION_KINDS]
+    )
+    _print_findings("Timing misses", [f for f in findings if f.kind in TIMING_KINDS])
+    print(
+        f"\n{'Mesh seconds':32}{'samples':>9}{'p50':>7}{'p95':>7}{'p99':>7}{'max':>7}{'never':>8}"
+    )
+    for name, samples_s in sorted(timing.samples_s.items()):
+        ordered_s = sorted(samples_s)
+        ranks = (math.ceil(share * len(ordered_s)) for share in (0.5, 0.95, 0.99, 1))
+        percentiles = "".join(f"{ordered_s[rank - 1]:7.0f}" for rank in ranks)
+        print(f"{name:32}{len(ordered_s):9}{percentiles}{ordered_s.count(math.inf):8}")
+    print(f"\nAll findings: {findings_path}")
+    return int(bool(safety_findings))
+
+
+def _print_coverage(index: RecordIndex) -> None:
+    header = index.header
+    sends = [send for sends in index.sends.values() for send in sends]
+    items = [entry.item for node in index.node_names for entry in index.get_final_inbox(node)]
+    counts = {
+        "nodes": len(index.node_names),
+        "boots": sum(map(len, index.connects.values())),
+        "wipes and restores": sum(
+            fault.action in ("wipe", "restore")
+            for faults in index.faults.values()
+            for fault in faults
+        ),
+        "cell writes": sum(map(len, index.writes.values())),
+        "sends": len(sends),
+        "refused sends": sum(send.outcome == "refused" for send in sends),
+        "views": sum(len(read.views) for reads in index.reads.values() for read in reads),
+        "inbox entries": len(items),
+        "gap notices": sum(not hasattr(item, "text") for item in items),
+    }
+    print(f"{header.scenario}, seed {header.seed}, speed {header.speed:g}")
+    print(", ".join(f"{count} {name}" for name, count in counts.items()))
+
+
+def _print_findings(title: str, findings: list[Finding]) -> None:
+    print(f"\n{title}: {len(findings)}")
+    findings_by_kind = defaultdict[str, list[Finding]](list)
+    for finding in findings:
+        findings_by_kind[finding.kind].append(finding)
+    for kind, group in findings_by_kind.items():
+        print(f"  {len(group)} {kind}")
+        for finding in group[:_EXAMPLE_COUNT]:
+            print(f"    {finding}")

@@ -1,0 +1,333 @@
+"""Each check of the audit passes a correct record, and reports a doctored one."""
+
+import pytest
+from msgspec.structs import replace
+
+from audit import record
+from audit.checks.index import RecordIndex
+from audit.report import check_record, report_record
+from cellmesh.client.model import (
+    Cell,
+    CellWrite,
+    InboxGap,
+    InboxMessage,
+    NodeView,
+    SentMessage,
+    Version,
+)
+
+NODES = ("owner", "reader", "other")
+END_S = 3000
+OLD = Cell("old", Version(1, 0xA, 1), None)
+NEW = Cell("new", Version(1, 0xA, 2), None)
+REPUBLISHED = Cell("new", Version(2, 0xB, 0), None)
+
+
+def create_view(name, status=None, state="alive", last_heard_s=None):
+    return NodeView(0, name, "handheld", (), state, last_heard_s, None, None, None, status)
+
+
+class RecordBuilder:
+    """The owner has written "old" at 400 s and "new" at 410 s. Tests add events in time order."""
+
+    def __init__(self):
+        self.events = [record.Header("test", 1, 1, 0, {name: ["#all"] for name in NODES})]
+        self.events += [
+            record.Phase(name, start_s)
+            for name, start_s in (("steady", 350), ("faults", 600), ("quiet", 2500), ("end", END_S))
+        ]
+        self.connections = dict.fromkeys(NODES, 0)
+        self.inbox = []
+        self.sends = []
+        self.status = None
+        self.add_fault("start", 0, *NODES)
+        for name in NODES:
+            self.connect_node(name, 1)
+        self.write_status(400, OLD)
+        self.write_status(410, NEW)
+
+    def add_fault(self, action, time_s, *names):
+        self.events.append(record.Fault(action, list(names), time_s, time_s))
+
+    def connect_node(self, name, time_s):
+        self.connections[name] += 1
+        connection, is_owner = self.connections[name], name == "owner"
+        inbox = self.inbox if name == "reader" else []
+        view = create_view(name, self.status if is_owner else None)
+        sent_messages = [send.result for send in self.sends if is_owner]
+        self.events.append(
+            record.Connect(name, connection, time_s, view, sent_messages, len(inbox))
+        )
+        self.events += [record.InboxEntry(name, connection, time_s, item) for item in inbox]
+
+    def restart_node(self, name, time_s, disk_action=None):
+        self.add_fault("kill", time_s, name)
+        self.events.append(record.Disconnect(name, time_s))
+        if disk_action:
+            self.add_fault(disk_action, time_s + 1, name)
+        self.add_fault("start", time_s + 2, name)
+        self.connect_node(name, time_s + 3)
+
+    def write_status(self, time_s, cell, value=None):
+        self.status = cell
+        result = CellWrite("status", cell.value, cell.version, "pending")
+        self.events += [
+            record.Write(
+                "owner", "status", value or cell.value, time_s, time_s, "confirmed", result
+            ),
+            record.WriteUpdate("owner", time_s, result),
+        ]
+
+    def poll_node(self, time_s, status, name="reader", **fields):
+        views = {node: create_view(node) for node in NODES}
+        views["owner"] = create_view("owner", status, **fields)
+        self.events.append(
+            record.Read(name, self.connections[name], "poll", time_s, time_s, [*views.values()])
+        )
+
+    def send_message(self, time_s, state="acknowledged", recipient="reader"):
+        number = len(self.sends) + 1
+        message = SentMessage(f"0-a-{number}", time_s, recipient, f"text {number}", state)
+        send = record.Send("owner", recipient, message.text, time_s, time_s, "confirmed", message)
+        self.sends.append(send)
+        self.events += [send, record.WriteUpdate("owner", time_s + 0.5, message)]
+        return send
+
+    def refuse_message(self, time_s):
+        self.events.append(record.Send("owner", "reader", "refused", time_s, time_s, "refused"))
+
+    def deliver_message(self, time_s, send, **fields):
+        message_id = send.result.message_id
+        item = InboxMessage(0, time_s, message_id, "owner", 0, send.recipient, send.text)
+        self.add_inbox_item(replace(item, **{"cursor": len(self.inbox) + 1, **fields}))
+
+    def deliver_gap(self, time_s, first_number, last_number):
+        cursor = len(self.inbox) + 1
+        self.add_inbox_item(InboxGap(cursor, time_s, "owner", 0, 0xA, first_number, last_number))
+
+    def add_inbox_item(self, item):
+        self.inbox.append(item)
+        connection = self.connections["reader"]
+        self.events.append(record.InboxEntry("reader", connection, item.received_at, item))
+
+    def build_index(self):
+        for name in NODES:
+            self.poll_node(END_S, self.status, name)
+        return RecordIndex(self.events)
+
+    def get_kinds(self):
+        return {finding.kind for finding in check_record(self.build_index())[0]}
+
+
+@pytest.fixture
+def builder():
+    return RecordBuilder()
+
+
+def test_correct_record_has_no_finding(builder):
+    builder.poll_node(420, replace(OLD, age_s=21))
+    builder.deliver_message(431, builder.send_message(430))
+    builder.poll_node(440, NEW)
+    builder.status = REPUBLISHED
+    builder.restart_node("owner", 700)
+    builder.restart_node("reader", 710)
+    builder.poll_node(720, None, state="catching_up")
+    builder.poll_node(730, REPUBLISHED)
+    assert builder.get_kinds() == set()
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        (OLD, {"older_version_shown", "earlier_write_shown"}),
+        (Cell("forged", Version(1, 0xA, 3), None), {"unwritten_value", "older_version_shown"}),
+        (replace(NEW, value="old"), {"version_with_two_values", "earlier_write_shown"}),
+        (replace(NEW, age_s=100), {"age_understated"}),
+    ],
+)
+def test_doctored_copy_is_reported(builder, cell, expected):
+    builder.poll_node(690, NEW)
+    builder.poll_node(700, cell)
+    assert builder.get_kinds() == expected
+
+
+def test_value_shown_before_its_write_is_reported(builder):
+    builder.poll_node(405, NEW)
+    assert builder.get_kinds() == {"unwritten_value"}
+
+
+def test_old_session_is_reported_across_a_wipe_of_the_reader(builder):
+    builder.status = REPUBLISHED
+    builder.restart_node("owner", 700)
+    builder.poll_node(710, REPUBLISHED)
+    builder.restart_node("reader", 720, "wipe")
+    builder.poll_node(730, NEW)
+    assert builder.get_kinds() == {"older_version_shown"}
+
+
+def test_restored_value_that_displaces_a_later_write_is_reported(builder):
+    builder.poll_node(690, NEW)
+    builder.status = replace(REPUBLISHED, value="old")
+    builder.restart_node("owner", 700, "restore")
+    assert builder.get_kinds() == {"earlier_write_shown"}
+
+
+def test_altered_write_result_is_reported(builder):
+    builder.write_status(700, Cell("altered", Version(1, 0xA, 3), None), value="requested")
+    assert builder.get_kinds() == {"write_not_stored"}
+
+
+@pytest.mark.parametrize(("offset", "expected"), [(0.0001, set()), (0.0003, {"write_not_stored"})])
+def test_stored_position_must_be_within_the_tolerance(builder, offset, expected):
+    fix = {"latitude": 39.0, "longitude": -121.0}
+    result = CellWrite("position", {**fix, "latitude": 39 + offset}, NEW.version, "pending")
+    builder.events.append(record.Write("other", "position", fix, 700, 700, "confirmed", result))
+    builder.restart_node("other", 710, "wipe")
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "expected"),
+    [(None, {"confirmed_write_lost", "sent_message_lost"}), ("wipe", set())],
+)
+def test_owner_may_lose_writes_only_with_its_disk(builder, disk_action, expected):
+    builder.deliver_message(691, builder.send_message(690))
+    builder.status, builder.sends = None, []
+    builder.restart_node("owner", 700, disk_action)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "expected"), [(None, {"inbox_entry_lost"}), ("wipe", set())]
+)
+def test_reader_may_lose_its_inbox_only_with_its_disk(builder, disk_action, expected):
+    builder.deliver_message(691, builder.send_message(690))
+    builder.inbox = []
+    builder.restart_node("reader", 700, disk_action)
+    builder.deliver_message(711, builder.send_message(710))
+    assert builder.get_kinds() == expected
+
+
+def test_acknowledgement_in_isolation_is_reported(builder):
+    builder.add_fault("partition", 700, "owner")
+    send = builder.send_message(710)
+    builder.add_fault("heal", 720, "owner")
+    builder.deliver_message(730, send)
+    assert builder.get_kinds() == {"acknowledged_in_isolation"}
+
+
+@pytest.mark.parametrize(
+    ("state", "expected"),
+    [("acknowledged", {"acknowledged_message_lost", "not_converged"}), ("pending", set())],
+)
+def test_acknowledged_message_must_outlive_the_senders_disk(builder, state, expected):
+    builder.send_message(690, state)
+    builder.restart_node("owner", 700, "wipe")
+    assert builder.get_kinds() == expected
+
+
+def test_receipt_before_delivery_is_reported(builder):
+    builder.deliver_message(705, builder.send_message(700, "delivered"))
+    assert builder.get_kinds() == {"receipt_without_delivery"}
+
+
+def test_exit_without_a_fault_is_reported(builder):
+    builder.events.append(record.Disconnect("other", 700))
+    assert builder.get_kinds() == {"unexpected_exit"}
+
+
+@pytest.mark.parametrize(
+    ("indexes", "expected"),
+    [
+        ((0, 1), set()),
+        ((1, 0), {"message_reordered"}),
+        ((0, 1, 1), {"message_duplicated"}),
+        ((1,), {"silent_loss", "not_converged"}),
+        ((0,), {"not_converged"}),
+    ],
+)
+def test_delivery_order(builder, indexes, expected):
+    sends = builder.send_message(700), builder.send_message(701)
+    for index in indexes:
+        builder.deliver_message(710, sends[index])
+    assert builder.get_kinds() == expected
+
+
+def test_reordering_across_the_senders_disk_loss_is_counted_separately(builder):
+    first = builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    builder.deliver_message(711, builder.send_message(710))
+    builder.deliver_message(712, first)
+    assert builder.get_kinds() == {"reordered_across_disk_loss"}
+
+
+@pytest.mark.parametrize(
+    ("recipient", "fields", "expected"),
+    [
+        ("reader", {"text": "altered"}, "message_not_sent"),
+        ("reader", {"sender": "other"}, "message_not_sent"),
+        ("reader", {"cursor": 2}, "inbox_cursor_skipped"),
+        ("other", {}, "message_misdelivered"),
+    ],
+)
+def test_doctored_inbox_entry_is_reported(builder, recipient, fields, expected):
+    builder.deliver_message(701, builder.send_message(700, recipient=recipient), **fields)
+    assert builder.get_kinds() - {"not_converged"} == {expected}
+
+
+@pytest.mark.parametrize(("send_count", "expected"), [(128, {"gap_within_ring"}), (129, set())])
+def test_gap_is_allowed_only_beyond_the_ring(builder, send_count, expected):
+    sends = [builder.send_message(700 + index) for index in range(send_count)]
+    builder.deliver_gap(900, 1, 1)
+    for send in sends[1:]:
+        builder.deliver_message(900, send)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("send_count", "expected"),
+    [(127, {"send_refused_early"}), (128, set()), (129, {"pending_message_evicted"})],
+)
+def test_ring_holds_128_pending_messages(builder, send_count, expected):
+    for index in range(send_count):
+        builder.deliver_message(900, builder.send_message(700 + index, "pending"))
+    builder.refuse_message(850)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "time_s", "status", "fields", "expected"),
+    [
+        ("kill", 1600, NEW, {"last_heard_s": 900}, set()),
+        ("kill", 1640, None, {"state": "gone"}, set()),
+        ("kill", 1640, NEW, {}, {"late_gone"}),
+        ("kill", 1640, NEW, {"state": "gone"}, {"unreadable_cell_shown"}),
+        ("kill", 800, NEW, {"last_heard_s": 50}, {"last_heard_understated"}),
+        ("stop", 830, NEW, {}, {"late_shutdown_notice"}),
+        ("kill_channel", 1640, None, {"state": "gone"}, {"false_gone"}),
+    ],
+)
+def test_gone_reports(builder, action, time_s, status, fields, expected):
+    builder.add_fault(action, 700, "owner")
+    builder.poll_node(time_s, status, **fields)
+    builder.add_fault("start", 2000, "owner")
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("time_s", "expected"), [(465, set()), (475, {"stale_copy"}), (2630, {"late_convergence"})]
+)
+def test_old_copy_misses_the_timing_promises(builder, time_s, expected):
+    builder.poll_node(time_s, OLD)
+    assert builder.get_kinds() == expected
+
+
+def test_exit_status_is_1_only_for_a_safety_violation(tmp_path):
+    late, regressed = RecordBuilder(), RecordBuilder()
+    late.poll_node(475, OLD)
+    regressed.poll_node(420, NEW)
+    regressed.poll_node(430, OLD)
+    path = tmp_path / "findings.txt"
+    assert report_record(late.build_index(), path) == 0
+    assert report_record(regressed.build_index(), path) == 1
+    assert "older_version_shown at reader, 430 s" in path.read_text()
