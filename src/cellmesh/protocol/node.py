@@ -103,7 +103,7 @@ class CellNode:
             elif isinstance(body, Offer):
                 self._access.note_offer(body, frame.sender, len(payload), now_us)
             elif isinstance(body, Request):
-                self._access.note_request(now_us)
+                self._access.note_request(body, now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
         if self._access.is_deadline_fixed and isinstance(body, RowDelta | ParityFrame):
             return True

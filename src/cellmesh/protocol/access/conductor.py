@@ -34,7 +34,7 @@ class Conductor:
         """Return whether the next block opens a round."""
         if self._planner is None or not self._replicator.sequencer.is_active:
             self._planner = Planner(self._replicator, now_us)
-        return self._planner.choose_mode()
+        return self._planner.choose_mode(now_us)
 
     def build_polled_block(self, anchor_us: int | None, now_us: int) -> Transmission:
         """`anchor_us` is the start of the next round, if rounds are already running."""

@@ -8,14 +8,18 @@ traffic is clocked by blocks: when congestion stops the blocks, it stops too.
 from collections.abc import Callable
 from typing import NamedTuple
 
+from cellmesh.protocol.access.budget import QuietPeriods, Ration
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.flooding import BlockFlooding, estimate_airtime_us
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.tree import TreeRelay
 from cellmesh.protocol.access.turns import Turns
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.pace import CONTENTION_BLOCK_INTERVAL_US
+from cellmesh.protocol.replication.pace import CONTENTION_BLOCK_INTERVAL_US, SMALL_ROSTER_SIZE
+from cellmesh.protocol.replication.packing import list_due_items
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
+from cellmesh.protocol.replication.server import Job
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
 
 # Each sense misses a busy channel with a probability near 0.1, so several are needed.
@@ -26,16 +30,26 @@ RATIONED_WINDOW_S = 0.8
 # A repeater hears so many radios that it may never sense an idle channel. After this long, blocks
 # and replies go out regardless; most receivers capture them.
 MAX_DEFERRAL_US = 3 * SECOND_US
-MIN_ROW_BLOCK_INTERVAL_US = 4 * SECOND_US
 # A reader that missed a block with a message learns of it from the next one.
 FOLLOW_UP_INTERVAL_US = 3 * SECOND_US
-PROBE_DELAY_US = CONTENTION_BLOCK_INTERVAL_US + 2 * SECOND_US
-MIN_REPORT_MARGIN_DB = 4
+REPLY_SIZE_BYTES = 160
+STREAM_TIMEOUT_US = 7 * SECOND_US
 OWNERS_PER_BACKOFF_SECOND = 10
 LOAD_SAMPLE_INTERVAL_S = 0.4
-TARGET_LOAD = 0.62  # The share of time that the channel is busy at the sequencer.
-RATION_LOAD = 0.7  # The airtime share that all radios in range have for requests and rows.
-RATION_BURST_US = 5 * SECOND_US
+TARGET_LOAD = 0.5  # The share of time that the channel is busy at the sequencer.
+TARGET_LOAD_WITH_TURNS = 0.65
+MIN_DELAY_PER_OWNER_US = 1_000_000
+ADVERTISEMENT_INTERVAL_US = 110 * SECOND_US
+REPLY_MARGIN_DB = 30
+MAX_POWER_REDUCTION_DB = 30
+OFFER_SIZE_BYTES = 120
+SMALL_MESH_RATION_LOAD = 0.7
+RELAY_RATION_SHARE = 0.04
+FORWARD_SHARE = 0.1
+REPLY_SHARE = 0.1
+MIN_CROWD_SIZE = 25
+RATION_LOAD = 0.25  # The airtime share that all radios in range have for requests and rows.
+RATION_BURST_US = 1_200_000
 LOAD_GAIN_PER_S = 0.04
 MIN_DELAY_SCALE_US = 20 * SECOND_US
 
@@ -62,6 +76,8 @@ class ContentionAccess:
         self._transmitter = transmitter
         self._flooding = flooding
         self._conductor = conductor
+        self.tree = TreeRelay(replicator)
+        self._advertised_us = DISTANT_PAST_US
         self._turns = Turns(self._context)
         self._backoff_end_us = 0
         self._is_backing_off = False
@@ -78,7 +94,13 @@ class ContentionAccess:
         self._is_sampling = False
         self._load_samples: list[bool] = []
         self._sampled_airtime_us = 0
-        self._ration_us = DISTANT_PAST_US  # When the ration would be whole again.
+        self._ration = Ration(
+            RATION_BURST_US * (4 if len(self._context.network.roster) <= SMALL_ROSTER_SIZE else 1)
+        )
+        self._forward_ration = Ration(2 * RATION_BURST_US)
+        self._reply_ration = Ration(4 * RATION_BURST_US)
+        self._quiet = QuietPeriods()
+        self._has_quiet_periods = len(self._context.network.roster) > SMALL_ROSTER_SIZE
 
     @property
     def is_sensing(self) -> bool:
@@ -138,7 +160,8 @@ class ContentionAccess:
             is_busy &= now_us < self._get_block_due_us() + MAX_DEFERRAL_US
         if self._context.is_repeater and not self._state.pace.is_phased:
             is_busy &= all(
-                now_us < job.due_us + MAX_DEFERRAL_US for job in self._replicator.server.jobs
+                now_us < job.due_us + MAX_DEFERRAL_US or job.role is BlockRole.REPLY
+                for job in self._replicator.server.jobs
             )
         if self._state.pace.is_polled:
             activities = []
@@ -163,11 +186,20 @@ class ContentionAccess:
             if frame.role is not BlockRole.REPLY:
                 airtime_us = estimate_airtime_us(self._context.radio, frame)
                 self._turns.note_block_frame(frame, airtime_us, now_us)
-            is_after_silence = now_us > self._block_arrival_us + PROBE_DELAY_US
+                if self._has_quiet_periods:
+                    interval_us = self._state.pace.row_interval_us
+                    self._quiet.note_block(
+                        airtime_us, interval_us, self._context.rng.random(), now_us
+                    )
+            is_after_silence = (
+                now_us > self._block_arrival_us + 2 * self._state.pace.block_interval_us
+            )
             self._block_arrival_us = now_us
             crowd_s = self._get_crowd_s()
             spread_s = 0.5 if frame.role is BlockRole.REPLY else crowd_s / 3
-            self._request_hold_us = now_us + self._context.draw_delay_us(0.6, 0.6 + spread_s)
+            hold_us = now_us + self._context.draw_delay_us(0.6, 0.6 + spread_s)
+            is_failing = self._replicator.requester.failure_count > 1
+            self._request_hold_us = max(hold_us, self._request_hold_us * is_failing)
             self._probe_spread_us = self._context.draw_delay_us(0, 2 * crowd_s)
             if is_after_silence:  # Spread the frames that waited for a block.
                 hold_us = now_us + self._context.draw_delay_us(0.5, 1.5 + crowd_s)
@@ -184,10 +216,18 @@ class ContentionAccess:
     def _list_activities(self, now_us: int) -> list[Activity]:
         """Return what the node may transmit, in order of priority."""
         state, replicator, log = self._state, self._replicator, self._state.follower.log
-        reply_us = min((job.due_us for job in replicator.server.jobs), default=NEVER_US)
+        reply_us = min(
+            (self._get_job_us(job, now_us) for job in replicator.server.jobs), default=NEVER_US
+        )
         reply = Activity(reply_us, 0.5, self._build_reply)
+        uplink = replicator.uplink
+        confirmation = Activity(uplink.forwarding.confirmation_us, 0.15, uplink.build_confirmation)
         if replicator.sequencer.is_active:
-            return [Activity(self._get_block_due_us(), 0.15, self._build_block), reply]
+            return [
+                Activity(self._get_block_due_us(), 0.15, self._build_block),
+                confirmation,
+                reply,
+            ]
         takeover = Activity(replicator.sequencer.get_takeover_us(), 0.5, self._build_block)
         if log is None:
             return [takeover]
@@ -201,14 +241,21 @@ class ContentionAccess:
                 row_us = self._turns.get_overdue_us(row_us)
         offer_us = min(state.custody.get_due_us(), row_us)
         if not state.owner.row.is_ended:
-            offer_us = max(offer_us, self._background_hold_us, self._get_ration_us())
-            if max(offer_us, now_us) > log.newest_arrival_us + PROBE_DELAY_US:
+            offer_us = max(offer_us, self._background_hold_us, self._ration.available_us)
+            if max(offer_us, now_us) > log.newest_arrival_us + 2 * state.pace.block_interval_us:
                 offer_us = NEVER_US
-        offer_us = max(offer_us, self._rationed_backoff_end_us)
-        request_us = max(self._get_request_due_us(), self._get_ration_us())
+        request_us = max(self._get_request_due_us(now_us), self._ration.available_us)
+        forward_us = max(uplink.forwarding.get_forward_us(), self._forward_ration.available_us)
+        offer_us, request_us = (
+            self._quiet.defer_frame(max(due_us, self._rationed_backoff_end_us), now_us)
+            for due_us in (offer_us, request_us)
+        )
+        forward_us = self._quiet.defer_frame(forward_us, now_us, is_spread=False)
         return [
+            confirmation,
             Activity(state.custody.get_entry_due_us(), 0.4, self._build_offer),
             reply,
+            Activity(forward_us, 0.6, self._build_forward),
             takeover,
             Activity(report_turn_us, 0.5, self._build_offer, sense_count=1),
             Activity(request_turn_us, 0.5, self._build_request, sense_count=1),
@@ -216,33 +263,40 @@ class ContentionAccess:
             Activity(offer_us, RATIONED_WINDOW_S, self._build_offer, is_rationed=True),
         ]
 
-    def _get_ration_share(self) -> float:
-        """Return the share of airtime that this node may spend on requests and rows."""
-        if self._context.is_repeater:
-            return RATION_LOAD / max(2, self._state.neighbours.repeater_count)
-        return RATION_LOAD / max(4, len(self._state.neighbours.table))
-
-    def _get_ration_us(self) -> int:
-        ration_us = self._ration_us - int(RATION_BURST_US / self._get_ration_share())
-        return max(ration_us, self._rationed_backoff_end_us)
+    def _get_ration_share(self, now_us: int) -> float:
+        """Return the share of airtime that this node may spend on requests and its own row."""
+        if self.tree.is_relay(now_us):
+            return RELAY_RATION_SHARE
+        # Those that it does not hear compete too.
+        roster_size = len(self._context.network.roster)
+        if roster_size <= SMALL_ROSTER_SIZE:
+            return SMALL_MESH_RATION_LOAD / max(roster_size, 4)
+        return RATION_LOAD / max(len(self._state.neighbours.table), MIN_CROWD_SIZE)
 
     def _transmit(self, activity: Activity, now_us: int) -> bool:
         if not self._transmitter.transmit(activity.build_frame(now_us), now_us):
             return False
         if activity.is_rationed:
-            refill_us = int((self._transmitter.idle_us - now_us) / self._get_ration_share())
-            self._ration_us = max(self._ration_us, now_us) + refill_us
+            airtime_us = self._transmitter.idle_us - now_us
+            self._ration.charge_airtime(airtime_us, self._get_ration_share(now_us), now_us)
         return True
+
+    def _build_forward(self, now_us: int) -> Transmission | None:
+        if (transmission := self._build_offer(now_us)) is not None:
+            airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
+            share = FORWARD_SHARE / (1 if self._context.is_repeater else 3)
+            self._forward_ration.charge_airtime(airtime_us, share, now_us)
+        return transmission
 
     def _get_block_due_us(self) -> int:
         state, last_us = self._state, self._replicator.sequencer.last_block_us
         # Relays need the channel for as long as the block took, several times over.
         relay_time_us = self._last_block_airtime_us * (2 + min(state.neighbours.repeater_count, 8))
-        due_us = last_us + CONTENTION_BLOCK_INTERVAL_US - 3 * SECOND_US
+        due_us = last_us + state.pace.block_interval_us * 3 // 4
         if self._is_follow_up_due:
             due_us = last_us + max(FOLLOW_UP_INTERVAL_US, relay_time_us)
         pacing_us = max(
-            MIN_ROW_BLOCK_INTERVAL_US + state.publisher.overload_delay_us // 8,
+            state.pace.row_interval_us,
             int(self._last_block_airtime_us / state.duty.duty_cycle),
         )
         if self._turns.is_enabled:
@@ -250,6 +304,10 @@ class ContentionAccess:
                 pacing_us, self._turns.get_block_interval_us(self._last_block_airtime_us)
             )
             due_us = min(due_us, last_us + pacing_us)
+        elif self._has_quiet_periods:
+            due_us = (
+                min(due_us, last_us + pacing_us) if self._is_follow_up_due else last_us + pacing_us
+            )
         background_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
         entry_us = max(state.custody.get_entry_due_us(), last_us + relay_time_us)
         return min(due_us, max(background_us, last_us + pacing_us), entry_us)
@@ -266,16 +324,17 @@ class ContentionAccess:
         self._sampled_airtime_us = self._transmitter.total_airtime_us
         log = replicator.extend_log(now_us, MAX_BLOCK_SIZE_BYTES)
         items = log.get_block(log.newest_number).batch.items
-        self._is_follow_up_due = not was_active or (
-            self._state.publisher.overload_delay_us < MIN_DELAY_SCALE_US
-            and any(isinstance(item, Entry) for item in items)
-        )
+        self._is_follow_up_due = not was_active or (any(isinstance(item, Entry) for item in items))
         transmission = replicator.server.build_block_frame(
             log, log.newest_number, BlockRole.ORIGINAL, now_us
         )
         assert transmission is not None
         self._last_block_airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
-        self._flooding.schedule_repeat(log.newest_header.id, now_us + self._last_block_airtime_us)
+        if self._state.pace.is_routed:
+            airtime_us = self._last_block_airtime_us
+            self.tree.schedule_repeat(log.newest_header.id, now_us + airtime_us, airtime_us)
+            if self._is_follow_up_due:  # The block confirms the messages in it.
+                replicator.uplink.forwarding.take_confirmation(now_us)
         return transmission
 
     def _adapt_report_delay(self, interval_us: int) -> None:
@@ -285,62 +344,105 @@ class ContentionAccess:
         others_share = sum(self._load_samples) / max(len(self._load_samples), 1)
         load = own_share + (1 - own_share) * others_share
         backlog_share = min(0.3, sequencer.unsent_size_bits / (8 * MAX_BLOCK_SIZE_BYTES) / 4)
-        error = max(load - TARGET_LOAD, backlog_share or -1)
+        target_load = TARGET_LOAD_WITH_TURNS if self._turns.is_enabled else TARGET_LOAD
+        error = max(load - target_load, backlog_share or -1)
         scale_us = max(sequencer.report_delay_us, MIN_DELAY_SCALE_US)
         interval_s = min(interval_us, CONTENTION_BLOCK_INTERVAL_US) / SECOND_US
-        sequencer.change_report_delay(int(scale_us * error * LOAD_GAIN_PER_S * interval_s))
+        owner_count = len(self._context.network.roster) - SMALL_ROSTER_SIZE
+        least_step_us = MIN_DELAY_PER_OWNER_US * owner_count - sequencer.report_delay_us
+        step_us = int(scale_us * error * LOAD_GAIN_PER_S * interval_s)
+        sequencer.change_report_delay(max(step_us, least_step_us))
+
+    def _get_job_us(self, job: Job, now_us: int) -> int:
+        if job.role is not BlockRole.REPLY:
+            return job.due_us
+        due_us = max(job.due_us, self._reply_ration.available_us)
+        return self._quiet.defer_frame(due_us, now_us, is_spread=False)
 
     def _build_reply(self, now_us: int) -> Transmission | None:
         server = self._replicator.server
-        job = min(server.jobs, key=lambda job: job.due_us)
-        transmission = server.build_reply(job, now_us, MAX_FRAME_SIZE_BYTES)
+        job = min(server.jobs, key=lambda job: self._get_job_us(job, now_us))
+        reduction_db = min(max(int(job.margin_db) - REPLY_MARGIN_DB, 0), MAX_POWER_REDUCTION_DB)
+        if self._state.is_sequencer or self.tree.is_relay(now_us):
+            reduction_db = 0  # The other children may lack the same.
+        transmission = server.build_reply(job, now_us, REPLY_SIZE_BYTES, reduction_db)
         if transmission is not None:
-            end_us = now_us + self._context.radio.airtime_us[len(transmission.payload)]
-            self._flooding.note_job_done(job, end_us)
+            airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
+            if job.role is BlockRole.REPLY and reduction_db < MAX_POWER_REDUCTION_DB // 2:
+                is_hub = self._context.is_repeater or self._state.is_sequencer
+                self._reply_ration.charge_airtime(
+                    airtime_us, REPLY_SHARE / (1 if is_hub else 3), now_us
+                )
+            self.tree.note_job_done(job, now_us + airtime_us, airtime_us)
         return transmission
 
     def _build_offer(self, now_us: int) -> Transmission | None:
         state, uplink = self._state, self._replicator.uplink
         has_own_row = state.publisher.get_due_us() <= now_us
-        gap_us = state.publisher.overload_delay_us // (16 if self._context.is_repeater else 6)
-        self._background_hold_us = now_us + gap_us + self._context.draw_delay_us(1, 3)
+        self._background_hold_us = now_us + self._context.draw_delay_us(1, 3)
+        if has_own_row and self._can_report(now_us) and (report := uplink.build_report(now_us)):
+            return report
+        self._advertised_us = now_us
+        uplink.forwarding.release_held_tasks(now_us)
+        return self._build_sized_offer(OFFER_SIZE_BYTES, has_own_row, now_us)
+
+    def _build_sized_offer(
+        self, size_bytes: int, has_own_row: bool, now_us: int
+    ) -> Transmission | None:
+        """Long frames collide more. Only messages, or one large record, exceed `size_bytes`."""
+        uplink = self._replicator.uplink
+        size_bytes += sum(
+            len(item.body or b"")
+            for item, _ in list_due_items(self._state, now_us, is_urgent_kind=True)
+            if isinstance(item, Entry)
+        )
+        return uplink.build_offer(
+            now_us, min(size_bytes, MAX_FRAME_SIZE_BYTES), has_own_row=has_own_row
+        ) or uplink.build_offer(now_us, MAX_FRAME_SIZE_BYTES, has_own_row=has_own_row)
+
+    def _can_report(self, now_us: int) -> bool:
+        """A report is shorter than an offer, but names no next hop and advertises no rank."""
+        state = self._state
         _, parent = state.neighbours.get_route(now_us)
-        if (
-            has_own_row
-            and state.custody.get_due_us() > now_us
+        is_advertised = now_us - self._advertised_us < ADVERTISEMENT_INTERVAL_US
+        return (
+            state.custody.get_due_us() > now_us
             and state.publisher.attempt_count < 2
             and not self._context.is_repeater
             and parent is not None
-            and parent.rank == 0
-            and state.neighbours.get_two_way_margin_db(parent) >= MIN_REPORT_MARGIN_DB
-            and (report := uplink.build_report(now_us))
-        ):
-            return report
-        return uplink.build_offer(now_us, MAX_FRAME_SIZE_BYTES, has_own_row=has_own_row)
-
-    def _get_probe_us(self) -> int:
-        log = self._state.follower.log
-        return (
-            NEVER_US
-            if log is None
-            else log.newest_arrival_us + PROBE_DELAY_US + self._probe_spread_us
+            and (parent.rank == 0 or parent.is_repeater)
+            and (is_advertised or (self._turns.is_enabled and parent.is_repeater))
         )
 
-    def _get_request_due_us(self) -> int:
+    def _get_probe_us(self, now_us: int) -> int:
+        """Return when to ask for the next block. A relay asks first, for its whole subtree."""
+        log, interval_us = self._state.follower.log, self._state.pace.block_interval_us
+        if log is None:
+            return NEVER_US
+        if self.tree.is_relay(now_us):
+            return log.newest_arrival_us + interval_us + self._probe_spread_us // 2
+        return log.newest_arrival_us + interval_us * 3 // 2 + self._probe_spread_us
+
+    def _get_request_due_us(self, now_us: int) -> int:
         requester = self._replicator.requester
-        due_us = min(requester.get_need_us(), self._get_probe_us(), self._flooding.renewal_us)
-        overheard_hold_us = requester.overheard_us + SECOND_US + self._probe_spread_us // 4
-        return max(due_us, self._request_hold_us, overheard_hold_us)
+        due_us = min(requester.get_need_us(), self._get_probe_us(now_us), self.tree.renewal_us)
+        overheard_hold_us = requester.overheard_us + 2 * SECOND_US + self._probe_spread_us // 4
+        stream_hold_us = requester.stream_us + STREAM_TIMEOUT_US
+        if not self.tree.is_relay(now_us):  # The rest of another node's snapshot may follow.
+            stream_hold_us = max(stream_hold_us, requester.snapshot_us + STREAM_TIMEOUT_US)
+        return max(due_us, self._request_hold_us, overheard_hold_us, stream_hold_us)
 
     def _build_request(self, now_us: int) -> Transmission | None:
-        requester = self._replicator.requester
-        lessor = self._flooding.take_renewal()
+        requester, tree = self._replicator.requester, self.tree
+        is_probe = self._get_probe_us(now_us) <= now_us
+        lessor = tree.get_lessor(now_us) if is_probe or tree.renewal_us <= now_us else None
+        if lessor is not None:
+            tree.note_lease_request(lessor.address, now_us)
+        elif tree.renewal_us <= now_us:
+            tree.renewal_us = NEVER_US
         transmission = requester.build_request(
-            now_us,
-            is_next_block_due=self._get_probe_us() <= now_us,
-            requests_lease=self._flooding.is_dependent,
-            server=None if requester.failure_count else lessor,
+            now_us, is_next_block_due=is_probe, requests_lease=lessor is not None, server=lessor
         )
-        backoff_s = (1 + self._get_crowd_s() / 6) * 1.3 ** min(requester.failure_count, 8)
+        backoff_s = (2 + self._get_crowd_s() / 6) * 1.4 ** min(requester.failure_count, 8)
         self._request_hold_us = now_us + self._context.draw_delay_us(backoff_s, 1.5 * backoff_s)
         return transmission

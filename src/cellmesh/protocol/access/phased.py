@@ -7,9 +7,8 @@ from cellmesh.protocol.access.phases import Phases, Traffic
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.packing import list_due_items
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole
 
 OFFER_GAP_PER_OWNER_US = 450_000  # All radios together send about 2 background frames a second.
 REQUEST_SPREAD_PER_OWNER_S = 0.06
@@ -106,7 +105,7 @@ class PhasedAccess(ContentionAccess):
         offer_us = min(state.custody.get_due_us(), state.publisher.get_due_us())
         if not state.owner.row.is_ended:
             offer_us = max(offer_us, self._background_hold_us)
-        entry_us, request_us = state.custody.get_entry_due_us(), self._get_request_due_us()
+        entry_us, request_us = state.custody.get_entry_due_us(), self._get_request_due_us(now_us)
         return [
             Activity(defer(entry_us, Traffic.MESSAGE, now_us), 0.4, self._build_offer),
             reply,
@@ -157,29 +156,27 @@ class PhasedAccess(ContentionAccess):
             and (report := uplink.build_report(now_us))
         ):
             return report
-        size_bytes += sum(
-            len(item.body or b"")
-            for item, _ in list_due_items(state, now_us, is_urgent_kind=True)
-            if isinstance(item, Entry)
-        )
-        return uplink.build_offer(
-            now_us, min(size_bytes, MAX_FRAME_SIZE_BYTES), has_own_row=has_own_row
-        ) or uplink.build_offer(now_us, MAX_FRAME_SIZE_BYTES, has_own_row=has_own_row)
+        return self._build_sized_offer(size_bytes, has_own_row, now_us)
 
-    def _get_probe_us(self) -> int:
+    def _get_probe_us(self, now_us: int) -> int:
         log = self._state.follower.log
         if log is None:
             return NEVER_US
         return log.newest_arrival_us + 2 * self._lengths.cycle_us + self._probe_spread_us
 
-    def _get_request_due_us(self) -> int:
+    def _get_request_due_us(self, now_us: int) -> int:
         need_us = self._replicator.requester.get_need_us()
-        due_us = min(need_us, self._get_probe_us(), self._flooding.renewal_us)
+        due_us = min(need_us, self._get_probe_us(now_us), self._flooding.renewal_us)
         return max(due_us, self._request_hold_us)
 
     def _build_request(self, now_us: int) -> Transmission | None:
-        requester = self._replicator.requester
-        transmission = super()._build_request(now_us)
+        requester, lessor = self._replicator.requester, self._flooding.take_renewal()
+        transmission = requester.build_request(
+            now_us,
+            is_next_block_due=self._get_probe_us(now_us) <= now_us,
+            requests_lease=self._flooding.is_dependent,
+            server=None if requester.failure_count else lessor,
+        )
         self._server_address = requester.awaited_server
         factor = 1.5 ** min(requester.failure_count, 4)
         self._request_hold_us = now_us + 4 * SECOND_US + self._draw_request_spread_us(factor)

@@ -22,6 +22,9 @@ from cellmesh.protocol.wire.frames import (
 MIN_ROUNDS_OWNER_COUNT = 44  # A smaller mesh is quicker with carrier sense alone.
 MIN_POLLED_COLLECTOR_COUNT = 5
 SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep the mesh is.
+# A node that has run this long, and hears this few of the repeaters, needs no survey of its own.
+SURVEY_UPTIME_US = 110 * SECOND_US
+SPARSE_AUDIBLE_SHARE = 0.25
 MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
 LIVE_LOG_AGE_US = 90 * SECOND_US  # An older log's schedule may have timed out.
@@ -55,7 +58,7 @@ class Planner:
         self._recent_sizes_bytes = deque([0], maxlen=8)
         self._repair_countdown = 0
 
-    def choose_mode(self) -> bool:
+    def choose_mode(self, now_us: int) -> bool:
         """Return whether the next block opens a round; otherwise the mesh uses carrier sense."""
         state = self._state
         if self._options.access == "contention":
@@ -65,7 +68,9 @@ class Planner:
         collector_count = len(self.polling.collectors)
         if not state.context.is_repeater or collector_count < MIN_POLLED_COLLECTOR_COUNT:
             return False
-        if self._is_deep or self._round_count >= SURVEY_ROUND_COUNT:
+        if now_us > SURVEY_UPTIME_US and self.polling.get_audible_share() < SPARSE_AUDIBLE_SHARE:
+            self._is_deep = True
+        elif self._is_deep or self._round_count >= SURVEY_ROUND_COUNT:
             least_share = RESUME_AUDIBLE_SHARE if self._is_deep else MIN_AUDIBLE_SHARE
             self._is_deep = self.polling.get_audible_share() < least_share
         return not self._is_deep

@@ -6,10 +6,11 @@ from cellmesh.protocol.access.flooding import BlockFlooding
 from cellmesh.protocol.access.phased import PhasedAccess
 from cellmesh.protocol.access.rounds import PASS_ROLES, RoundAccess
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.tree import TreeRelay
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer
+from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer, Request
 
 SCHEDULE_TIMEOUT_US = 100 * SECOND_US
 PROMPT_REACTION_US = 20_000
@@ -64,10 +65,15 @@ class Access:
         method = self._rounds if self._rounds.is_sensing else self._contention
         method.handle_carrier_sense(now_us, is_busy)
 
+    def _get_relay(self) -> TreeRelay | BlockFlooding:
+        return self._contention.tree if self._pace.is_routed else self._flooding
+
     def note_message(self, now_us: int) -> None:
         self._rounds.slots.plan_messages(now_us)
 
-    def note_request(self, now_us: int) -> None:
+    def note_request(self, request: Request, now_us: int) -> None:
+        if request.requests_lease:
+            self._contention.tree.note_lease_request(request.server, now_us)
         self._rounds.repair_slots.plan_reply(now_us)
 
     def note_offer(self, offer: Offer, sender: int, size_bytes: int, now_us: int) -> None:
@@ -79,7 +85,7 @@ class Access:
         """Take a frame with a block of the followed log."""
         state, pace, log = self._state, self._pace, self._state.follower.log
         if log is None or state.is_sequencer:
-            self._flooding.note_block_frame(frame, sender, is_new, arrival_us)
+            self._get_relay().note_block_frame(frame, sender, is_new, arrival_us)
             return
         is_newest = frame.block.header.id == log.newest_header.id
         has_lists = frame.role in PASS_ROLES
@@ -92,6 +98,6 @@ class Access:
                 self._schedule_heard_us = arrival_us
             elif frame.role is not BlockRole.REPLY:
                 pace.set_schedule(None)
-        self._flooding.note_block_frame(frame, sender, is_new, arrival_us)
+        self._get_relay().note_block_frame(frame, sender, is_new, arrival_us)
         self._contention.note_block_frame(frame, sender.address, is_new, arrival_us)
         self._rounds.note_block_frame(frame, sender, is_new, size_bytes, arrival_us)

@@ -5,12 +5,12 @@ later retries, requests and messages contend at any time.
 """
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.replication.pace import REPORT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import BlockFrame, BlockRole
 
 # Smaller rosters rarely collide; in larger ones a turn would come too seldom.
 ORDERED_ROSTER_SIZES = range(20, 49)
 MAX_TURN_COUNT = 16  # After one block.
+REPORT_SIZE_BYTES = 11
 TURN_GUARD_US = 45_000  # One carrier sense, a sync and the turnaround.
 RELAY_GAP_US = 85_000  # From the end of a block to the start of a prompt relay.
 

@@ -17,6 +17,7 @@ class Task:
     overheard_count: int = 0
     is_forced: bool = False  # Send it although the log's tables have it.
     is_named: bool = False  # The sender named this node as its next hop.
+    source: int | None = None  # The node that last offered it.
     is_own: bool = False  # An unacknowledged entry of this node; it is never dropped.
 
 

@@ -50,7 +50,7 @@ class Follower:
         if parent is not None and parent.log_id == other.log_id and header.id <= parent:
             return False
         current = log.newest_header
-        interval_us = self._pace.block_interval_us
+        interval_us = self._pace.silence_unit_us
         silence_us = interval_us * 3 // 2 if self._pace.is_polled else interval_us * 5 // 2
         is_silent = now_us - log.newest_arrival_us > silence_us
         is_appointed = current.is_handover and header.sequencer == current.deputy
@@ -63,10 +63,16 @@ class Follower:
             return []
         dated_rows = self._advance_log(log, now_us, MAX_ANCESTOR_DEPTH)
         stall_timeout_us = STALL_TIMEOUT_US
-        if self._pace.is_phased:  # Requests are rationed, and snapshots cost far more than blocks.
+        if self._pace.is_routed:  # A small mesh's tables take only a few frames.
+            roster_size = len(self._context.network.roster)
+            stall_timeout_us = min(stall_timeout_us, (10 + 3 * roster_size) * SECOND_US)
+        elif (
+            self._pace.is_phased
+        ):  # Requests are rationed, and snapshots cost far more than blocks.
             stall_timeout_us = self._max_replay_count * self._pace.block_interval_us
+        max_replay_count = self._max_replay_count * (2 if self._pace.is_routed else 1)
         if not log.is_current and (
-            self._count_missing_blocks() > self._max_replay_count
+            self._count_missing_blocks() > min(max_replay_count, RETAINED_BLOCK_COUNT - 8)
             or now_us - log.progress_us > stall_timeout_us
         ):
             log.start_unknown()

@@ -1,9 +1,11 @@
 """What a node learns about its links from the frames that it accepts."""
 
+import math
 from dataclasses import dataclass
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.replication.pace import Pace
 from cellmesh.protocol.wire.frames import MAX_RANK, MAX_SCORE
 
 NEIGHBOUR_TIMEOUT_US = 400 * SECOND_US
@@ -14,11 +16,16 @@ REPEATER_POWER_ADVANTAGE_DB = 5
 FAILURE_PENALTY_DB = 5
 NEEDY_MEMORY_US = 90 * SECOND_US
 NEAR_MARGIN_DB = 35
+TREE_FAILURE_PENALTY_DB = 2  # Along a tree most failures are collisions.
+SILENT_PARENT_COST = 10
 MARGIN_DECAY_DB_PER_S = 0.04
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
 LINK_COSTS = ((10, 2), (6, 3), (3, 5), (0, 8))
 WEAK_LINK_COST = 14
 RADIO_FORWARDING_COST = 2
+IDLE_RADIO_COST = 2.5
+PARENT_ADVANTAGE = 1.2
+CHILD_HOLD_US = 30 * SECOND_US  # For this long, a child cannot become the parent.
 REPEATER_BASE_SCORE = 32
 MAX_SCORED_MARGIN_DB = 30
 
@@ -33,11 +40,15 @@ class Neighbour:
     rank_us: int = DISTANT_PAST_US
     score: int = 0
     needy_us: int = DISTANT_PAST_US  # When it last sent a request.
+    child_us: int = DISTANT_PAST_US  # When it last named this node as its next hop.
+    relayed_us: int = DISTANT_PAST_US  # When it last sent a block unasked.
+    leased_us: int = DISTANT_PAST_US  # The same, under a lease that is not about to expire.
     failure_count: int = 0  # Unanswered requests and offers since the last answer.
 
 
 class Neighbours:
-    def __init__(self, context: NodeContext, directory: Directory) -> None:
+    def __init__(self, context: NodeContext, directory: Directory, pace: Pace) -> None:
+        self._pace = pace
         self._context = context
         self._directory = directory
         self.table: dict[int, Neighbour] = {}
@@ -76,7 +87,7 @@ class Neighbours:
 
     def forget_ranks(self) -> None:
         for neighbour in self.table.values():
-            neighbour.rank_us = DISTANT_PAST_US
+            neighbour.rank_us = neighbour.child_us = DISTANT_PAST_US
         self._route_expiry_us = DISTANT_PAST_US
 
     def expire_neighbours(self, now_us: int) -> None:
@@ -93,6 +104,9 @@ class Neighbours:
         """Return the cost of the best known path to the sequencer, and its first hop."""
         if now_us >= self._route_expiry_us:
             self._route_expiry_us = now_us + ROUTE_REFRESH_US
+            if self._pace.is_routed:
+                self._route = self._choose_tree_route(now_us)
+                return self._route
             self._route = min(
                 (
                     (min(MAX_RANK, neighbour.rank + self._get_link_cost(neighbour)), neighbour)
@@ -125,7 +139,8 @@ class Neighbours:
         return self.get_two_way_margin_db(neighbour) - MARGIN_DECAY_DB_PER_S * age_s
 
     def get_two_way_margin_db(self, neighbour: Neighbour) -> float:
-        margin_db = neighbour.margin_db - FAILURE_PENALTY_DB * neighbour.failure_count
+        penalty_db = TREE_FAILURE_PENALTY_DB if self._pace.is_routed else FAILURE_PENALTY_DB
+        margin_db = neighbour.margin_db - penalty_db * neighbour.failure_count
         if neighbour.is_repeater and not self._context.is_repeater:
             return margin_db - REPEATER_POWER_ADVANTAGE_DB
         return margin_db
@@ -146,6 +161,23 @@ class Neighbours:
             return self._context.draw_delay_us(0.2, 1.0 + self.repeater_count)
         head_start_s = 0.3 + min(self.repeater_count, 4) ** 2 * 2
         return self._context.draw_delay_us(head_start_s, head_start_s + 1.5 * len(self.table))
+
+    def _choose_tree_route(self, now_us: int) -> tuple[int, Neighbour | None]:
+        """Prefer the present parent, and radios that already relay, so that few radios do."""
+        relay_since_us = now_us - 3 * self._pace.block_interval_us
+        best_key = (math.inf, 0)
+        route: tuple[int, Neighbour | None] = (MAX_RANK, None)
+        for each in self.table.values():
+            if now_us - each.rank_us >= RANK_TIMEOUT_US or now_us - each.child_us < CHILD_HOLD_US:
+                continue
+            rank = min(MAX_RANK, each.rank + self._get_link_cost(each))
+            is_idle_radio = each.rank and not each.is_repeater and each.relayed_us < relay_since_us
+            cost = rank + IDLE_RADIO_COST * bool(is_idle_radio)
+            cost += SILENT_PARENT_COST * (each.failure_count > 0 and each.heard_us < relay_since_us)
+            key = (cost - PARENT_ADVANTAGE * (each is self._route[1]), each.address)
+            if key < best_key:
+                best_key, route = key, (rank, each)
+        return route
 
     def _get_link_cost(self, neighbour: Neighbour) -> int:
         margin_db = self.get_two_way_margin_db(neighbour)

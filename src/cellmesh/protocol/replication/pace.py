@@ -8,6 +8,10 @@ from cellmesh.protocol.wire.frames import PHASE_STEPS_PER_SLOT, Schedule
 
 CONTENTION_BLOCK_INTERVAL_US = 12 * SECOND_US
 REPORT_SIZE_BYTES = 16  # Most reports take 11 bytes, but one that overran would spoil two slots.
+SMALL_ROSTER_SIZE = 48  # Up to this size, a mesh is below capacity with carrier sense alone.
+LARGE_TREE_SILENCE_FACTOR = 2
+MIN_ROW_INTERVAL_US = 4_500_000
+MAX_ROW_INTERVAL_US = 20 * SECOND_US
 GUARD_US = 12_000  # Covers the turnaround, clock drift, and the rounding of the phase.
 # Smaller rosters do better without phases; see journal/carrier-sense.md.
 MIN_PHASED_NODE_COUNT = 128
@@ -52,24 +56,45 @@ def compute_phase_lengths(network: Network) -> PhaseLengths | None:
 
 
 class Pace:
-    def __init__(self, radio: RadioSettings, phase_lengths: PhaseLengths | None) -> None:
+    def __init__(
+        self, radio: RadioSettings, phase_lengths: PhaseLengths | None, roster_size: int
+    ) -> None:
+        self._roster_size = roster_size
         self.phase_lengths = phase_lengths  # Set if the mesh uses phases and never rounds.
         self.slot_us = radio.airtime_us[REPORT_SIZE_BYTES] + GUARD_US
         self.schedule: Schedule | None = None
         self.anchor_us = 0  # The start of the round that `schedule` describes.
         self.round_us: int | None = None
         self.is_polled = False
+        self.row_interval_us = MIN_ROW_INTERVAL_US  # Between blocks of rows, along a tree.
 
     @property
     def is_phased(self) -> bool:
         return self.phase_lengths is not None
 
     @property
+    def is_routed(self) -> bool:
+        """Whether records and blocks travel along the routing tree, with carrier sense alone."""
+        return self.phase_lengths is None and not self.is_polled
+
+    @property
     def block_interval_us(self) -> int:
         """The longest time between two blocks of a running sequencer."""
         if self.phase_lengths is not None:
             return self.phase_lengths.cycle_us
-        return self.round_us or CONTENTION_BLOCK_INTERVAL_US
+        return self.round_us or max(CONTENTION_BLOCK_INTERVAL_US, self.row_interval_us * 4 // 3)
+
+    @property
+    def silence_unit_us(self) -> int:
+        """The unit of the timeouts after which a sequencer counts as lost.
+
+        In a large tree, a fork costs minutes of snapshots, and several blocks in a row go missing.
+        """
+        is_large_tree = self.is_routed and self._roster_size > SMALL_ROSTER_SIZE
+        return self.block_interval_us * (LARGE_TREE_SILENCE_FACTOR if is_large_tree else 1)
+
+    def note_report_delay(self, report_delay_us: int) -> None:
+        self.row_interval_us = min(MIN_ROW_INTERVAL_US + report_delay_us // 9, MAX_ROW_INTERVAL_US)
 
     def set_schedule(self, schedule: Schedule | None, anchor_us: int = 0) -> None:
         self.schedule, self.anchor_us = schedule, anchor_us

@@ -12,6 +12,7 @@ from cellmesh.protocol.wire.frames import AgedRow, Correction, Entry, Item, Noti
 
 TASK_TIMEOUT_US = 180 * SECOND_US
 MAX_ATTEMPT_COUNT = 4
+MAX_NAMED_ATTEMPT_COUNT = 8  # Without rounds, for a record that no other node backs up.
 # A row goes this much later than its arrival suggests if its position has not changed.
 STATIONARY_HANDICAP_US = 15 * SECOND_US
 URGENT_HEAD_START_US = 30 * SECOND_US
@@ -46,7 +47,9 @@ def _is_exhausted(state: NodeState, task: Task, now_us: int) -> bool:
     if state.is_sequencer:
         return False
     is_expired = now_us - max(task.since_us, task.due_us) > TASK_TIMEOUT_US
-    return is_expired or task.attempt_count >= MAX_ATTEMPT_COUNT
+    is_sole_holder = task.is_named and state.pace.is_routed
+    max_count = MAX_NAMED_ATTEMPT_COUNT if is_sole_holder else MAX_ATTEMPT_COUNT
+    return is_expired or task.attempt_count >= max_count
 
 
 def _is_row_needed(state: NodeState, address: int, task: Task, now_us: int) -> bool:

@@ -201,6 +201,7 @@ class Replicator:
         if header.id.log_id == log.log_id:
             if header.id == log.newest_header.id:
                 state.publisher.note_report_delay(header.report_delay_us, now_us)
+                state.pace.note_report_delay(header.report_delay_us)
             if now_us - created_us < FRESH_BLOCK_AGE_US:
                 self.intake.answer_block(block, now_us)
         self._track_own_row(log, block, now_us)
@@ -233,6 +234,7 @@ class Replicator:
             unknown_count = log.count_unknown_entries()
             self.intake.merge_logged_rows(log.apply_snapshot(snapshot), now_us)
             if log.count_unknown_entries() < unknown_count:
+                self.requester.snapshot_us = now_us
                 self.requester.note_answer(sender, now_us)
             self._track_own_row(log, None, now_us)
 

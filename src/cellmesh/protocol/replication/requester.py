@@ -54,6 +54,7 @@ class Requester:
         self._request_count = self._context.address
         self._team_addresses = list_team_mates(self._context.network, self._context.member)
         self._is_stream_awaited = False
+        self.snapshot_us = DISTANT_PAST_US  # When a snapshot last filled table entries.
         self.stream_us = DISTANT_PAST_US  # When a frame of a requested stream last arrived.
         self.failure_count = 0  # Consecutive unanswered requests.
         self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
@@ -145,11 +146,13 @@ class Requester:
             if self._state.pace.is_phased and not self._context.is_repeater:
                 # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
                 return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater
-            margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
-            if self.failure_count >= 2 and not self._context.is_repeater:
-                # A near radio hears this node even through frames that hide it from a repeater.
-                return neighbours.get_two_way_margin_db(neighbour) - 10 * neighbour.is_repeater
-            return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
+            if self._prefers_near_radio(now_us) and not neighbour.is_repeater:
+                return margin_db
+            return (
+                min(margin_db, USEFUL_MARGIN_DB)
+                + 6 * neighbour.is_repeater
+                + 20 * (neighbour is parent and self.failure_count % 4 != 3)
+            )
 
         if needs_repeater and neighbours.repeater_count:
             return max(
@@ -159,6 +162,12 @@ class Requester:
         if is_scheduled and (server is None or rate_server(server) < GUESSED_MARGIN_DB):
             return self._guess_team_mate(now_us) or server
         return server
+
+    def _prefers_near_radio(self, now_us: int) -> bool:
+        """A near radio answers at low power, unless it too lacks what this node lacks."""
+        return self.failure_count % 2 == (now_us - self.overheard_us < NEEDY_TIMEOUT_US) and (
+            not self._context.is_repeater
+        )
 
     def _guess_team_mate(self, now_us: int) -> Neighbour | None:
         """Members of a small channel are often close, before this node has heard from them."""

@@ -86,15 +86,18 @@ class Sequencer:
             spread_us += int((12 + crowd_s / 2) * SECOND_US)
         if log is None:
             return 14 * SECOND_US + spread_us
-        header, interval_us = log.newest_header, state.pace.block_interval_us
+        header, interval_us = log.newest_header, state.pace.silence_unit_us
         if not log.is_complete:
             return log.newest_arrival_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
             timeout_us = interval_us * 3 // 2 if state.pace.is_polled else interval_us * 3
-            return log.newest_arrival_us + (0 if header.is_handover else timeout_us)
+            if header.is_handover:  # Tables that are behind would fork the log.
+                timeout_us = 0 if log.is_current or state.pace.is_polled else interval_us
+            return log.newest_arrival_us + timeout_us
         if not state.pace.is_polled:
             spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
         hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
+        hop_allowance_us *= 3 if state.pace.is_routed else 1
         return log.newest_arrival_us + 3 * interval_us + hop_allowance_us + spread_us
 
     def note_owner(self, address: int, now_us: int) -> None:
@@ -235,6 +238,8 @@ class Sequencer:
             return False
         is_peer = deputy.is_repeater == self._context.is_repeater
         is_spent = is_peer and not state.duty.has_reserve(now_us)
+        if state.pace.is_routed:  # A new root means a new tree, so hand over late.
+            is_spent &= state.duty.get_balance_us(now_us) < 0
         return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE
 
     def _should_request_echo(self, now_us: int) -> bool:

@@ -41,6 +41,7 @@ MAX_JOB_COUNT = 8
 MAX_PARITY_BLOCK_SIZE_BYTES = 225
 LONG_HEADER_BLOCK_COUNT = 20
 LONG_HEADER_PERIOD = 3
+NO_OVERHEARD_LIMIT = -1
 MAX_REPEATED_BLOCK_SIZE_BYTES = 64
 MAX_BUNDLE_SIZE_BYTES = 200
 MIN_REPLY_SIZE_BYTES = 70
@@ -88,16 +89,23 @@ class Server:
                 return
             request = replace(request, requests_lease=False)
         duty = self._state.duty
-        if duty.get_balance_us(now_us) <= 0 or (request.has_more and not duty.has_reserve(now_us)):
+        is_spent = duty.get_balance_us(now_us) <= 0
+        if self._state.pace.is_routed:  # The requester may have no other neighbour.
+            request = replace(request, has_more=request.has_more and not is_spent)
+        elif is_spent or (request.has_more and not duty.has_reserve(now_us)):
             return
         if request.requests_lease:
-            self.lease_expiry_us = now_us + LEASE_DURATION_US
+            duration_us = LEASE_DURATION_US // (2 if self._state.pace.is_routed else 1)
+            self.lease_expiry_us = now_us + duration_us
         self.jobs = [job for job in self.jobs if job.requester != requester]
         if request.kind is RequestKind.BLOCKS and self._find_block(request) is None:
             log = self._state.follower.log
             if log is None or (
                 get_log_tag(log.log_id) == request.log_tag and log.newest_number <= request.start
             ):
+                return
+            is_same_log = get_log_tag(log.log_id) == request.log_tag
+            if is_same_log and self._state.pace.is_routed and request.start > min(log.blocks):
                 return
             request = replace(request, log_tag=get_log_tag(log.log_id), start=log.newest_number)
         due_us = now_us + self._context.draw_delay_us(0.02, 0.15)
@@ -151,6 +159,9 @@ class Server:
         ]
 
     def get_lease_role(self, now_us: int) -> BlockRole | None:
+        if self._state.pace.is_routed and now_us < self.lease_expiry_us:
+            is_expiring = self.lease_expiry_us - now_us < LEASE_WARNING_US // 2
+            return BlockRole.EXPIRING_LEASE if is_expiring else BlockRole.LEASE
         if now_us >= self.lease_expiry_us or self._state.duty.get_balance_us(now_us) <= 0:
             return None
         is_expiring = self.lease_expiry_us - now_us < LEASE_WARNING_US or (

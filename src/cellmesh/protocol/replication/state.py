@@ -19,7 +19,9 @@ from cellmesh.protocol.replication.pace import Pace, compute_phase_lengths
 from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Envelope
-from cellmesh.protocol.wire.frames import AgedRow
+from cellmesh.protocol.wire.frames import MAX_RANK, AgedRow
+
+SPENT_RANK_PENALTY = 5
 
 VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio volunteers.
 
@@ -35,9 +37,9 @@ class NodeState:
         self.outbox = Outbox(context, self.owner, self.directory, self.rings)
         has_rounds = context.options.access == "rounds"
         phase_lengths = None if has_rounds else compute_phase_lengths(context.network)
-        self.pace = Pace(context.radio, phase_lengths)
+        self.pace = Pace(context.radio, phase_lengths, len(context.network.roster))
         self.follower = Follower(context, self.directory, self.pace)
-        self.neighbours = Neighbours(context, self.directory)
+        self.neighbours = Neighbours(context, self.directory, self.pace)
         self.publisher = Publisher(context, self.owner)
         self.custody = Custody()
         self.duty = DutyBudget(context.is_repeater)
@@ -54,7 +56,13 @@ class NodeState:
         return log is not None and log.log_id == self.own_log_id
 
     def get_rank(self, now_us: int) -> int:
-        return 0 if self.is_sequencer else self.neighbours.get_route(now_us)[0]
+        """Along a tree, a radio that is short of airtime raises its rank to shed its children."""
+        if self.is_sequencer:
+            return 0
+        rank = self.neighbours.get_route(now_us)[0]
+        if self.context.is_repeater or not self.pace.is_routed or self.duty.has_reserve(now_us):
+            return rank
+        return min(rank + SPENT_RANK_PENALTY, MAX_RANK)
 
     def get_sequencer_margin_db(self) -> float:
         """Return the margin with which the sequencer hears this node at full power."""

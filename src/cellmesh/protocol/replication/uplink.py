@@ -4,10 +4,13 @@ Whoever hears an offer from further out takes custody. The named next hop forwar
 others wait, and stand down when they overhear the forward or see the log take it.
 """
 
+from dataclasses import replace
+
 from cellmesh.protocol.cells.rows import MIN_TICK_US, Row, RowDelta, apply_delta, compute_delta
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.custody import Task, is_urgent
+from cellmesh.protocol.replication.forwarding import Forwarding
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import (
@@ -42,6 +45,7 @@ ESCALATION_RANK_STEP = 8
 REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer the sequencer.
 MAX_BACKOFF_FACTOR = 6
 REPAIR_DEMAND_US = 50 * SECOND_US
+OFFER_OVERHEAD_BYTES = 12
 PROMPT_RETRY_COUNT = 4
 RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
 
@@ -51,6 +55,7 @@ class Uplink:
         self._state = state
         self._context = state.context
         self._intake = intake
+        self.forwarding = Forwarding(state, intake)
 
     def receive_report(
         self, base: Row, delta: RowDelta, uptime_origin_us: int, now_us: int
@@ -64,7 +69,11 @@ class Uplink:
         if row is None:
             return
         self._intake.merge_row(row, min(now_us, uptime_origin_us + row.tick * MIN_TICK_US), now_us)
-        if is_collector and state.is_row_unlogged(row):
+        if not (is_collector and state.is_row_unlogged(row)):
+            return
+        if state.pace.is_routed:
+            self.forwarding.collect_report(row.address, now_us)
+        else:
             state.custody.add_row(row.address, now_us + self._get_backup_delay_us(False), now_us)
 
     def receive_offer(self, offer: Offer, sender: Neighbour, sent_us: int, now_us: int) -> None:
@@ -72,6 +81,10 @@ class Uplink:
         sender.score = header.score
         if not header.is_escalated:
             state.neighbours.note_rank(sender, header.rank, now_us)
+        if state.pace.is_routed:
+            dated_rows = self._list_rows(offer, sent_us, is_forwarder=True)
+            self.forwarding.receive_offer(offer, dated_rows, sender, now_us)
+            return
         is_primary = state.is_sequencer or header.next_hop == self._context.address
         is_backup = not is_primary and self._is_backup(header, sender, now_us)
         is_ahead = not is_primary and (
@@ -120,8 +133,21 @@ class Uplink:
         is_late = publisher.attempt_count >= ESCALATION_ATTEMPT_COUNT
         frame_type = FrameType.LATE_REPORT if is_late else FrameType.REPORT
         body = encode_delta(compute_delta(base, publisher.refresh_row(now_us)))
-        publisher.note_sent(now_us, self._get_row_timeout_us(publisher.attempt_count, now_us))
+        if state.pace.is_routed:
+            self.forwarding.note_own_row(now_us)
+        else:
+            publisher.note_sent(now_us, self._get_row_timeout_us(publisher.attempt_count, now_us))
         return state.envelope.seal_frame(now_us, frame_type, body, True, base)
+
+    def build_confirmation(self, now_us: int) -> Transmission | None:
+        """Return an empty offer, which tells the node that it names that its offer arrived."""
+        state, address = self._state, self.forwarding.take_confirmation(now_us)
+        if address is None:
+            return None
+        header = replace(self._create_header(0, False, now_us), next_hop=address)
+        body = encode_offer(header, BatchBuilder(self._context.network, 0), None)
+        is_short = state.can_use_short_header(now_us)
+        return state.envelope.seal_frame(now_us, FrameType.OFFER, body, is_short)
 
     def build_offer(
         self,
@@ -168,8 +194,15 @@ class Uplink:
             pack_background(state, builder, packing, due_by_us, now_us)
         if not (builder.record_count or is_poll_answer):
             return None
-        self._note_attempt(packing, now_us)
-        if attempt_count >= 2 and header.next_hop is not None:
+        if state.pace.is_routed:
+            size_bytes = min(builder.size_bits // 8 + OFFER_OVERHEAD_BYTES, max_size_bytes)
+            self.forwarding.note_offer(packing, self._context.radio.airtime_us[size_bytes], now_us)
+            _, parent = state.neighbours.get_route(now_us)
+            if header.is_escalated and parent is not None:
+                state.neighbours.note_failure(parent.address)
+        else:
+            self._note_attempt(packing, now_us)
+        if not state.pace.is_routed and attempt_count >= 2 and header.next_hop is not None:
             state.neighbours.note_failure(header.next_hop)
         log = state.follower.log
         base = None if log is None or log.position is None else BlockId(log.log_id, log.position)
@@ -178,7 +211,9 @@ class Uplink:
 
     def _create_header(self, attempt_count: int, has_entries: bool, now_us: int) -> OfferHeader:
         state = self._state
-        rank, parent = state.neighbours.get_route(now_us)
+        rank, (_, parent) = state.get_rank(now_us), state.neighbours.get_route(now_us)
+        if state.pace.is_routed:  # Hidden terminals make two failures in a row ordinary.
+            attempt_count -= 1
         is_escalated = attempt_count >= ESCALATION_ATTEMPT_COUNT
         if is_escalated:
             rank += ESCALATION_RANK_STEP * (attempt_count - ESCALATION_ATTEMPT_COUNT + 1)
