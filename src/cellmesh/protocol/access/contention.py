@@ -19,6 +19,7 @@ from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.pace import CONTENTION_BLOCK_INTERVAL_US, SMALL_ROSTER_SIZE
 from cellmesh.protocol.replication.packing import list_due_items
 from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
+from cellmesh.protocol.replication.sequencer import FORMING_UPTIME_US
 from cellmesh.protocol.replication.server import Job
 from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockFrame, BlockRole, Entry
 
@@ -32,23 +33,34 @@ RATIONED_WINDOW_S = 0.8
 MAX_DEFERRAL_US = 3 * SECOND_US
 # A reader that missed a block with a message learns of it from the next one.
 FOLLOW_UP_INTERVAL_US = 3 * SECOND_US
+MAX_FOLLOW_UP_DELAY_US = 90 * SECOND_US  # A mesh with a longer report delay cannot afford that.
 REPLY_SIZE_BYTES = 160
 STREAM_TIMEOUT_US = 7 * SECOND_US
 OWNERS_PER_BACKOFF_SECOND = 10
 LOAD_SAMPLE_INTERVAL_S = 0.4
 TARGET_LOAD = 0.5  # The share of time that the channel is busy at the sequencer.
 TARGET_LOAD_WITH_TURNS = 0.65
-MIN_DELAY_PER_OWNER_US = 1_000_000
+MIN_DELAY_PER_OWNER_US = 1_500_000
 ADVERTISEMENT_INTERVAL_US = 110 * SECOND_US
 REPLY_MARGIN_DB = 30
 MAX_POWER_REDUCTION_DB = 30
 OFFER_SIZE_BYTES = 120
+LARGE_TREE_OFFER_SIZE_BYTES = 52
 SMALL_MESH_RATION_LOAD = 0.7
 RELAY_RATION_SHARE = 0.04
-FORWARD_SHARE = 0.1
+FORWARD_SHARE = 0.07
+BACKPRESSURE_US = 24 * SECOND_US
+MAX_BACKPRESSURE_US = 300 * SECOND_US
+BEHIND_OFFER_INTERVAL_US = 200 * SECOND_US
+BEHIND_FORWARD_INTERVAL_US = 30 * SECOND_US
+FORWARDS_PER_BLOCK = 2
+LEAF_REQUEST_BACKOFF_S = 10
+MAX_REQUEST_BACKOFF_S = 10
+FIRST_ATTEMPT_DISCOUNT = 3
+MIN_LARGE_TREE_DELAY_US = 40 * SECOND_US
 REPLY_SHARE = 0.1
 MIN_CROWD_SIZE = 25
-RATION_LOAD = 0.25  # The airtime share that all radios in range have for requests and rows.
+RATION_LOAD = 0.15  # The airtime share that all radios in range have for requests and rows.
 RATION_BURST_US = 1_200_000
 LOAD_GAIN_PER_S = 0.04
 MIN_DELAY_SCALE_US = 20 * SECOND_US
@@ -99,6 +111,9 @@ class ContentionAccess:
         )
         self._forward_ration = Ration(2 * RATION_BURST_US)
         self._reply_ration = Ration(4 * RATION_BURST_US)
+        self._forward_credit = 0
+        self._sent_us = 0
+        self._offered_us = DISTANT_PAST_US
         self._quiet = QuietPeriods()
         self._has_quiet_periods = len(self._context.network.roster) > SMALL_ROSTER_SIZE
 
@@ -191,6 +206,9 @@ class ContentionAccess:
                     self._quiet.note_block(
                         airtime_us, interval_us, self._context.rng.random(), now_us
                     )
+            self._forward_credit = FORWARDS_PER_BLOCK
+            if self._state.pace.is_large_tree and frame.block.header.is_blank:
+                self._state.publisher.restart_first_report(now_us)
             is_after_silence = (
                 now_us > self._block_arrival_us + 2 * self._state.pace.block_interval_us
             )
@@ -198,7 +216,9 @@ class ContentionAccess:
             crowd_s = self._get_crowd_s()
             spread_s = 0.5 if frame.role is BlockRole.REPLY else crowd_s / 3
             hold_us = now_us + self._context.draw_delay_us(0.6, 0.6 + spread_s)
-            is_failing = self._replicator.requester.failure_count > 1
+            is_failing = self._replicator.requester.failure_count > 1 or (
+                self._state.pace.is_large_tree and self._replicator.requester.is_awaiting
+            )
             self._request_hold_us = max(hold_us, self._request_hold_us * is_failing)
             self._probe_spread_us = self._context.draw_delay_us(0, 2 * crowd_s)
             if is_after_silence:  # Spread the frames that waited for a block.
@@ -246,6 +266,28 @@ class ContentionAccess:
                 offer_us = NEVER_US
         request_us = max(self._get_request_due_us(now_us), self._ration.available_us)
         forward_us = max(uplink.forwarding.get_forward_us(), self._forward_ration.available_us)
+        if state.pace.is_large_tree:
+            # Blocks clock the uplink, which otherwise drowns the very blocks that confirm it.
+            end_us = log.newest_arrival_us + state.pace.block_interval_us
+            is_starting = now_us < FORMING_UPTIME_US and log.newest_header.is_blank
+            request_us, offer_us, forward_us = self._apply_backpressure(
+                request_us, offer_us, forward_us, now_us
+            )
+            if not self.tree.is_relay(now_us) and max(request_us, now_us) > end_us:
+                request_us = max(request_us, self._get_probe_us(now_us))
+            if not log.is_current and not state.owner.row.is_ended:
+                # It would not see its row in the log, and would send it again and again.
+                offer_us = max(offer_us, self._offered_us + BEHIND_OFFER_INTERVAL_US)
+            elif self.tree.is_relay(now_us):
+                offer_us = max(offer_us, self._offered_us + state.pace.row_interval_us)
+            # A relay repairs its own log first, because its whole subtree waits for that.
+            is_behind = (
+                not log.is_current and now_us < self._offered_us + BEHIND_FORWARD_INTERVAL_US
+            )
+            if is_behind or self._forward_credit <= 0 or max(forward_us, now_us) > end_us:
+                forward_us = NEVER_US
+            if not state.owner.row.is_ended and (is_starting or max(offer_us, now_us) > end_us):
+                offer_us = NEVER_US
         offer_us, request_us = (
             self._quiet.defer_frame(max(due_us, self._rationed_backoff_end_us), now_us)
             for due_us in (offer_us, request_us)
@@ -253,7 +295,7 @@ class ContentionAccess:
         forward_us = self._quiet.defer_frame(forward_us, now_us, is_spread=False)
         return [
             confirmation,
-            Activity(state.custody.get_entry_due_us(), 0.4, self._build_offer),
+            Activity(state.custody.get_entry_due_us(), 0.4, self._build_message_offer),
             reply,
             Activity(forward_us, 0.6, self._build_forward),
             takeover,
@@ -262,6 +304,21 @@ class ContentionAccess:
             Activity(request_us, RATIONED_WINDOW_S, self._build_request, is_rationed=True),
             Activity(offer_us, RATIONED_WINDOW_S, self._build_offer, is_rationed=True),
         ]
+
+    def _apply_backpressure(
+        self, request_us: int, offer_us: int, forward_us: int, now_us: int
+    ) -> tuple[int, int, int]:
+        """Leave the channel to a parent that is heard to struggle with its own next hop."""
+        _, parent = self._state.neighbours.get_route(now_us)
+        if parent is None:
+            return request_us, offer_us, forward_us
+        hold_us = parent.struggling_us + BACKPRESSURE_US
+        if self.tree.is_relay(now_us):
+            hold_us -= BACKPRESSURE_US // 2
+        hold_us = min(hold_us, self._sent_us + MAX_BACKPRESSURE_US)
+        if self._state.owner.row.is_ended:
+            return request_us, offer_us, forward_us
+        return max(request_us, hold_us), max(offer_us, hold_us), max(forward_us, hold_us)
 
     def _get_ration_share(self, now_us: int) -> float:
         """Return the share of airtime that this node may spend on requests and its own row."""
@@ -277,12 +334,27 @@ class ContentionAccess:
         if not self._transmitter.transmit(activity.build_frame(now_us), now_us):
             return False
         if activity.is_rationed:
+            self._sent_us = now_us
             airtime_us = self._transmitter.idle_us - now_us
+            if (
+                not self._replicator.requester.failure_count
+                and self._state.publisher.attempt_count <= 1
+            ):
+                airtime_us //= FIRST_ATTEMPT_DISCOUNT
             self._ration.charge_airtime(airtime_us, self._get_ration_share(now_us), now_us)
         return True
 
+    def _build_message_offer(self, now_us: int) -> Transmission | None:
+        if not self._state.pace.is_large_tree:
+            return self._build_offer(now_us)
+        return self._replicator.uplink.build_offer(
+            now_us, MAX_FRAME_SIZE_BYTES, has_own_row=False, has_background=False
+        )
+
     def _build_forward(self, now_us: int) -> Transmission | None:
         if (transmission := self._build_offer(now_us)) is not None:
+            self._forward_credit -= 1
+            self._sent_us = now_us
             airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
             share = FORWARD_SHARE / (1 if self._context.is_repeater else 3)
             self._forward_ration.charge_airtime(airtime_us, share, now_us)
@@ -335,6 +407,7 @@ class ContentionAccess:
             self.tree.schedule_repeat(log.newest_header.id, now_us + airtime_us, airtime_us)
             if self._is_follow_up_due:  # The block confirms the messages in it.
                 replicator.uplink.forwarding.take_confirmation(now_us)
+            self._is_follow_up_due &= self._state.publisher.report_delay_us < MAX_FOLLOW_UP_DELAY_US
         return transmission
 
     def _adapt_report_delay(self, interval_us: int) -> None:
@@ -350,6 +423,7 @@ class ContentionAccess:
         interval_s = min(interval_us, CONTENTION_BLOCK_INTERVAL_US) / SECOND_US
         owner_count = len(self._context.network.roster) - SMALL_ROSTER_SIZE
         least_step_us = MIN_DELAY_PER_OWNER_US * owner_count - sequencer.report_delay_us
+        least_step_us += MIN_LARGE_TREE_DELAY_US * (owner_count > 0)
         step_us = int(scale_us * error * LOAD_GAIN_PER_S * interval_s)
         sequencer.change_report_delay(max(step_us, least_step_us))
 
@@ -379,12 +453,14 @@ class ContentionAccess:
     def _build_offer(self, now_us: int) -> Transmission | None:
         state, uplink = self._state, self._replicator.uplink
         has_own_row = state.publisher.get_due_us() <= now_us
+        self._offered_us = now_us
         self._background_hold_us = now_us + self._context.draw_delay_us(1, 3)
         if has_own_row and self._can_report(now_us) and (report := uplink.build_report(now_us)):
             return report
         self._advertised_us = now_us
         uplink.forwarding.release_held_tasks(now_us)
-        return self._build_sized_offer(OFFER_SIZE_BYTES, has_own_row, now_us)
+        size_bytes = LARGE_TREE_OFFER_SIZE_BYTES if state.pace.is_large_tree else OFFER_SIZE_BYTES
+        return self._build_sized_offer(size_bytes, has_own_row, now_us)
 
     def _build_sized_offer(
         self, size_bytes: int, has_own_row: bool, now_us: int
@@ -411,7 +487,7 @@ class ContentionAccess:
             and not self._context.is_repeater
             and parent is not None
             and (parent.rank == 0 or parent.is_repeater)
-            and (is_advertised or (self._turns.is_enabled and parent.is_repeater))
+            and (is_advertised or parent.is_repeater)
         )
 
     def _get_probe_us(self, now_us: int) -> int:
@@ -421,6 +497,8 @@ class ContentionAccess:
             return NEVER_US
         if self.tree.is_relay(now_us):
             return log.newest_arrival_us + interval_us + self._probe_spread_us // 2
+        if self._state.pace.is_large_tree and self.tree.get_lessor(now_us) is None:
+            interval_us *= 2
         return log.newest_arrival_us + interval_us * 3 // 2 + self._probe_spread_us
 
     def _get_request_due_us(self, now_us: int) -> int:
@@ -444,5 +522,9 @@ class ContentionAccess:
             now_us, is_next_block_due=is_probe, requests_lease=lessor is not None, server=lessor
         )
         backoff_s = (2 + self._get_crowd_s() / 6) * 1.4 ** min(requester.failure_count, 8)
+        if self._state.pace.is_large_tree and not tree.is_relay(now_us):
+            backoff_s = LEAF_REQUEST_BACKOFF_S * 2 ** min(requester.failure_count, 3)
+        else:
+            backoff_s = min(backoff_s, MAX_REQUEST_BACKOFF_S)
         self._request_hold_us = now_us + self._context.draw_delay_us(backoff_s, 1.5 * backoff_s)
         return transmission

@@ -23,8 +23,8 @@ MIN_ROUNDS_OWNER_COUNT = 44  # A smaller mesh is quicker with carrier sense alon
 MIN_POLLED_COLLECTOR_COUNT = 5
 SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep the mesh is.
 # A node that has run this long, and hears this few of the repeaters, needs no survey of its own.
-SURVEY_UPTIME_US = 110 * SECOND_US
-SPARSE_AUDIBLE_SHARE = 0.25
+SURVEY_UPTIME_US = 130 * SECOND_US
+SPARSE_AUDIBLE_SHARE = 0.4
 MIN_AUDIBLE_SHARE = 0.45
 RESUME_AUDIBLE_SHARE = 0.7
 LIVE_LOG_AGE_US = 90 * SECOND_US  # An older log's schedule may have timed out.

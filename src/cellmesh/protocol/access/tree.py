@@ -5,13 +5,13 @@ its parent, and only if no other relay reaches it, so few radios relay. A relay 
 again until it has heard its relaying children pass it on.
 """
 
+from cellmesh.protocol.access.flooding import estimate_airtime_us
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.replication.server import NO_OVERHEARD_LIMIT, Job
 from cellmesh.protocol.wire.frames import BlockFrame, BlockId, BlockRole
 
-MAX_RELAYED_AGE_US = 60 * SECOND_US
 MAX_REPEAT_COUNT = 2
 MIN_SOURCE_MARGIN_DB = 5
 CHILD_TIMEOUT_US = 150 * SECOND_US
@@ -70,7 +70,7 @@ class TreeRelay:
                 self._server.jobs = [job for job in self._server.jobs if not job.is_repeat]
         if not self._state.is_sequencer:
             self._plan_renewal(now_us)
-            if is_new and frame.age_us < MAX_RELAYED_AGE_US:
+            if is_new and log is not None and block_id == log.newest_header.id:
                 self._schedule_relay(frame, sender, now_us)
 
     def note_job_done(self, job: Job, end_us: int, airtime_us: int) -> None:
@@ -132,6 +132,9 @@ class TreeRelay:
         ):
             # Weak, and so distant, receivers go first. The only repeater in range goes at once.
             window_s = 0.2 + 0.06 * peer_count if peer_count > 1 else 0
+            if sender.rank == 0 and self._state.pace.is_large_tree and len(self._senders) == 1:
+                # The sequencer's children may be hidden from each other; it must hear both.
+                window_s += 2.5 * estimate_airtime_us(self._context.radio, frame) / SECOND_US
             nearness = min(max(sender.margin_db, 0), 40) / 40
             due_us = now_us + self._context.draw_delay_us(nearness * window_s / 2, window_s)
             limit = NO_OVERHEARD_LIMIT if self._has_child(now_us) else SUFFICIENT_COPY_COUNT

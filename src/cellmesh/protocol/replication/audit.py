@@ -10,11 +10,14 @@ from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.log import UNKNOWN, Log
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.replication.uplink import Uplink
+from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.frames import EpochFloor, Notice, NoticeKind
 
 # A row younger than this is probably still on its way, or its owner will send it again.
 REPEATER_ROW_GRACE_US = 60 * SECOND_US
 RADIO_ROW_GRACE_US = 100 * SECOND_US
+TREE_ROW_GRACE_US = 200 * SECOND_US
+TREE_AUDIT_INTERVAL_US = 100 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
 UNANSWERED_REQUEST_COUNT = 3
@@ -27,6 +30,8 @@ class Audit:
         self._state = state
         self._intake = intake
         self._uplink = uplink
+        self._next_audit_us = 0
+        self._suspect_ids: set[MessageId] = set()
 
     def audit_log(self, now_us: int) -> None:
         state, log = self._state, self._state.follower.log
@@ -50,6 +55,9 @@ class Audit:
         grace_us = 0 if state.is_sequencer else grace_us + state.publisher.report_delay_us
         # With phases, repeaters hold the same rows, and radios have no airtime to spare.
         is_volunteer = not state.pace.is_phased or state.context.is_repeater or state.is_sequencer
+        if state.pace.is_large_tree and not state.is_sequencer:
+            # Every node on a row's path holds it, and its owner retries: only carry what is old.
+            grace_us += TREE_ROW_GRACE_US
         for record, logged in zip(state.replica.records, log.rows, strict=True):
             if (
                 record is None
@@ -83,6 +91,7 @@ class Audit:
         The preface goes with it, because without one no reader can order or deliver the stream.
         """
         state, log = self._state, self._state.follower.log
+        suspect_ids, self._suspect_ids = self._suspect_ids, set()
         for sender in sorted(state.unaudited_senders):
             if log is None or log.heads[sender] is UNKNOWN:
                 continue
@@ -95,6 +104,9 @@ class Audit:
                 is_logged = state.is_entry_logged(entry.id)
                 is_settled &= bool(is_logged)
                 if is_logged or (is_logged is None and state.inbox.is_fetching(sender)):
+                    continue
+                if state.pace.is_large_tree and entry.id not in suspect_ids:
+                    self._suspect_ids.add(entry.id)  # It may be on its way; see the next audit.
                     continue
                 if stream.preface and (preface := stream.get_entry(1)) is not None:
                     self._intake.volunteer_item(preface, now_us)

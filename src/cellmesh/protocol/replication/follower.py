@@ -65,12 +65,14 @@ class Follower:
         stall_timeout_us = STALL_TIMEOUT_US
         if self._pace.is_routed:  # A small mesh's tables take only a few frames.
             roster_size = len(self._context.network.roster)
-            stall_timeout_us = min(stall_timeout_us, (10 + 3 * roster_size) * SECOND_US)
+            stall_timeout_us = SECOND_US * (
+                25 + roster_size * (5 if self._pace.is_large_tree else 1)
+            )
         elif (
             self._pace.is_phased
         ):  # Requests are rationed, and snapshots cost far more than blocks.
             stall_timeout_us = self._max_replay_count * self._pace.block_interval_us
-        max_replay_count = self._max_replay_count * (2 if self._pace.is_routed else 1)
+        max_replay_count = self._max_replay_count * (4 if self._pace.is_large_tree else 1)
         if not log.is_current and (
             self._count_missing_blocks() > min(max_replay_count, RETAINED_BLOCK_COUNT - 8)
             or now_us - log.progress_us > stall_timeout_us

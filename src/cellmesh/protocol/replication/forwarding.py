@@ -7,10 +7,9 @@ first hop and then join any offer that passes, so one frame sweeps a whole branc
 
 from cellmesh.protocol.cells.rows import Row
 from cellmesh.protocol.context import NEVER_US, SECOND_US
-from cellmesh.protocol.replication.custody import Task
+from cellmesh.protocol.replication.custody import Task, is_urgent
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
-from cellmesh.protocol.replication.pace import SMALL_ROSTER_SIZE
 from cellmesh.protocol.replication.packing import Packing
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import Entry, Item, Offer, OfferHeader
@@ -52,11 +51,19 @@ class Forwarding:
         is_named = header.next_hop == self._context.address or (
             state.is_sequencer and header.next_hop is None
         )
+        if header.is_escalated:
+            sender.struggling_us = now_us
         sender.child_us = now_us if is_named else -NEVER_US
         is_backup = not is_named and self._is_backup(header, sender, now_us)
         is_taken = is_named or is_backup or state.is_sequencer
         is_ahead = not is_taken and header.rank <= state.get_rank(now_us)
-        is_sweep = any(row.address != sender.address for row, _ in dated_rows)
+        is_sweep = any(
+            address != sender.address
+            for address in (
+                *(d.address for d in batch.deltas),
+                *(r.row.address for r in batch.rows),
+            )
+        )
         tasks = []
         for row, evidence_us in dated_rows:
             self._intake.merge_row(row, evidence_us, now_us, is_held_by_peer=True)
@@ -82,9 +89,15 @@ class Forwarding:
                 tasks.append(task)
         for task in tasks:
             task.source = sender.address
-        is_forwarding = not state.is_sequencer and any(task.due_us <= now_us for task in tasks)
-        is_awaited = is_sweep or bool(batch.items) or not tasks
-        if is_named and is_awaited and not is_forwarding and len(dated_rows) == row_count:
+        is_forwarding = not state.is_sequencer and any(
+            is_urgent(item, task) and task.due_us <= now_us
+            for item in batch.items
+            if (task := state.custody.items.get(item))
+        )
+        # A lone row is confirmed by its forward. If its base is unknown here, it must come whole.
+        is_awaited = is_sweep or bool(batch.items) or (bool(dated_rows) and not tasks)
+        is_awaited |= state.pace.is_large_tree and bool(batch.rows) and not state.is_sequencer
+        if is_named and is_awaited and not is_forwarding:
             self.confirmation_us = now_us + CONFIRMATION_DELAY_US
             self.confirmed_address = sender.address
 
@@ -122,12 +135,12 @@ class Forwarding:
         """The next block confirms a row, unless the first hop's forward does."""
         publisher = self._state.publisher
         timeout_us = self._state.pace.row_interval_us + self._context.draw_delay_us(0, 1.5)
+        timeout_us += publisher.overload_delay_us // 4
         publisher.note_sent(now_us, self._back_off(timeout_us, publisher.attempt_count, False))
 
     def _back_off(self, timeout_us: int, attempt_count: int, is_urgent: bool) -> int:
         """The first failures are ordinary collisions. Small meshes can afford several retries."""
-        is_small = len(self._context.network.roster) <= SMALL_ROSTER_SIZE
-        prompt_count = PROMPT_ATTEMPT_COUNT if is_small else 1 + 2 * is_urgent
+        prompt_count = 1 + 2 * is_urgent if self._state.pace.is_large_tree else PROMPT_ATTEMPT_COUNT
         exponent = min(max(0, attempt_count - prompt_count), 8)
         return int(timeout_us * min(BACKOFF_BASE**exponent, MAX_BACKOFF_FACTOR))
 
@@ -192,6 +205,7 @@ class Forwarding:
         if task.is_own:
             task.overheard_count += 1
             factor = min(task.overheard_count, MAX_BACKOFF_FACTOR // 2)
+            factor *= 2 if self._state.pace.is_large_tree else 1
             task.due_us = now_us + factor * self._get_round_trip_us(now_us)
             task.attempt_count = 0
         else:

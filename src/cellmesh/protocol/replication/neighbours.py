@@ -21,6 +21,7 @@ SILENT_PARENT_COST = 10
 MARGIN_DECAY_DB_PER_S = 0.04
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
 LINK_COSTS = ((10, 2), (6, 3), (3, 5), (0, 8))
+RELIABLE_LINK_COST = 3
 WEAK_LINK_COST = 14
 RADIO_FORWARDING_COST = 2
 IDLE_RADIO_COST = 2.5
@@ -40,6 +41,7 @@ class Neighbour:
     rank_us: int = DISTANT_PAST_US
     score: int = 0
     needy_us: int = DISTANT_PAST_US  # When it last sent a request.
+    struggling_us: int = DISTANT_PAST_US  # When it last asked for a block, or escalated an offer.
     child_us: int = DISTANT_PAST_US  # When it last named this node as its next hop.
     relayed_us: int = DISTANT_PAST_US  # When it last sent a block unasked.
     leased_us: int = DISTANT_PAST_US  # The same, under a lease that is not about to expire.
@@ -182,5 +184,7 @@ class Neighbours:
     def _get_link_cost(self, neighbour: Neighbour) -> int:
         margin_db = self.get_two_way_margin_db(neighbour)
         cost = next((cost for least, cost in LINK_COSTS if margin_db >= least), WEAK_LINK_COST)
+        if self._pace.is_large_tree and cost > RELIABLE_LINK_COST:
+            cost += cost // 2  # Any hidden terminal destroys a weak frame.
         is_forwarding_radio = neighbour.rank > 0 and not neighbour.is_repeater
         return cost + RADIO_FORWARDING_COST * is_forwarding_radio

@@ -85,13 +85,16 @@ class Pace:
         return self.round_us or max(CONTENTION_BLOCK_INTERVAL_US, self.row_interval_us * 4 // 3)
 
     @property
+    def is_large_tree(self) -> bool:
+        return self.is_routed and self._roster_size > SMALL_ROSTER_SIZE
+
+    @property
     def silence_unit_us(self) -> int:
         """The unit of the timeouts after which a sequencer counts as lost.
 
         In a large tree, a fork costs minutes of snapshots, and several blocks in a row go missing.
         """
-        is_large_tree = self.is_routed and self._roster_size > SMALL_ROSTER_SIZE
-        return self.block_interval_us * (LARGE_TREE_SILENCE_FACTOR if is_large_tree else 1)
+        return self.block_interval_us * (LARGE_TREE_SILENCE_FACTOR if self.is_large_tree else 1)
 
     def note_report_delay(self, report_delay_us: int) -> None:
         self.row_interval_us = min(MIN_ROW_INTERVAL_US + report_delay_us // 9, MAX_ROW_INTERVAL_US)

@@ -76,6 +76,10 @@ class Publisher:
     def postpone_retry(self, retry_us: int) -> None:
         self._retry_us = max(self._retry_us, retry_us)
 
+    def restart_first_report(self, now_us: int) -> None:
+        """Spread the first reports from now on, because the log has taken none so far."""
+        self._first_contact_us = now_us
+
     def clear_retry(self) -> None:
         self._retry_us = DISTANT_PAST_US
 

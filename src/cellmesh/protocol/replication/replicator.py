@@ -67,6 +67,8 @@ class Replicator:
             is_new_block = self._receive_block(body, sender, sent_us, now_us)
         elif isinstance(body, Request):
             sender.needy_us = now_us
+            if body.kind is RequestKind.BLOCKS and not body.requests_lease:
+                sender.struggling_us = now_us
             if (
                 body.kind is not RequestKind.BLOCKS
                 or body.is_open
@@ -80,6 +82,8 @@ class Replicator:
             self._receive_snapshot(body, sender, sent_us, now_us)
         elif isinstance(body, Batch):
             self._receive_entries(body, sender, now_us)
+        if isinstance(body, BlockFrame | Snapshot):
+            self.server.resume_parked_jobs(now_us)
         if state.is_sequencer and isinstance(body, RowDelta | Offer):
             self.sequencer.note_owner(sender.address, now_us)
             if not sender.is_repeater:

@@ -184,7 +184,10 @@ class Requester:
     ) -> Request | None:
         if missing := self._state.follower.list_missing_blocks():
             log_id, number = missing[0]
-            has_more = len(missing) > 2 and (log_id, number + 1) in missing
+            has_more = (len(missing) > 2 or self._state.pace.is_routed) and (
+                log_id,
+                number + 1,
+            ) in missing
             return Request(
                 server, RequestKind.BLOCKS, get_log_tag(log_id), number, has_more, requests_lease
             )

@@ -41,6 +41,7 @@ COMPACT_ROW_SIZE_BITS = 22
 # A large mesh's first blocks carry no rows, so that the nodes still booting need no repair.
 BLANK_BLOCK_COUNT = 7
 BLANK_OWNER_COUNT = 44
+FORMING_UPTIME_US = 200 * SECOND_US
 SHUTDOWN_REPEAT_DELAYS_US = (5 * SECOND_US, 25 * SECOND_US, 45 * SECOND_US)
 LATE_SHARE_SMOOTHING = 0.08
 
@@ -54,7 +55,7 @@ class Sequencer:
         self.term_start_us = 0
         self._jitter = self._context.rng.random()
         roster = self._context.network.roster
-        self._has_repeaters = any(member.kind is NodeKind.REPEATER for member in roster.values())
+        self._repeater_count = sum(member.kind is NodeKind.REPEATER for member in roster.values())
         loaded_count = max(0, len(roster) - UNLOADED_OWNER_COUNT)
         self.report_delay_us = INITIAL_DELAY_PER_OWNER_US * loaded_count
         self._blank_block_count = BLANK_BLOCK_COUNT if len(roster) > BLANK_OWNER_COUNT else 0
@@ -82,11 +83,16 @@ class Sequencer:
             return NEVER_US
         crowd_s = len(context.network.roster) * (0.02 if context.is_repeater else 0.25)
         spread_us = int(self._jitter * (12 + crowd_s) * SECOND_US)
-        if not context.is_repeater and self._has_repeaters:
+        if not context.is_repeater and self._repeater_count:
             spread_us += int((12 + crowd_s / 2) * SECOND_US)
         if log is None:
             return 14 * SECOND_US + spread_us
         header, interval_us = log.newest_header, state.pace.silence_unit_us
+        is_radio_log = not state.directory.is_repeater(header.sequencer)
+        if context.is_repeater and is_radio_log and log.is_blank and self._blank_block_count:
+            return max(
+                spread_us, self.last_block_us + 3 * interval_us
+            )  # A radio at the edge of a large mesh booted first.
         if not log.is_complete:
             return log.newest_arrival_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
@@ -117,12 +123,14 @@ class Sequencer:
         deputy = self._choose_deputy(now_us)
         is_handover = deputy is not None and self._should_hand_over(deputy, now_us)
         log = state.follower.log
-        is_blank = log is None or (block_id.number <= self._blank_block_count and log.is_blank)
+        is_forming = self._is_forming(now_us)
+        is_early = block_id.number <= self._blank_block_count or is_forming
+        is_blank = log is None or (is_early and log.is_blank)
         header = BlockHeader(
             block_id,
             parent,
             self._context.address,
-            self._compute_weight(now_us),
+            0 if is_forming else self._compute_weight(now_us),
             None if deputy is None else deputy.address,
             is_handover,
             self._should_request_echo(now_us),
@@ -132,9 +140,8 @@ class Sequencer:
         writer = encode_block_header(header)
         builder = BatchBuilder(self._context.network, 8 * max_size_bytes - writer.size_bits)
         if block_id.number > 0:
-            self._fill_batch(
-                builder, not is_blank or block_id.number == self._blank_block_count, now_us
-            )
+            has_rows = not is_blank or block_id.number == self._blank_block_count
+            self._fill_batch(builder, has_rows and not is_forming, now_us)
         writer.append_writer(builder.encode())
         self.last_block_us = now_us
         return writer
@@ -178,6 +185,15 @@ class Sequencer:
             ):
                 builder.add_row(aged_row, None)
         self._repeats = [repeat for repeat in self._repeats if repeat[0] > now_us]
+
+    def _is_forming(self, now_us: int) -> bool:
+        """A deep mesh starts several logs at boot. Without rows, they merge at no cost."""
+        if not self._blank_block_count or now_us > FORMING_UPTIME_US:
+            return False
+        state = self._state
+        return state.pace.is_routed or (
+            state.pace.is_polled and 3 * state.neighbours.repeater_count < self._repeater_count
+        )
 
     def _has_retired(self, header: BlockHeader) -> bool:
         return header.is_handover and header.deputy != self._context.address
@@ -240,7 +256,9 @@ class Sequencer:
         is_spent = is_peer and not state.duty.has_reserve(now_us)
         if state.pace.is_routed:  # A new root means a new tree, so hand over late.
             is_spent &= state.duty.get_balance_us(now_us) < 0
-        return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE
+        return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE * (
+            3 if state.pace.is_large_tree and self._context.is_repeater else 1
+        )
 
     def _should_request_echo(self, now_us: int) -> bool:
         state = self._state

@@ -43,11 +43,13 @@ LONG_HEADER_BLOCK_COUNT = 20
 LONG_HEADER_PERIOD = 3
 NO_OVERHEARD_LIMIT = -1
 MAX_REPEATED_BLOCK_SIZE_BYTES = 64
-MAX_BUNDLE_SIZE_BYTES = 200
+MAX_BUNDLE_SIZE_BYTES = 80
+BUNDLED_BLOCK_OVERHEAD_BYTES = 4
 MIN_REPLY_SIZE_BYTES = 70
 REPLY_OVERHEAD_BYTES = 23
 STREAM_FRAME_COUNT = 6
 JOB_TIMEOUT_US = 10 * SECOND_US
+PARKED_JOB_TIMEOUT_US = 120 * SECOND_US
 LEASE_DURATION_US = 240 * SECOND_US
 LEASE_WARNING_US = 90 * SECOND_US
 NO_EVIDENCE_AGE_US = (1 << 30) * SECOND_US  # Older than any session.
@@ -79,6 +81,7 @@ class Server:
         self._state = state
         self._context = state.context
         self.jobs: list[Job] = []
+        self._parked_jobs: dict[tuple[RequestKind, int], Job] = {}
         self.lease_expiry_us = DISTANT_PAST_US
 
     def receive_request(
@@ -98,6 +101,12 @@ class Server:
             duration_us = LEASE_DURATION_US // (2 if self._state.pace.is_routed else 1)
             self.lease_expiry_us = now_us + duration_us
         self.jobs = [job for job in self.jobs if job.requester != requester]
+        if self._state.pace.is_routed and self._is_awaited(request):
+            job = Job(request, requester, margin_db, now_us)
+            self._parked_jobs[request.kind, request.start] = job
+            if len(self._parked_jobs) > MAX_JOB_COUNT:
+                del self._parked_jobs[next(iter(self._parked_jobs))]
+            return
         if request.kind is RequestKind.BLOCKS and self._find_block(request) is None:
             log = self._state.follower.log
             if log is None or (
@@ -105,11 +114,35 @@ class Server:
             ):
                 return
             is_same_log = get_log_tag(log.log_id) == request.log_tag
-            if is_same_log and self._state.pace.is_routed and request.start > min(log.blocks):
+            if is_same_log and self._state.pace.is_routed:
                 return
             request = replace(request, log_tag=get_log_tag(log.log_id), start=log.newest_number)
         due_us = now_us + self._context.draw_delay_us(0.02, 0.15)
         self._add_job(Job(request, requester, margin_db, due_us))
+
+    def resume_parked_jobs(self, now_us: int) -> None:
+        """Answer the requests for what has now arrived, so that a repair runs down the tree."""
+        for key, job in list(self._parked_jobs.items()):
+            is_expired = now_us - job.due_us > PARKED_JOB_TIMEOUT_US
+            if is_expired or not self._is_awaited(job.request):
+                del self._parked_jobs[key]
+                if not is_expired:
+                    due_us = now_us + self._context.draw_delay_us(0.1, 1.5)
+                    self._add_job(replace(job, due_us=due_us))
+
+    def _is_awaited(self, request: Request) -> bool:
+        """Return whether this node lacks the same as the requester, and will ask for it too."""
+        log = self._state.follower.log
+        if (
+            log is None
+            or request.kind is RequestKind.ENTRIES
+            or get_log_tag(log.log_id) != request.log_tag
+        ):
+            return False
+        if request.kind is RequestKind.BLOCKS:
+            return request.start < log.newest_number and request.start not in log.blocks
+        table = log.rows if request.kind is RequestKind.ROWS else log.heads
+        return table[request.start] is UNKNOWN
 
     def _should_volunteer(self, request: Request, margin_db: float) -> bool:
         options = self._context.options
@@ -151,6 +184,8 @@ class Server:
         """In polled rounds a requester asks again when a reply is possible, except in a stream."""
         pace = self._state.pace
         timeout_us = pace.block_interval_us * 3 // 4 if pace.is_polled else JOB_TIMEOUT_US
+        if pace.is_large_tree:  # Replies wait for the end of a quiet period.
+            timeout_us = pace.block_interval_us
         self.jobs = [
             job
             for job in self.jobs
@@ -200,6 +235,8 @@ class Server:
             log = self._find_block(request)
             if log is None:
                 return None
+            if self._state.pace.is_routed and job.role is BlockRole.REPLY:
+                return self._build_bundle(job, log, now_us, power_reduction_db)
             if request.start + 1 < log.newest_number:
                 self._continue_job(job, request.start + 1, now_us)
             return self.build_block_frame(log, request.start, job.role, now_us, power_reduction_db)
@@ -219,7 +256,13 @@ class Server:
         return envelope.seal_frame(now_us, frame_type, body, power_reduction_db=power_reduction_db)
 
     def build_block_frame(
-        self, log: Log, number: int, role: BlockRole, now_us: int, power_reduction_db: int = 0
+        self,
+        log: Log,
+        number: int,
+        role: BlockRole,
+        now_us: int,
+        power_reduction_db: int = 0,
+        first_number: int | None = None,
     ) -> Transmission | None:
         data = log.blocks[number].data
         body = BitWriter()
@@ -228,7 +271,7 @@ class Server:
         if role is not BlockRole.REPLY:
             body.purpose_sizes_bits = measure_block(self._context.network, data)
         return self._seal_block(
-            FrameType.BLOCK, log, number, role, body, now_us, power_reduction_db
+            FrameType.BLOCK, log, number, role, body, now_us, power_reduction_db, first_number
         )
 
     def build_parity_pass(self, block: Block, now_us: int) -> Transmission | None:
@@ -259,13 +302,14 @@ class Server:
         content: BitWriter,
         now_us: int,
         power_reduction_db: int = 0,
+        first_number: int | None = None,
     ) -> Transmission | None:
         """Return None if the frame would be too large."""
         state = self._state
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         schedule = state.pace.describe_schedule(now_us + sync_us, role <= BlockRole.FIRST_PASS)
         age_us = now_us - log.blocks[number].created_us
-        earlier_blocks = self._list_earlier_blocks(log, number, role, now_us)
+        earlier_blocks = self._list_earlier_blocks(log, number, first_number, now_us)
         body = encode_block_prefix(role, state.get_rank(now_us), age_us, schedule, earlier_blocks)
         body.append_writer(content)
         is_pass = role <= BlockRole.SECOND_PASS and state.pace.is_polled
@@ -278,16 +322,34 @@ class Server:
             now_us, frame_type, body, is_short, power_reduction_db=power_reduction_db
         )
 
+    def _build_bundle(
+        self, job: Job, log: Log, now_us: int, power_reduction_db: int
+    ) -> Transmission | None:
+        """Answer with the requested block and, if more are missing, those that fit with it."""
+        first_number = last_number = job.request.start
+        size_bytes = len(log.blocks[first_number].data)
+        while job.request.has_more and last_number + 1 in log.blocks:
+            size_bytes += len(log.blocks[last_number + 1].data) + BUNDLED_BLOCK_OVERHEAD_BYTES
+            if size_bytes > MAX_BUNDLE_SIZE_BYTES:
+                break
+            last_number += 1
+        return self.build_block_frame(
+            log, last_number, job.role, now_us, power_reduction_db, first_number=first_number
+        )
+
     def _list_earlier_blocks(
-        self, log: Log, number: int, role: BlockRole, now_us: int
+        self, log: Log, number: int, first_number: int | None, now_us: int
     ) -> list[AgedBlock]:
         """Repeat a small block with the next one: that costs less than a request and a reply."""
+        if first_number is not None:
+            return [
+                AgedBlock(log.get_block(each), now_us - log.blocks[each].created_us)
+                for each in range(first_number, number)
+            ]
         earlier = log.blocks.get(number - 1)
         if (
             earlier is None
-            or role is BlockRole.REPLY
-            or self._state.pace.is_phased
-            or self._state.pace.is_polled
+            or not self._state.pace.is_routed
             or len(earlier.data) > MAX_REPEATED_BLOCK_SIZE_BYTES
             or len(earlier.data) + len(log.blocks[number].data) > MAX_BUNDLE_SIZE_BYTES
         ):
