@@ -45,22 +45,22 @@ ADVERTISEMENT_INTERVAL_US = 110 * SECOND_US
 REPLY_MARGIN_DB = 30
 MAX_POWER_REDUCTION_DB = 30
 OFFER_SIZE_BYTES = 120
-LARGE_TREE_OFFER_SIZE_BYTES = 52
+LARGE_TREE_OFFER_SIZE_BYTES = 70
 SMALL_MESH_RATION_LOAD = 0.7
 RELAY_RATION_SHARE = 0.04
-FORWARD_SHARE = 0.07
+FORWARD_SHARE = 0.1
 BACKPRESSURE_US = 24 * SECOND_US
-MAX_BACKPRESSURE_US = 300 * SECOND_US
+MAX_BACKPRESSURE_US = 100 * SECOND_US
 BEHIND_OFFER_INTERVAL_US = 200 * SECOND_US
 BEHIND_FORWARD_INTERVAL_US = 30 * SECOND_US
-FORWARDS_PER_BLOCK = 2
-LEAF_REQUEST_BACKOFF_S = 10
+FORWARDS_PER_BLOCK = 3
+LEAF_REQUEST_BACKOFF_S = 6
 MAX_REQUEST_BACKOFF_S = 10
 FIRST_ATTEMPT_DISCOUNT = 3
 MIN_LARGE_TREE_DELAY_US = 40 * SECOND_US
 REPLY_SHARE = 0.1
 MIN_CROWD_SIZE = 25
-RATION_LOAD = 0.15  # The airtime share that all radios in range have for requests and rows.
+RATION_LOAD = 0.3  # The airtime share that all radios in range have for requests and rows.
 RATION_BURST_US = 1_200_000
 LOAD_GAIN_PER_S = 0.04
 MIN_DELAY_SCALE_US = 20 * SECOND_US
@@ -487,7 +487,10 @@ class ContentionAccess:
             and not self._context.is_repeater
             and parent is not None
             and (parent.rank == 0 or parent.is_repeater)
-            and (is_advertised or parent.is_repeater)
+            and (
+                is_advertised
+                or (parent.is_repeater and not state.neighbours.has_detour_nearby(now_us))
+            )
         )
 
     def _get_probe_us(self, now_us: int) -> int:

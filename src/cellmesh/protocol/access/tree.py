@@ -5,7 +5,7 @@ its parent, and only if no other relay reaches it, so few radios relay. A relay 
 again until it has heard its relaying children pass it on.
 """
 
-from cellmesh.protocol.access.flooding import estimate_airtime_us
+from cellmesh.protocol.access.flooding import MAX_CHAIN_NEIGHBOUR_COUNT, estimate_airtime_us
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
@@ -15,7 +15,6 @@ from cellmesh.protocol.wire.frames import BlockFrame, BlockId, BlockRole
 MAX_REPEAT_COUNT = 2
 MIN_SOURCE_MARGIN_DB = 5
 CHILD_TIMEOUT_US = 150 * SECOND_US
-MAX_CHAIN_NEIGHBOUR_COUNT = 5  # With more repeaters in range, others make up for a lost relay.
 RELAY_CANDIDATE_COUNT = 6  # About this many of the repeaters in range contend to relay a block.
 SUFFICIENT_COPY_COUNT = 2
 

@@ -17,7 +17,7 @@ from cellmesh.protocol.wire.frames import EpochFloor, Notice, NoticeKind
 REPEATER_ROW_GRACE_US = 60 * SECOND_US
 RADIO_ROW_GRACE_US = 100 * SECOND_US
 TREE_ROW_GRACE_US = 200 * SECOND_US
-TREE_AUDIT_INTERVAL_US = 100 * SECOND_US
+TREE_AUDIT_INTERVAL_US = 60 * SECOND_US
 # A restarted owner writes position and telemetry again within this many ticks.
 REWRITE_TICK_COUNT = 5
 UNANSWERED_REQUEST_COUNT = 3
@@ -37,6 +37,11 @@ class Audit:
         state, log = self._state, self._state.follower.log
         if log is None or not log.is_current:
             return
+        if state.pace.is_large_tree and not state.is_sequencer:
+            # The log lags by many hops, so much only seems to be missing from it.
+            if now_us < self._next_audit_us:
+                return
+            self._next_audit_us = now_us + TREE_AUDIT_INTERVAL_US
         is_volunteer = state.should_volunteer()
         if is_volunteer:
             self._audit_rows(log, now_us)

@@ -29,7 +29,8 @@ from cellmesh.protocol.wire.frames import (
 from cellmesh.protocol.wire.item_codec import decode_preface
 
 RETAINED_BLOCK_COUNT = 64
-UNDO_BLOCK_COUNT = 8
+UNDO_BLOCK_COUNT = 40  # The far end of a deep tree sends deltas against tables this far behind.
+RECENT_BLOCK_COUNT = 8
 MAX_EARLY_SNAPSHOT_COUNT = 8
 PARITY_SIZE_BLOCK_COUNT = 3
 
@@ -216,7 +217,9 @@ class Log:
 
     def has_recent_row(self, address: int) -> bool:
         """Return whether the address's row came from a recent block of this log."""
-        return any(address in undo.rows for undo in self._undos.values())
+        return any(
+            address in undo.rows for undo in list(self._undos.values())[-RECENT_BLOCK_COUNT:]
+        )
 
     @property
     def is_blank(self) -> bool:

@@ -127,6 +127,18 @@ class Neighbours:
             for each in self.table.values()
         )
 
+    def has_detour_nearby(self, now_us: int) -> bool:
+        """Return whether a neighbour would have a better route if it knew this node's rank."""
+        rank = self.get_route(now_us)[0] + RADIO_FORWARDING_COST + IDLE_RADIO_COST
+        return any(
+            now_us - each.struggling_us < RANK_TIMEOUT_US
+            or (now_us - each.rank_us < RANK_TIMEOUT_US and each.rank > rank + RELIABLE_LINK_COST)
+            for each in self.table.values()
+            if self._pace.is_large_tree
+            and not each.is_repeater
+            and 0 < each.margin_db < NEAR_MARGIN_DB
+        )
+
     def choose_forwarder(self, now_us: int) -> Neighbour | None:
         """Return the best repeater, other than the sequencer, that reaches the sequencer."""
         return max(
@@ -167,10 +179,11 @@ class Neighbours:
     def _choose_tree_route(self, now_us: int) -> tuple[int, Neighbour | None]:
         """Prefer the present parent, and radios that already relay, so that few radios do."""
         relay_since_us = now_us - 3 * self._pace.block_interval_us
+        timeout_us = NEIGHBOUR_TIMEOUT_US if self._pace.is_large_tree else RANK_TIMEOUT_US
         best_key = (math.inf, 0)
         route: tuple[int, Neighbour | None] = (MAX_RANK, None)
         for each in self.table.values():
-            if now_us - each.rank_us >= RANK_TIMEOUT_US or now_us - each.child_us < CHILD_HOLD_US:
+            if now_us - each.rank_us >= timeout_us or now_us - each.child_us < CHILD_HOLD_US:
                 continue
             rank = min(MAX_RANK, each.rank + self._get_link_cost(each))
             is_idle_radio = each.rank and not each.is_repeater and each.relayed_us < relay_since_us

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field, replace
 
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import POSITION
+from cellmesh.protocol.cells.rows import POSITION, TICK_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.custody import Task, is_urgent
 from cellmesh.protocol.replication.state import NodeState
@@ -157,6 +157,10 @@ def _pack_rows(
                 order_us -= URGENT_HEAD_START_US
             elif row.cells[POSITION] == base.cells[POSITION]:
                 order_us += STATIONARY_HANDICAP_US
+            if state.pace.is_large_tree:
+                # Each hop loses rows, so without this the far owners would be reported gone.
+                is_same_session = base is not None and base.session_id == row.session_id
+                order_us -= (row.tick - (base.tick if base and is_same_session else 0)) * TICK_US
             queue.append((order_us, address, aged_row, base, task))
     for _, address, aged_row, base, task in sorted(queue, key=lambda queued: queued[:2]):
         # A reader that cannot follow the deltas must still learn of a shutdown.

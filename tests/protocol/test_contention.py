@@ -1,0 +1,95 @@
+"""Meshes without rounds: chains of repeaters, chains of radios, and the limits on their load."""
+
+import pytest
+
+from cellmesh.protocol.access.budget import QuietPeriods, Ration
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.values import CellKind
+from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.inbox import read_texts
+
+METRES_PER_DEGREE = 111_195
+# At these distances a node reaches its neighbours with about 10 dB to spare, and hears few others.
+REPEATER_SPACING_M = 5500
+RADIO_SPACING_M = 1350
+
+
+def create_radio(name, north_m):
+    return Node(name, NodeKind.HANDHELD, 45 + north_m / METRES_PER_DEGREE, -120, 1.5, 22, ("#all",))
+
+
+def create_repeater_chain(hop_count):
+    latitudes = [45 + hop * REPEATER_SPACING_M / METRES_PER_DEGREE for hop in range(hop_count + 1)]
+    return [
+        create_radio("south", -300),
+        create_radio("north", hop_count * REPEATER_SPACING_M + 300),
+        *(
+            Node(f"repeater-{hop}", NodeKind.REPEATER, latitude, -120, 5, 27, ())
+            for hop, latitude in enumerate(latitudes)
+        ),
+    ]
+
+
+def create_radio_chain(hop_count):
+    names = ["south", *(f"radio-{hop}" for hop in range(1, hop_count)), "north"]
+    return [create_radio(name, hop * RADIO_SPACING_M) for hop, name in enumerate(names)]
+
+
+def start_mesh(nodes, output_directory):
+    settings = Settings(warmup_s=300, duration_s=900, channel=ChannelConfig(shadowing_db=0))
+    mesh = Simulation(
+        RunSetup(Scenario("chain", settings, tuple(nodes)), "cells"), output_directory
+    )
+    mesh.advance(300)
+    return mesh
+
+
+@pytest.mark.parametrize(
+    "nodes", [create_repeater_chain(6), create_radio_chain(4)], ids=["repeaters", "radios"]
+)
+def test_messages_receipts_and_positions_cross_a_chain(nodes, tmp_path):
+    mesh = start_mesh(nodes, tmp_path)
+    message_id = mesh.send_message("south", "north", "wind shift")
+    mesh.send_message("north", "#all", "copy")
+    mesh.wait_until(lambda: read_texts(mesh, "north") == ["wind shift"], 60)
+    mesh.wait_until(lambda: read_texts(mesh, "south") == ["copy"], 60)
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
+    assert mesh.read_cell("south", "north", CellKind.POSITION) is not None
+    assert mesh.read_cell("north", "south", CellKind.POSITION) is not None
+
+
+def test_a_chain_catches_up_after_its_middle_repeaters_return(tmp_path):
+    mesh = start_mesh(create_repeater_chain(5), tmp_path)
+    mesh.apply_action("crash", ["repeater-2", "repeater-3"])
+    mesh.send_message("south", "north", "sent across the gap")
+    mesh.advance(150)
+    assert read_texts(mesh, "north") == []
+    mesh.apply_action("start", ["repeater-2", "repeater-3"])
+    mesh.wait_until(lambda: read_texts(mesh, "north") == ["sent across the gap"], 180)
+
+
+def test_a_ration_allows_a_burst_and_then_only_its_share():
+    ration, now_us, airtime_us = Ration(burst_us=SECOND_US), 0, 0
+    while now_us < 1000 * SECOND_US:
+        ration.charge_airtime(SECOND_US // 4, 0.01, now_us)
+        airtime_us += SECOND_US // 4
+        if now_us == 0:
+            burst_us = airtime_us
+        now_us = max(now_us, ration.available_us)
+    assert burst_us == pytest.approx(SECOND_US, abs=SECOND_US // 4)
+    assert airtime_us - burst_us == pytest.approx(10 * SECOND_US, abs=SECOND_US // 4)
+
+
+@pytest.mark.parametrize("block_start_s", [0, 15, 45])
+def test_no_frame_starts_while_a_block_is_expected_or_relayed(block_start_s):
+    quiet = QuietPeriods()
+    quiet.note_block(SECOND_US, 15 * SECOND_US, offset_share=0.5, now_us=SECOND_US)
+    start_us = block_start_s * SECOND_US
+    for due_us in (start_us - SECOND_US, start_us + 2 * SECOND_US):
+        deferred_us = quiet.defer_frame(due_us, max(due_us, SECOND_US))
+        assert start_us + 3 * SECOND_US <= deferred_us < start_us + 13 * SECOND_US
+    open_us = start_us + 8 * SECOND_US
+    assert quiet.defer_frame(open_us, open_us) == open_us
