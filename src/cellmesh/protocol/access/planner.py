@@ -22,7 +22,7 @@ from cellmesh.protocol.wire.frames import (
 MIN_ROUNDS_OWNER_COUNT = 44  # A smaller mesh is quicker with carrier sense alone.
 MIN_POLLED_COLLECTOR_COUNT = 5
 SURVEY_ROUND_COUNT = 10  # Polled rounds before the sequencer judges how deep the mesh is.
-# A node that has run this long, and hears this few of the repeaters, needs no survey of its own.
+# Outside rounds, a node that has run this long and hears this few repeaters needs no survey.
 SURVEY_UPTIME_US = 130 * SECOND_US
 SPARSE_AUDIBLE_SHARE = 0.4
 MIN_AUDIBLE_SHARE = 0.45
@@ -68,7 +68,8 @@ class Planner:
         collector_count = len(self.polling.collectors)
         if not state.context.is_repeater or collector_count < MIN_POLLED_COLLECTOR_COUNT:
             return False
-        if now_us > SURVEY_UPTIME_US and self.polling.get_audible_share() < SPARSE_AUDIBLE_SHARE:
+        is_sparse = self.polling.get_audible_share() < SPARSE_AUDIBLE_SHARE
+        if is_sparse and now_us > SURVEY_UPTIME_US and not state.pace.is_polled:
             self._is_deep = True
         elif self._is_deep or self._round_count >= SURVEY_ROUND_COUNT:
             least_share = RESUME_AUDIBLE_SHARE if self._is_deep else MIN_AUDIBLE_SHARE

@@ -20,6 +20,7 @@ from cellmesh.protocol.wire.frames import (
     NoticeKind,
 )
 
+MAX_ECHO_RANK = 5  # In a large tree, only the sequencer's neighbours echo its row.
 MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
 
 
@@ -123,7 +124,8 @@ class Intake:
                 self._vouch_for_entry(item, now_us)
         if state.is_sequencer:
             return
-        if header.requests_echo and state.replica.get_row(header.sequencer) is not None:
+        is_near = not state.pace.is_large_tree or state.get_rank(now_us) <= MAX_ECHO_RANK
+        if is_near and header.requests_echo and state.replica.get_row(header.sequencer) is not None:
             if header.sequencer not in state.custody.rows:
                 due_us = now_us + state.neighbours.draw_volunteer_delay_us()
                 state.custody.add_row(header.sequencer, due_us, now_us).is_forced = True

@@ -29,7 +29,7 @@ from cellmesh.protocol.wire.frames import (
 from cellmesh.protocol.wire.item_codec import decode_preface
 
 RETAINED_BLOCK_COUNT = 64
-UNDO_BLOCK_COUNT = 40  # The far end of a deep tree sends deltas against tables this far behind.
+UNDO_BLOCK_COUNT = 28  # The far end of a deep tree sends deltas against tables this far behind.
 RECENT_BLOCK_COUNT = 8
 MAX_EARLY_SNAPSHOT_COUNT = 8
 PARITY_SIZE_BLOCK_COUNT = 3
