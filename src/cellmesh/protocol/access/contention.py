@@ -115,7 +115,6 @@ class ContentionAccess:
         self._sent_us = 0
         self._offered_us = DISTANT_PAST_US
         self._quiet = QuietPeriods()
-        self._has_quiet_periods = len(self._context.network.roster) > SMALL_ROSTER_SIZE
 
     @property
     def is_sensing(self) -> bool:
@@ -201,7 +200,7 @@ class ContentionAccess:
             if frame.role is not BlockRole.REPLY:
                 airtime_us = estimate_airtime_us(self._context.radio, frame)
                 self._turns.note_block_frame(frame, airtime_us, now_us)
-                if self._has_quiet_periods:
+                if self._state.pace.is_large_tree:
                     interval_us = self._state.pace.row_interval_us
                     self._quiet.note_block(
                         airtime_us, interval_us, self._context.rng.random(), now_us
@@ -376,7 +375,7 @@ class ContentionAccess:
                 pacing_us, self._turns.get_block_interval_us(self._last_block_airtime_us)
             )
             due_us = min(due_us, last_us + pacing_us)
-        elif self._has_quiet_periods:
+        elif state.pace.is_large_tree:
             due_us = (
                 min(due_us, last_us + pacing_us) if self._is_follow_up_due else last_us + pacing_us
             )
