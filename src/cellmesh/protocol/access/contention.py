@@ -34,6 +34,7 @@ MAX_DEFERRAL_US = 3 * SECOND_US
 # A reader that missed a block with a message learns of it from the next one.
 FOLLOW_UP_INTERVAL_US = 3 * SECOND_US
 MAX_FOLLOW_UP_DELAY_US = 90 * SECOND_US  # A mesh with a longer report delay cannot afford that.
+SILENCE_US = CONTENTION_BLOCK_INTERVAL_US + 2 * SECOND_US
 REPLY_SIZE_BYTES = 160
 STREAM_TIMEOUT_US = 7 * SECOND_US
 OWNERS_PER_BACKOFF_SECOND = 10
@@ -208,9 +209,8 @@ class ContentionAccess:
             self._forward_credit = FORWARDS_PER_BLOCK
             if self._state.pace.is_large_tree and frame.block.header.is_blank:
                 self._state.publisher.restart_first_report(now_us)
-            is_after_silence = (
-                now_us > self._block_arrival_us + 2 * self._state.pace.block_interval_us
-            )
+            silence_us = SILENCE_US * (3 if self._state.pace.is_large_tree else 1)
+            is_after_silence = now_us > self._block_arrival_us + silence_us
             self._block_arrival_us = now_us
             crowd_s = self._get_crowd_s()
             spread_s = 0.5 if frame.role is BlockRole.REPLY else crowd_s / 3

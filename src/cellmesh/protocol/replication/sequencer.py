@@ -90,9 +90,8 @@ class Sequencer:
         header, interval_us = log.newest_header, state.pace.silence_unit_us
         is_radio_log = not state.directory.is_repeater(header.sequencer)
         if context.is_repeater and is_radio_log and log.is_blank and self._blank_block_count:
-            return max(
-                spread_us, self.last_block_us + 3 * interval_us
-            )  # A radio at the edge of a large mesh booted first.
+            # A radio, perhaps at the edge of this large mesh, booted first.
+            return max(spread_us, self.last_block_us + 3 * interval_us)
         if not log.is_complete:
             return log.newest_arrival_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
