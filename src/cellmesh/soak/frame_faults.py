@@ -9,7 +9,7 @@ MAX_PAYLOAD_SIZE_BYTES = 255
 
 
 def corrupt_payload(rng: random.Random, payload: bytes, other_payload: bytes) -> bytes:
-    index = rng.randrange(len(payload))
+    index = rng.choice((0, rng.randrange(len(payload))))  # The first byte decides the parsing.
     flipped = bytes([payload[index] ^ 1 << rng.randrange(8)])
     candidates = (
         rng.randbytes(rng.randint(1, MAX_PAYLOAD_SIZE_BYTES)),

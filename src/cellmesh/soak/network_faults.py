@@ -4,6 +4,7 @@ import itertools
 import random
 
 from cellmesh.node.writes import PositionWrite, StatusWrite, TelemetryWrite
+from cellmesh.protocol.values import RING_SIZE
 from cellmesh.scenario.model import Action
 from cellmesh.soak.context import FaultContext, Script, draw_log_uniform
 from cellmesh.soak.node_faults import restart_node, write_and_wait
@@ -115,14 +116,17 @@ def wrap_counter(context: FaultContext, rng: random.Random) -> Script:
     """Advance one of an owner's counters by about a power of two while a reader is away."""
     reader, owner = rng.sample(range(len(context.nodes)), 2)
     counter = rng.choice(("message", "message", "status", "telemetry", "position", "epoch"))
-    step_count = 2 ** rng.randint(2, MAX_COUNTER_BITS) + rng.choice((-1, 0, 0, 0, 1, 20))
+    min_bits = RING_SIZE.bit_length() - 1 if counter == "message" and rng.random() < 0.5 else 2
+    step_count = 2 ** rng.randint(min_bits, MAX_COUNTER_BITS) + rng.choice((-1, 0, 0, 0, 1, 20))
     recipients = [context.nodes[reader].name, draw_recipient(context, rng, owner)]
     leave_action, return_action = rng.choice(ABSENCE_ACTIONS)
+    # An owner that is itself cut off gets no acknowledgements, so its ring fills.
+    absent_node = owner if leave_action is Action.PARTITION and rng.random() < 0.5 else reader
     advance_counter(context, counter, owner, recipients[0], step_count + 1)
     yield rng.uniform(1, 60)
-    context.apply_action(leave_action, reader)
+    context.apply_action(leave_action, absent_node)
     interval_s = min(draw_log_uniform(rng, 0.3, 10), 0.9 * context.remaining_s / step_count)
     for step in range(step_count):
         advance_counter(context, counter, owner, rng.choice(recipients), step)
         yield interval_s
-    context.apply_action(return_action, reader)
+    context.apply_action(return_action, absent_node)
