@@ -10,13 +10,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 
 import click
 
-from cellmesh.simulation.runner import count_usable_cores
 from tools.planted_bugs.bugs import PLANTED_BUGS, PlantedBug
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
@@ -38,10 +36,11 @@ def find_first_failure(
     source_directory: Path, first_seed: int, last_seed: int
 ) -> tuple[int, list[str]] | None:
     """Return the first failing seed and its kinds of finding."""
-    options = f"--seed {first_seed} --seeds {last_seed - first_seed + 1} --jobs 1 --max-failures 1"
+    import_path = os.pathsep.join([str(source_directory), *sys.path])
+    options = f"--seed {first_seed} --seeds {last_seed - first_seed + 1} --max-failures 1"
     process = subprocess.run(
         [sys.executable, "-m", "cellmesh", "soak", *options.split()],
-        env={**os.environ, "PYTHONPATH": str(source_directory)},
+        env={**os.environ, "PYTHONPATH": import_path},
         capture_output=True,
         text=True,
     )
@@ -74,15 +73,14 @@ def search_bug(clean_directory: Path, max_seed_count: int, bug: PlantedBug) -> s
 
 @click.command()
 @click.option("--seeds", "max_seed_count", type=click.IntRange(1), default=1000, show_default=True)
-@click.option("--jobs", "job_count", type=click.IntRange(1), default=count_usable_cores)
 @click.option("--match", "name_part", default="", help="Only the bugs whose name contains this.")
-def main(max_seed_count: int, job_count: int, name_part: str) -> None:
+def main(max_seed_count: int, name_part: str) -> None:
     click.echo("| Planted bug | Seeds to find it | Found as |\n|---|---|---|")
     bugs = [bug for bug in PLANTED_BUGS if name_part in bug.name]
-    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(job_count) as executor:
+    with tempfile.TemporaryDirectory() as directory:
         clean_directory = shutil.copytree(SOURCE_DIRECTORY, Path(directory) / "src")
-        for row in executor.map(partial(search_bug, clean_directory, max_seed_count), bugs):
-            click.echo(row)
+        for bug in bugs:
+            click.echo(search_bug(clean_directory, max_seed_count, bug))
 
 
 if __name__ == "__main__":
