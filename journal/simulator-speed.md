@@ -1,0 +1,82 @@
+# Simulator speed
+
+## Problem
+
+640 node processes must run at 30 times real time, which leaves 33 ms for each simulated second,
+and must give the history of a one-process run. docs/simulator-speed.md has the current figures.
+
+A probe with 300 echo processes came before any design. One of many concurrent round trips costs
+the sender 40 µs, half of it in `send`, which wakes another core. A lone round trip took 318 µs,
+because the other core is asleep. At 300 to 500 receptions a second, a synchronous round trip for
+each would take 95 to 160 ms. So nodes had to run concurrently, with few barriers.
+
+## Choice: rounds up to the next frame end
+
+- The turnaround alone gives a lookahead of 5 ms. But a node learns of other nodes only when a
+  frame ends or its own carrier sense does, so the horizon can be the next frame end.
+- A node's declared reaction delay lets receptions wait until it might transmit.
+- Optimistic execution with rollback was rejected without a trial: it needs snapshots of the
+  protocol's state and of SQLite.
+- One scheduler serves both modes. A test protocol that hashes every input into its behaviour shows
+  that the history is the same without lookahead, with random step sizes, and on processes.
+
+## What each part gains
+
+`millbrook --duration 120` at `32da1de`, 32 idle cores, milliseconds per simulated second without
+start-up and checker, three runs each. Each variant changes one thing; all gave one hash.
+
+| Variant | Rounds/s | Grants/s | Processes | In-process |
+|---|---|---|---|---|
+| As built | 4.9 | 255 | 29.0, 22.6, 24.3 | 30.4, 29.3, 27.7 |
+| Horizon of 5 ms | 20.8 | 260 | 35.0, 34.6, 36.7 | 29.5, 28.7, 30.9 |
+| Reaction delay ignored | 9.1 | 338 | 26.0, 26.2, 28.5 | 29.1, 29.6, 30.8 |
+| SQLite with fsync | 4.9 | 255 | 27.7, 25.4, 21.3 | |
+| Default garbage collection thresholds | 4.9 | 255 | | 32.4, 33.0, 37.4 |
+
+- The long horizon is the one clear gain on processes, about 30%.
+- Wrong guess: batching by reaction delay was expected to matter most. It removes only a quarter of
+  the grants, and its gain in time is inside the range of the runs.
+- Wrong guess: fsync was expected to matter. It takes 0.26 ms on this disk and is lost in the noise.
+  It stays off, because a simulated crash does not need it and other disks are slower.
+- Garbage collection took 10.8 of 55 s in a 900 s in-process run, 7.9 s of it in full collections.
+  With collection disabled, memory was the same (420 against 416 MB). Higher thresholds gave 47 s,
+  and keep a bound on the garbage of rebooted nodes.
+- `argmin` finds the next due node in 0.5 µs, and `min` in 2.1 µs. Too small to see in a whole run.
+
+## Tried without gain
+
+The channel process computes for 11 to 12 ms of each simulated second and waits as long again. The
+guess was that woken nodes preempt it. `millbrook --duration 300` at `599791f`:
+
+| Variant | ms per simulated second |
+|---|---|
+| As built | 29.3, 22.7, 21.6 |
+| Nodes under `SCHED_BATCH` | 22.5, 22.8, 20.3 |
+| Channel process on a core of its own | 22.1, 21.8, 21.1 |
+| The same, and each node pinned to one core | 22.6, 20.5, 20.4 |
+
+About 5% at best, so none was kept. That leaves the slowest node of each round as the likely wait.
+
+## Where the time goes
+
+A sampled in-process profile of `millbrook --duration 1200` at `127e0f9`: protocol 68% (receptions
+43%, timers 25%), host and recorder about 11%, checker and history files 7%, medium 5%, scheduler 3%.
+Two protocol functions stood out: the expiry scan over all owners (13%, and 31% earlier) and the
+route choice (12%). The scan now has a minimum interval, and the route is cached.
+
+Processes use 2.6 to 3.5 times the CPU of an in-process run. Besides the sockets, nodes in one
+process share the caches of decoded frames, while each process decodes every frame itself.
+
+## Failures on real machines
+
+A host that was cut off while it sent a reply kept its 250 nodes running: TCP keepalive does not
+run while data is unacknowledged. With `TCP_USER_TIMEOUT` it ends after 62 s. When two hosts were
+cut off at once, the channel process waited a full timeout for each; after the first failure it now
+waits 10 s for each other machine.
+
+## Not tried
+
+- Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
+  later rounds. It costs at most the 83 extra grants a second of the third row above.
+- Relay processes that share the `send` calls of a large round.
+- Smaller decoding caches in a process that hosts one node, for memory.
