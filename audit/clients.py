@@ -34,8 +34,9 @@ class RecordingClient:
         self._polled_keys: dict[str, object] = {}
         self._serial_numbers = itertools.count(1)
 
-    def follow_node(self, stop_event: threading.Event) -> None:
+    def follow_node(self, ready_event: threading.Event, stop_event: threading.Event) -> None:
         while not stop_event.is_set():
+            ready_event.wait()  # Hundreds of reconnecting threads would starve the relaunch.
             with contextlib.suppress(UnavailableError):
                 self._follow_boot()
             stop_event.wait(_RECONNECT_INTERVAL_S)

@@ -31,7 +31,7 @@ def record_audit(source: str, directory: Path, seed: int, speed: float | None) -
         sys.exit(f"scenario {source!r} has fewer than {_MIN_RADIO_COUNT} radios")
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    recorder = Recorder(directory / RECORD_NAME, speed or min(12, 2560 / len(nodes)))
+    recorder = Recorder(directory / RECORD_NAME, speed or min(12, 3200 / len(nodes)))
     channels_by_node = {node.name: node.channels for node in nodes}
     recorder.add_event(
         Header(source, seed, recorder.speed, recorder.origin_unix_s, channels_by_node)
@@ -71,7 +71,7 @@ class _Driver:
     def run_phases(self) -> None:
         for node in self._nodes:
             client = self._clients[node.name]
-            _start_thread(client.follow_node, self._load.stop_event)
+            _start_thread(client.follow_node, self._mesh.ready_event, self._load.stop_event)
             _start_thread(self._load.run_node, node, client, self._radios[:2])
         self._recorder.sleep_for(self._startup_duration_s)
         self._start_phase("steady")

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -21,6 +22,7 @@ _POLL_INTERVAL_S = 0.05
 class Mesh:
     def __init__(self, directory: Path, node_names: list[str], recorder: Recorder) -> None:
         self.data_directory = directory / "mesh"
+        self.ready_event = threading.Event()
         self._directory = directory
         self._node_names = node_names
         self._recorder = recorder
@@ -38,6 +40,7 @@ class Mesh:
             assert self._launcher.stdout
             if not any("Ctrl-C" in line for line in self._launcher.stdout):
                 raise RuntimeError(f"`cellmesh up` exited before it was ready; see {log_path}")
+        self.ready_event.set()
 
     def terminate(self) -> None:
         if self._launcher:
@@ -48,10 +51,11 @@ class Mesh:
         """Return once the launcher's death has ended every node process."""
         assert self._launcher
         pids = [node.pid for node in self.get_status().nodes if node.pid]
+        self.ready_event.clear()
         with self._record_fault("kill", self._node_names):
             self._launcher.kill()
             self._launcher.communicate()
-            while pids := [pid for pid in pids if _is_process_running(pid)]:
+            while _is_any_process_running(pids):
                 time.sleep(_POLL_INTERVAL_S)
 
     def kill_channel(self) -> None:
@@ -101,6 +105,7 @@ class Mesh:
         self._recorder.add_event(Fault(action, list(names), start_s, self._recorder.get_time_s()))
 
 
-def _is_process_running(pid: int) -> bool:
-    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
-    return state.strip()[:1] not in (b"", b"Z")
+def _is_any_process_running(pids: list[int]) -> bool:
+    command = ["ps", "-o", "stat=", "-p", ",".join(map(str, pids))]
+    states = subprocess.run(command, capture_output=True, text=True).stdout.split()
+    return any(not state.startswith("Z") for state in states)
