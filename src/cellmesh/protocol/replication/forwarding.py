@@ -22,6 +22,7 @@ REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer 
 RADIO_BACKUP_COUNT = 2  # About this many of the radios in range back up an escalated offer.
 PROMPT_ATTEMPT_COUNT = 4
 BACKOFF_BASE = 1.6
+MAX_OWN_RETRY_US = 50 * SECOND_US  # A weak owner needs many attempts before it counts as gone.
 MAX_BACKOFF_FACTOR = 8
 ROUND_TRIP_PER_RANK_US = 1_200_000
 
@@ -136,7 +137,8 @@ class Forwarding:
         publisher = self._state.publisher
         timeout_us = self._state.pace.row_interval_us + self._context.draw_delay_us(0, 1.5)
         timeout_us += publisher.overload_delay_us // 4
-        publisher.note_sent(now_us, self._back_off(timeout_us, publisher.attempt_count, False))
+        retry_us = self._back_off(timeout_us, publisher.attempt_count, False)
+        publisher.note_sent(now_us, min(retry_us, max(timeout_us, MAX_OWN_RETRY_US)))
 
     def _back_off(self, timeout_us: int, attempt_count: int, is_urgent: bool) -> int:
         """The first failures are ordinary collisions. Small meshes can afford several retries."""

@@ -3,6 +3,7 @@
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK_US, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.replication.pace import Pace
 
 HEARTBEAT_INTERVAL_US = 270 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 570 * SECOND_US
@@ -10,7 +11,8 @@ TELEMETRY_DELAY_FACTOR = 4
 
 
 class Publisher:
-    def __init__(self, context: NodeContext, owner: Owner) -> None:
+    def __init__(self, context: NodeContext, owner: Owner, pace: Pace) -> None:
+        self._pace = pace
         self._context = context
         self._owner = owner
         self.logged_row: Row | None = None  # The newest own row seen in the followed log.
@@ -107,9 +109,11 @@ class Publisher:
                 due_us = min(due_us, self._get_position_due_us())
             if row.cells[TELEMETRY] != base.cells[TELEMETRY]:
                 first_us, _ = self._get_write_span_us(TELEMETRY)
+                # A tree's report delay is long already, and copies must converge in 2 minutes.
+                factor = 1 if self._pace.is_routed else TELEMETRY_DELAY_FACTOR
                 due_us = min(
                     due_us,
-                    first_us + TELEMETRY_DELAY_FACTOR * delay_us,
+                    first_us + factor * delay_us,
                 )
         return max(due_us, self._retry_us)
 

@@ -40,7 +40,7 @@ class NodeState:
         self.pace = Pace(context.radio, phase_lengths, len(context.network.roster))
         self.follower = Follower(context, self.directory, self.pace)
         self.neighbours = Neighbours(context, self.directory, self.pace)
-        self.publisher = Publisher(context, self.owner)
+        self.publisher = Publisher(context, self.owner, self.pace)
         self.custody = Custody()
         self.duty = DutyBudget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica, self.follower.get_logged_row)
