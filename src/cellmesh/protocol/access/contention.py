@@ -1,8 +1,10 @@
 """Carrier sense with backoff: for small or deep meshes, and wherever rounds do not reach.
 
-Radios cannot sense most of the load that their repeater suffers, so two rules keep the channel
-stable. The sequencer measures the load and sets the owners' report delay from it. And background
-traffic is clocked by blocks: when congestion stops the blocks, it stops too.
+Records climb a routing tree (`replication.forwarding`) and blocks descend it (`access.tree`).
+Nodes cannot sense most of the load that their receiver suffers, so three rules keep the channel
+stable. The sequencer sets the owners' report delay from the load and the roster's size. Each node
+has rations of airtime (`access.budget`). And background traffic is clocked by blocks: when
+congestion stops the blocks, it stops too. See journal/deep-meshes.md.
 """
 
 from collections.abc import Callable

@@ -5,10 +5,11 @@ later retries, requests and messages contend at any time.
 """
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.replication.pace import SMALL_ROSTER_SIZE
 from cellmesh.protocol.wire.frames import BlockFrame, BlockRole
 
 # Smaller rosters rarely collide; in larger ones a turn would come too seldom.
-ORDERED_ROSTER_SIZES = range(20, 49)
+ORDERED_ROSTER_SIZES = range(20, SMALL_ROSTER_SIZE + 1)
 MAX_TURN_COUNT = 16  # After one block.
 REPORT_SIZE_BYTES = 11
 TURN_GUARD_US = 45_000  # One carrier sense, a sync and the turnaround.

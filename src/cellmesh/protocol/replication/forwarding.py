@@ -22,7 +22,7 @@ REPEATER_RANK_SLACK = 2  # A repeater backs up radios that are this much nearer 
 RADIO_BACKUP_COUNT = 2  # About this many of the radios in range back up an escalated offer.
 PROMPT_ATTEMPT_COUNT = 4
 BACKOFF_BASE = 1.6
-MAX_OWN_RETRY_US = 50 * SECOND_US  # A weak owner needs many attempts before it counts as gone.
+MAX_OWN_RETRY_US = 25 * SECOND_US  # A weak owner needs many attempts before it counts as gone.
 MAX_BACKOFF_FACTOR = 8
 ROUND_TRIP_PER_RANK_US = 1_200_000
 

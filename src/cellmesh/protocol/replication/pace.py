@@ -8,7 +8,7 @@ from cellmesh.protocol.wire.frames import PHASE_STEPS_PER_SLOT, Schedule
 
 CONTENTION_BLOCK_INTERVAL_US = 12 * SECOND_US
 REPORT_SIZE_BYTES = 16  # Most reports take 11 bytes, but one that overran would spoil two slots.
-SMALL_ROSTER_SIZE = 48  # Up to this size, a mesh is below capacity with carrier sense alone.
+SMALL_ROSTER_SIZE = 40  # Up to this size, a mesh is below capacity with carrier sense alone.
 LARGE_TREE_SILENCE_FACTOR = 2
 MIN_ROW_INTERVAL_US = 4_500_000
 MAX_ROW_INTERVAL_US = 20 * SECOND_US

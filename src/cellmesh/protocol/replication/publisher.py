@@ -7,6 +7,7 @@ from cellmesh.protocol.replication.pace import Pace
 
 HEARTBEAT_INTERVAL_US = 270 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 570 * SECOND_US
+TREE_HEARTBEAT_INTERVAL_US = 200 * SECOND_US  # A row may take minutes to climb a deep tree.
 TELEMETRY_DELAY_FACTOR = 4
 
 
@@ -124,6 +125,8 @@ class Publisher:
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )
+        if self._pace.is_large_tree:
+            interval_us = min(interval_us, TREE_HEARTBEAT_INTERVAL_US)
         if base.order[2:] == self._owner.row.order[2:] and not self._owner.is_acknowledged:
             interval_us = min(interval_us, 2 * TICK_US)
         spread_us = int(
