@@ -509,6 +509,8 @@ class ContentionAccess:
         requester = self._replicator.requester
         due_us = min(requester.get_need_us(), self._get_probe_us(now_us), self.tree.renewal_us)
         overheard_hold_us = requester.overheard_us + 2 * SECOND_US + self._probe_spread_us // 4
+        if not self._state.pace.is_large_tree:  # Its tables fit a frame or two: no stream follows.
+            return max(due_us, self._request_hold_us, overheard_hold_us)
         stream_hold_us = requester.stream_us + STREAM_TIMEOUT_US
         if not self.tree.is_relay(now_us):  # The rest of another node's snapshot may follow.
             stream_hold_us = max(stream_hold_us, requester.snapshot_us + STREAM_TIMEOUT_US)
