@@ -66,7 +66,7 @@ class Follower:
         if self._pace.is_routed:  # A small mesh's tables take only a few frames.
             roster_size = len(self._context.network.roster)
             stall_timeout_us = SECOND_US * (
-                25 + roster_size * (5 if self._pace.is_large_tree else 1)
+                40 + roster_size * (5 if self._pace.is_large_tree else 2)
             )
         elif (
             self._pace.is_phased

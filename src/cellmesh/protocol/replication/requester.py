@@ -64,6 +64,8 @@ class Requester:
         return self.awaited_server is not None
 
     def note_request(self, request: Request, now_us: int) -> None:
+        if self._state.pace.is_routed and request.server == self._context.address:
+            return  # A child's request must not hold back the one that would answer it.
         follower = self._state.follower
         if request.kind is RequestKind.BLOCKS and follower.log is not None:
             missing = follower.list_missing_blocks()
@@ -135,7 +137,12 @@ class Requester:
 
         def rate_server(neighbour: Neighbour) -> float:
             margin_db = neighbours.estimate_margin_db(neighbour, now_us)
-            margin_db -= NEEDY_PENALTY_DB * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
+            is_parent = self._state.pace.is_routed and neighbour is parent  # It parks requests.
+            margin_db -= (
+                NEEDY_PENALTY_DB
+                * (not is_parent)
+                * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
+            )
             if is_scheduled:
                 surplus_db = max(0, neighbour.margin_db - SCHEDULED_USEFUL_MARGIN_DB)
                 margin_db -= 0.8 * surplus_db + 5 * neighbour.failure_count
