@@ -1,0 +1,66 @@
+# Deep meshes: a routing tree with rationed airtime
+
+Rounds need a sequencer that hears most repeaters. A 15-hop canyon, crews behind other handhelds and
+radios with no repeater have none. All of them collapsed: the canyon of 106 nodes delivered 52% of
+its messages and the chain of 83 nodes 55%, with position p95 above 4,000 s.
+
+**The result is partial.** Meshes of up to 40 nodes work well. Larger deep meshes mostly deliver every
+message, but they miss the convergence mark, often report owners falsely gone, and some canyons
+still collapse.
+
+## Figures
+
+`cellmesh generate` with the seed shown, then `cellmesh run --in-process`, on default settings. The
+seeds were not tuned on. The first figure is at commit `da62b13`. The one in brackets is from just
+before the last two fixes to requests, and shows how much a small change moves one run.
+
+| Mesh, seed | Delivered | Message p99 (s) | Position p95 (s) | Convergence (s) | False gone |
+|---|---|---|---|---|---|
+| Canyon, 90 radios, 21 | 97.5% (100%) | 254 (169) | 2,041 (456) | never (never) | 5,069 (1,546) |
+| Canyon, 90 radios, 22 | 100% | 52 (156) | 181 (223) | 293 (285) | 0 (39) |
+| Handheld chain, 80 radios, 21 | 100% | 92 (182) | 302 (280) | never (never) | 520 (252) |
+| Handheld chain, 80 radios, 22 | 100% | 49 (173) | 208 (224) | never (289) | 193 (187) |
+| No repeaters, 60 radios, 21 | 100% | 78 (29) | 220 (122) | 135 (110) | 0 (0) |
+| No repeaters, 60 radios, 22 | 100% | 49 (52) | 286 (145) | never (289) | 45 (0) |
+| No repeaters, 12 radios, 21 | 100% | 18 (5.2) | 0 (0) | 1 (14) | 0 |
+| Valley, 20 radios, 21 | 100% | 4.1 (4.1) | 1.5 (1.5) | 7 (8) | 0 |
+| Valley, 40 radios, 21 | 100% | 11 (19) | 52 (51) | 83 (65) | 0 |
+| Valley, 60 radios, 21 | 100% | 9.5 (9.5) | 85 (85) | 129 (103) | 0 |
+| Valley, 100 radios, 21 (rounds) | 100% | 12 | 38 | 114 | 0 |
+
+No run has a safety violation or a late gone report, or exceeds a duty mark. Shortly before these
+runs, two other canyons (seeds 1 and 11) collapsed to 94% and 93% delivered; they were not run again.
+Of the 187 fault-search cases with up to 12 nodes among seeds 1 to 200, 14 failed before this work
+and 6 fail now: all on convergence, and one also with a false gone report.
+
+## What was tried
+
+Most steps were judged on traces of 1,500 s, by the number of nodes with complete tables and of
+owners in the log. They were added in this order, several at a time, so no gain is known by itself.
+
+| Step | Outcome |
+|---|---|
+| Open rounds: slots for radios, then carrier sense for forwarders | The collapse above. Removed without tuning. |
+| Carrier sense as in `v0.1.0` | Collapse. 17 of 106 canyon nodes had complete tables. Up to 10 radios relayed each block in the chain, since every failed request took a new lease. |
+| A tree: custody from hop to hop with confirmations, leases only on the parent | Still a collapse; a third of the repeaters' offers arrived. |
+| Rations, and quiet periods around each block | Chain and sixty stable, canyon not. Cutting the radios' ration by 5 did nothing. |
+| Confirm an offer even when its forward must wait | A bug: only 28 of 800 offers had been confirmed. |
+| Forwards clocked by blocks; backpressure from a struggling parent; no rows until the logs of the boot have merged | No clear gain in the canyon. |
+| A server parks a request for what it lacks too, and answers when that arrives | The first canyon with all 106 tables complete. Before, a repair waited up to 35 s at each hop, and nodes discarded their tables. |
+| A node that is behind rarely offers its row; weak links cost half more | Two more canyons kept most of their tables. |
+| Rows that have been unlogged longest go first; 28 blocks of undo records | Far owners still went missing. |
+| Heartbeats every 200 s, own retries within 25 s | False gone on canyon seeds 12 and 13: 84 and 4,713 to 0 and 1,648. |
+| A report delay of 2 to 3 s an owner, instead of 1 to 1.5 | No clear gain. |
+| The large tree's rules from 41 nodes, instead of 49 | Two valleys of 43 nodes: position p95 17 and 186 s to 50 and 50 s. |
+| Rounds with 2 to 4 repeaters | Valleys of 43 and 64 nodes: p95 14 to 20 s, but a worst reader of up to 1,092 s. The chain: 88% delivered. Not adopted; promising for valleys. |
+
+The wrong guess was that low average load suffices. The canyon failed with repeaters at 6% duty. One
+repeater that hears 35 radios is locked on their frames so often that it loses 6 long frames in 10,
+and everything behind it starves.
+
+## What to try next
+
+- Move the sequencer to the middle. The canyons that failed for longest had it at or near one end.
+- Send congestion feedback to the sequencer. It now sees only its own load and the roster's size.
+- Give the backbone time that radios never use, as phases do in a valley.
+- Let a reader use a snapshot that is ahead of its position, instead of discarding it.
