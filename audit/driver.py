@@ -33,8 +33,11 @@ def record_audit(source: str, directory: Path, seed: int, speed: float | None) -
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     recorder = Recorder(directory / RECORD_NAME, speed or min(12, 3200 / len(nodes)))
     channels_by_node = {node.name: node.channels for node in nodes}
+    walk_in_names = tuple(node.name for node in nodes if node.is_walk_in)
     recorder.add_event(
-        Header(source, seed, recorder.speed, recorder.origin_unix_s, channels_by_node)
+        Header(
+            source, seed, recorder.speed, recorder.origin_unix_s, channels_by_node, walk_in_names
+        )
     )
     for node in nodes:
         if node.is_repeater:  # The launcher writes this position at each boot.

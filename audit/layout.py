@@ -17,6 +17,7 @@ _DEFAULT_POSITION_TOLERANCE_M = 20
 class NodeLayout:
     name: str
     is_repeater: bool
+    is_walk_in: bool
     channels: list[str]
     position: dict[str, float]
     waypoints: list[tuple[float, float, float]] = field(default_factory=list)
@@ -48,6 +49,7 @@ def prepare_scenario(source: str, directory: Path) -> list[NodeLayout]:
         row["name"]: NodeLayout(
             row["name"],
             row["kind"] == "repeater",
+            row["on_roster"] == "no",
             row["channels"].split(),
             {key: float(row[key]) for key in ("latitude", "longitude")},
         )

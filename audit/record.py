@@ -39,6 +39,7 @@ class Header(Struct, tag=True):
     speed: float
     origin_unix_s: float
     channels_by_node: dict[str, list[str]]
+    walk_in_names: tuple[str, ...] = ()
     format_version: int = FORMAT_VERSION
 
 
