@@ -168,7 +168,7 @@ def draw_chart(results_by_seed: dict[int, list[Result]], protocol: str) -> None:
         for seed, results in results_by_seed.items():
             values = [getattr(result, field) for result in results]
             axes.plot(PAUSED_COUNTS, values, marker="o", label=f"seed {seed}")
-        axes.set(title=title, xlabel="Radios that missed the same blocks", xticks=PAUSED_COUNTS)
+        axes.set(title=title, xlabel="Radios that missed the same blocks", xticks=PAUSED_COUNTS[1:])
         axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
         axes.grid(alpha=0.3)
         axes.legend()
