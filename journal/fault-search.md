@@ -1,0 +1,94 @@
+# The fault search
+
+## Design
+
+A fault is a generator that acts on a stepped simulation and yields delays. Scripts overlap freely,
+and each has its own random stream, so `--reduce` can drop one without changing the others. Writing
+the faults to `events.csv` was rejected: it cannot express a crash at a disk operation, a crash
+0.1 s after an acknowledgement, a one-way link or an injected frame.
+
+Most cases have 3 to 12 nodes, because a wrong answer needs few nodes and many faults. The aim was
+1 CPU second a seed; the mean is 2.5 s.
+
+Convergence is judged only in the final quiet. Periodic writes stop early in half of the cases,
+because a new position every 30 s hides a repair that does not work.
+
+## Planted bugs
+
+`make planted-bugs`, at commit `359bcab`. A seed that fails without the bug does not count. The last
+three rows come from seeds 1 to 1,000 run in parallel, taking the first seed with a kind of finding
+that the unchanged protocol never produced.
+
+| Planted bug | Seeds to find it | Found as |
+|---|---|---|
+| acknowledge a message before the second holder syncs it | 1 | `ack_without_second_holder` |
+| acknowledge a cell that no other node holds | 1 | `ack_without_second_holder` |
+| refresh the age of a relayed row | 1 | `old_session_preferred` |
+| store an inbox cursor that is one message behind | 1 | `message_duplicated` |
+| forget the version floor within a session | 2 | `version_regression` |
+| never offer messages that the log lacks | 2 | `no_convergence` |
+| never raise the epoch after a wipe | 3 | `false_gone`, `no_convergence` |
+| do not link a session's messages to the previous session's | 4 | `message_reordered` |
+| accept a replayed frame | 5 | `replay_accepted` |
+| show a copy from before the reader's boot | 6 | `version_regression` |
+| let a republished value displace a later write | 6 | `later_write_displaced` |
+| report an owner gone one minute late | 10 | `late_gone` |
+| skip a gap without a notice | 11 | `loss_without_gap_notice` |
+| republish a stored value as a new write | 15 | `unwritten_value` |
+| overwrite an unacknowledged message | 49 | `unacknowledged_message_evicted` |
+| trust a higher epoch without proof of order | 175 | `old_session_preferred` |
+| leave the frame header unauthenticated | **not in 1,000** | |
+
+The skipped gap and the overwritten message first survived 40 seeds. Rings rarely overflowed, and
+never at a sender that was cut off, so `wrap_counter` now does both more often. The header bug still
+survives, also after aiming half of the bit flips at the first byte. The address and the counter are
+in the nonce anyway, so the bug exposes only the frame type, and a body of one type probably almost
+never decodes as another.
+
+## What it found
+
+In the protocol, most with a test in `tests/soak/test_regressions.py` or `tests/field_faults/`:
+
+- Meshes of 7 to 11 nodes saturated the channel for good. Nodes that were behind the log forwarded
+  everything, the sequencer dropped the duplicates silently, and the retries escalated.
+- A radio sequencer spent its airtime budget on its own blocks and then ignored every request.
+- A new sequencer handed over to the silent repeater that it had just replaced.
+- Two writes with equal epochs were ordered by their random session ids.
+- A wiped sender that learned of its old messages did not order its next one after them.
+- The cases in [missing-messages.md](missing-messages.md).
+
+In the checker: order was judged against what a reader held before its own wipe. Three further
+outcomes turned out to be undecidable for any protocol; docs/guarantees.md lists them.
+
+In the search itself: it replayed frames that a node had received but rejected, and reported the old
+value that followed as a violation. That is the documented effect of an undetectable replay. The
+search now tells the two kinds apart from the history and injects both.
+
+## Convergence in small chains
+
+This is the open failure. On 134 canyon and chain seeds of 6 to 12 nodes, with the changes
+cumulative unless noted, and no convergence counted as 300 s:
+
+| Change | Failed | Mean convergence |
+|---|---|---|
+| The routing tree as first written | 39 | 88 s |
+| Alone: no repeats of empty blocks | 41 | 85 s |
+| Drop stalled tables after about 35 s instead of 300 s; no snapshots from a server that is behind | 35 | 80 s |
+| Keep a snapshot that is ahead of the tables; no receipt queries while catching up | 35 | 76 s |
+| Replies of 255 bytes; report delay at most 2 s a node | 29 | 69 s |
+| One repeat of a block instead of two | 21 | 60 s |
+| Ask only neighbours nearer the sequencer | 21 | 55 s |
+| Instead of that: no repeats | 21 | 52 s |
+| Instead of that: repeaters without children relay fewer blocks | 25 | 56 s |
+
+Less traffic helped nearly every time, because a chain's middle node hears two neighbours that
+cannot hear each other. What remains is structural: every node needs every block, and one that
+drops its tables must fetch them hop by hop. The next design to try, for meshes whose rows fit in a
+few frames, is to skip the log and exchange whole rows between neighbours.
+
+## A thousand identities
+
+The log's tables keep the rows of gone owners. When 1,000 walk-in radios pass one reader a second
+time, each fetches those tables, the only repeater exhausts its airtime, and a message takes more
+than 120 s. That field-fault test is marked as an expected failure; with 20 identities it passes.
+Expiring gone owners from the tables is the fix, and is not built.
