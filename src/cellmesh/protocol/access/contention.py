@@ -65,6 +65,8 @@ REPLY_SHARE = 0.1
 MIN_CROWD_SIZE = 25
 RATION_LOAD = 0.3  # The airtime share that all radios in range have for requests and rows.
 RATION_BURST_US = 1_200_000
+RETRY_LOAD = 0.2  # The airtime share that a small mesh has for offering messages again.
+RETRY_BURST_US = 1_500_000
 LOAD_GAIN_PER_S = 0.04
 MIN_DELAY_SCALE_US = 20 * SECOND_US
 
@@ -114,6 +116,7 @@ class ContentionAccess:
         )
         self._forward_ration = Ration(2 * RATION_BURST_US)
         self._reply_ration = Ration(4 * RATION_BURST_US)
+        self._retry_ration = Ration(RETRY_BURST_US)
         self._forward_credit = 0
         self._sent_us = 0
         self._offered_us = DISTANT_PAST_US
@@ -294,9 +297,13 @@ class ContentionAccess:
             for due_us in (offer_us, request_us)
         )
         forward_us = self._quiet.defer_frame(forward_us, now_us, is_spread=False)
+        message_us = min(
+            state.custody.get_new_entry_due_us(),
+            max(state.custody.get_entry_due_us(), self._retry_ration.available_us),
+        )
         return [
             confirmation,
-            Activity(state.custody.get_entry_due_us(), 0.4, self._build_message_offer),
+            Activity(message_us, 0.4, self._build_message_offer),
             reply,
             Activity(forward_us, 0.6, self._build_forward),
             takeover,
@@ -346,11 +353,19 @@ class ContentionAccess:
         return True
 
     def _build_message_offer(self, now_us: int) -> Transmission | None:
-        if not self._state.pace.is_large_tree:
-            return self._build_offer(now_us)
-        return self._replicator.uplink.build_offer(
-            now_us, MAX_FRAME_SIZE_BYTES, has_own_row=False, has_background=False
-        )
+        if self._state.pace.is_large_tree:
+            return self._replicator.uplink.build_offer(
+                now_us, MAX_FRAME_SIZE_BYTES, has_own_row=False, has_background=False
+            )
+        due_items = list_due_items(self._state, now_us, is_urgent_kind=True)
+        is_retry = any(task.attempt_count for _, task in due_items)
+        transmission = self._build_offer(now_us)
+        roster_size = len(self._context.network.roster)
+        if transmission is not None and is_retry and roster_size <= SMALL_ROSTER_SIZE:
+            # Unrationed retries of a backlog jam the blocks that would end them.
+            airtime_us = self._context.radio.airtime_us[len(transmission.payload)]
+            self._retry_ration.charge_airtime(airtime_us, RETRY_LOAD / max(roster_size, 4), now_us)
+        return transmission
 
     def _build_forward(self, now_us: int) -> Transmission | None:
         if (transmission := self._build_offer(now_us)) is not None:

@@ -70,6 +70,13 @@ class Custody:
             default=NEVER_US,
         )
 
+    def get_new_entry_due_us(self) -> int:
+        """Return when an own message is due, unless an offer of any is unconfirmed."""
+        tasks = [task for task in self.items.values() if task.is_own]
+        if any(task.attempt_count for task in tasks):
+            return NEVER_US
+        return min((task.due_us for task in tasks), default=NEVER_US)
+
     def get_forwarded_entry_due_us(self) -> int:
         return min(
             (

@@ -1,0 +1,32 @@
+# What the live audit found
+
+**Problem.** Every `make audit` run on `crew` (4 of 4, speed 12) ended in congestion collapse: after
+one sender's backlog of 128 messages and a few restarts, 692 to 831 of 1,024 copies had not
+converged after 8 quiet minutes, with 20 to 197 false gone reports. In virtual time the same load
+showed the cause: offers took up to 391 s of airtime in 200 s. Everything except offers of messages
+had a ration, so each node retried 250-byte offers that jammed the blocks which would confirm them.
+
+**Options.** A token bucket, charged for each message offer that contains a retry. The figure is the
+airtime of offers in seconds, over 2,000 s with that backlog, 20 restarts and a restart of all
+nodes, for seeds 1, 2 and 3.
+
+| An empty bucket holds back | Mesh's share, burst | Offer airtime |
+|---|---|---|
+| Nothing | | 622, 1,113, 520 |
+| Retries | 0.4, 2 s | 642, 937, 562 |
+| Retries | 0.2, 1.5 s | 588, 715, 491 |
+| Retries and forwards | 0.4, 2 s | 636, 587, 472 |
+| Retries and forwards (chosen) | 0.2, 1.5 s | 701, 774, 438 |
+
+The last four are within each other's noise, and only the chosen one was tried live. There, seeds 1
+and 2 left 333 and 54 copies unconverged, and 3 and 0 false gone reports. That is better, and still
+misses promise 5. On the reference `crew`, seeds 1 and 3 have the same figures as before; seed 2's
+message p99 goes from 4.7 to 5.7 s, and its convergence from 14 to 21 s.
+
+**Wrong guess.** `acknowledged_message_lost` and `silent_loss` looked like lost data. In the one run
+that was examined, each such message of the wiped sender was on at least 3 disks, and those that
+were followed arrived within 30 more mesh minutes of a resumed mesh, the overtaken ones out of
+order. The checks stay as they are, because a client cannot tell that from a loss.
+
+**The auditor's own fault.** With 640 nodes, its reconnecting threads starved the restart of the
+mesh for a quarter of an hour. They now wait until the launcher is ready.
