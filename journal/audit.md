@@ -1,6 +1,6 @@
 # What the live audit found
 
-**Problem.** Every `make audit` run on `crew` (4 of 4, speed 12) ended in congestion collapse: after
+**Problem.** Every `make audit` run on `crew` (4 of 4 at speed 12) ended in congestion collapse: after
 one sender's backlog of 128 messages and a few restarts, 692 to 831 of 1,024 copies had not
 converged after 8 quiet minutes, with 20 to 197 false gone reports. In virtual time the same load
 showed the cause: offers took up to 391 s of airtime in 200 s. Everything except offers of messages
@@ -19,8 +19,14 @@ nodes, for seeds 1, 2 and 3.
 | Retries and forwards (chosen) | 0.2, 1.5 s | 701, 774, 438 |
 
 The last four are within each other's noise, and only the chosen one was tried live. There, seeds 1
-and 2 left 333 and 54 copies unconverged, and 3 and 0 false gone reports. That is better, and still
-misses promise 5. On the reference `crew`, seeds 1 and 3 have the same figures as before; seed 2's
+and 2 left 333 and 54 copies unconverged. Unsent own messages still bypassed the bucket and took the
+retries with them; closing that gave 174 and 66, and no false gone report. Speed adds to the
+collapse: without the bucket, seed 1 at speed 5 left 326. Promise 5 is still missed.
+
+A sender that no node hears still takes 18% of the air (49% before), mostly in offers of its own
+row. Denying those the first-attempt discount changed nothing; the unrationed turns are the suspect.
+
+On the reference `crew`, seeds 1 and 3 have the same figures as before; seed 2's
 message p99 goes from 4.7 to 5.7 s, and its convergence from 14 to 21 s.
 
 **Wrong guess.** `acknowledged_message_lost` and `silent_loss` looked like lost data. In the one run
