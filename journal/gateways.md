@@ -59,12 +59,14 @@ Leaflet was the alternative, and was not built. Without tiles it adds only panni
 places no labels; and the package index has it only as third-party repackagings. The page draws on
 one canvas, and redraws all of it for each frame. With 1,000 markers whose ages all changed at each
 poll, from a stub node, 4 of 360 frames took over 20 ms in headless Chromium, so there is no
-clustering and no spatial index.
+clustering and no spatial index. In that run the page loaded in 207 ms, a search keystroke took 35 ms
+(93 at worst), and the GeoJSON and GPX exports took 18 and 25 ms.
 
 Screenshots and test output showed faults that no assertion had:
 
 - Labels covered other radios' markers. They now try both sides, and only alerts may cover one.
 - With no data from the node, the roll call said that nobody was overdue.
+- On a live mesh with 111 overdue radios, their labels hid the map. Beyond 15, alerts cover nothing.
 - A radio read "Not heard yet" and "Heard 29 s ago" at once. The state is now "Catching up".
 
 List rows are patched in place, because a row that is replaced between the press and the release
@@ -75,3 +77,19 @@ of the mouse button loses the click.
 Messages come from a subscription, because their delay is the product's main figure. Radios are
 polled every 2 s, because "last heard" changes without a notification. Browsers read the gateway's
 copy, so the node's load does not grow with their number.
+
+## The test on the live Millbrook mesh
+
+`tests/gateways/test_millbrook.py` boots 640 nodes at once and sends from the west end to the east
+end straight away, so it tests the protocol's cold start as much as the gateways. Every run that
+reached the sending step:
+
+| Protocol at | Result |
+|---|---|
+| `32da1de` | Both messages arrived and were on both nodes after the kill and the restart. Stopped by hand 4 minutes later, when the sender still knew none of the 15 walk-in radios. |
+| `b3b3f44` | Failed. The direct message was delivered. The channel message, whose sender was killed, was missing at 42 radios after about 6 minutes, and at the reader after 7. |
+| `b3b3f44` | Failed. The direct message was acknowledged, but not in the reader's inbox after 3 minutes. |
+| `d685329` | Failed. The direct message arrived within 30 s, but its receipt had not reached the sender after 3 minutes. |
+
+In each failure the nodes' own inboxes and message states agreed with what the gateways reported.
+The test was left as it is.

@@ -27,6 +27,7 @@ TICK_US = 30 * SECOND_US
 MIN_TICK_US = TICK_US - TICK_US // 20_000
 MAX_TICK_US = TICK_US + TICK_US // 20_000
 MAX_TICK = (1 << 22) - 1
+MAX_COORDINATE = (1 << 30) - 1  # What the wire holds; the Earth needs 2^28 at the finest grid.
 SUBTICK_BITS = 20
 SUBTICK_MASK = (1 << SUBTICK_BITS) - 1
 
@@ -214,6 +215,8 @@ def apply_delta(network: Network, base: Row, delta: RowDelta) -> Row | None:
                 pair, value = value, pack_telemetry(*value)
                 if not (0 <= pair[0] <= 100 and MIN_TEMPERATURE_C <= pair[1] <= MAX_TEMPERATURE_C):
                     return None
+            elif max(map(abs, value)) > MAX_COORDINATE:
+                return None
         new = cells[change.kind] = restore_cell(change, tick, value)
         if change.tick_offset > tick or (old is not None and new.sequence <= old.sequence):
             return None

@@ -9,6 +9,7 @@ from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.mail.rings import Rings
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 from cellmesh.protocol.wire.crypto import encrypt_data
 from cellmesh.protocol.wire.frames import PREFACE_RECIPIENT, Entry, Preface
 from cellmesh.protocol.wire.item_codec import encode_preface
@@ -114,10 +115,15 @@ class Outbox:
             self._query_times_us[message_id] = (now_us + delay_us, delay_us)
 
     def _renew_unlinked_session(self, now_us: int) -> None:
-        """Only a new stream can link to own entries that came back after a wipe or restore."""
+        """Only a new stream can link to own entries that came back after a wipe or restore.
+
+        A stream that has used all its entry numbers needs a successor too.
+        """
         row = self._owner.row
         session_ids = [head.session_id for head in self._rings.list_heads(row.address)]
-        if row.session_id in session_ids and len(session_ids) > 1:
+        stream = self._rings.get_stream(MessageId(row.address, row.session_id, 1))
+        is_full = stream is not None and stream.entry_count >= MAX_UNSIGNED
+        if is_full or (row.session_id in session_ids and len(session_ids) > 1):
             self._owner.renew_session(now_us, row.epoch + 1)
 
     def _get_key(self, address: int) -> bytes:

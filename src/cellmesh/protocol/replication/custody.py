@@ -17,6 +17,7 @@ class Task:
     overheard_count: int = 0
     is_forced: bool = False  # Send it although the log's tables have it.
     is_named: bool = False  # The sender named this node as its next hop.
+    source: int | None = None  # The node that last offered it.
     is_own: bool = False  # An unacknowledged entry of this node; it is never dropped.
 
 
@@ -68,6 +69,13 @@ class Custody:
             (task.due_us for item, task in self.items.items() if is_urgent(item, task)),
             default=NEVER_US,
         )
+
+    def get_new_entry_due_us(self) -> int:
+        """Return when an own message is due, unless an offer of any is unconfirmed."""
+        tasks = [task for task in self.items.values() if task.is_own]
+        if any(task.attempt_count for task in tasks):
+            return NEVER_US
+        return min((task.due_us for task in tasks), default=NEVER_US)
 
     def get_forwarded_entry_due_us(self) -> int:
         return min(

@@ -12,6 +12,7 @@ from cellmesh.protocol.wire.frames import AgedRow, Correction, Entry, Item, Noti
 
 TASK_TIMEOUT_US = 180 * SECOND_US
 MAX_ATTEMPT_COUNT = 4
+MAX_NAMED_ATTEMPT_COUNT = 8  # Without rounds, for a record that no other node backs up.
 # A row goes this much later than its arrival suggests if its position has not changed.
 STATIONARY_HANDICAP_US = 15 * SECOND_US
 EXPIRING_AGE_US = 420 * SECOND_US  # A row this far ahead of the log keeps its owner from expiring.
@@ -47,7 +48,9 @@ def _is_exhausted(state: NodeState, task: Task, now_us: int) -> bool:
     if state.is_sequencer:
         return False
     is_expired = now_us - max(task.since_us, task.due_us) > TASK_TIMEOUT_US
-    return is_expired or task.attempt_count >= MAX_ATTEMPT_COUNT
+    is_sole_holder = task.is_named and state.pace.is_routed
+    max_count = MAX_NAMED_ATTEMPT_COUNT if is_sole_holder else MAX_ATTEMPT_COUNT
+    return is_expired or task.attempt_count >= max_count
 
 
 def _is_row_needed(state: NodeState, address: int, task: Task, now_us: int) -> bool:
@@ -161,6 +164,10 @@ def _pack_rows(
                 order_us -= URGENT_HEAD_START_US
             elif row.cells[POSITION] == base.cells[POSITION]:
                 order_us += STATIONARY_HANDICAP_US
+            if state.pace.is_large_tree:
+                # Each hop loses rows, so without this the far owners would be reported gone.
+                is_same_session = base is not None and base.session_id == row.session_id
+                order_us -= (row.tick - (base.tick if base and is_same_session else 0)) * TICK_US
             queue.append((order_us, address, aged_row, base, task))
     for _, address, aged_row, base, task in sorted(queue, key=lambda queued: queued[:2]):
         # A reader that cannot follow the deltas must still learn of a shutdown.

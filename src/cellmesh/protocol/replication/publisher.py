@@ -3,15 +3,18 @@
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK_US, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.replication.pace import Pace
 
 HEARTBEAT_INTERVAL_US = 270 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 480 * SECOND_US
 EXPIRING_AGE_US = 600 * SECOND_US
+TREE_HEARTBEAT_INTERVAL_US = 200 * SECOND_US  # A row may take minutes to climb a deep tree.
 TELEMETRY_DELAY_FACTOR = 4
 
 
 class Publisher:
-    def __init__(self, context: NodeContext, owner: Owner) -> None:
+    def __init__(self, context: NodeContext, owner: Owner, pace: Pace) -> None:
+        self._pace = pace
         self._context = context
         self._owner = owner
         self.logged_row: Row | None = None  # The newest own row seen in the followed log.
@@ -26,9 +29,9 @@ class Publisher:
 
     @property
     def base_row(self) -> Row | None:
-        """The logged row, if it is of the current session."""
-        row = self.logged_row
-        return row if row is not None and row.session_id == self._owner.row.session_id else None
+        """The logged row, if it is the current row or an earlier one of its session."""
+        row, own = self.logged_row, self._owner.row
+        return row if row and row.session_id == own.session_id and row.order <= own.order else None
 
     @property
     def overload_delay_us(self) -> int:
@@ -91,6 +94,10 @@ class Publisher:
     def postpone_retry(self, retry_us: int) -> None:
         self._retry_us = max(self._retry_us, retry_us)
 
+    def restart_first_report(self, now_us: int) -> None:
+        """Spread the first reports from now on, because the log has taken none so far."""
+        self._first_contact_us = now_us
+
     def clear_retry(self) -> None:
         self._retry_us = DISTANT_PAST_US
 
@@ -118,9 +125,11 @@ class Publisher:
                 due_us = min(due_us, self._get_position_due_us())
             if row.cells[TELEMETRY] != base.cells[TELEMETRY]:
                 first_us, _ = self._get_write_span_us(TELEMETRY)
+                # A tree's report delay is long already, and copies must converge in 2 minutes.
+                factor = 1 if self._pace.is_routed else TELEMETRY_DELAY_FACTOR
                 due_us = min(
                     due_us,
-                    first_us + TELEMETRY_DELAY_FACTOR * delay_us,
+                    first_us + factor * delay_us,
                 )
         return max(due_us, self._retry_us)
 
@@ -131,6 +140,8 @@ class Publisher:
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )
+        if self._pace.is_large_tree:
+            interval_us = min(interval_us, TREE_HEARTBEAT_INTERVAL_US)
         if base.order[2:] == self._owner.row.order[2:] and not (
             self._owner.is_acknowledged or self.is_presumed
         ):

@@ -16,6 +16,7 @@ from cellmesh.protocol.replication.uplink import Uplink
 from cellmesh.protocol.wire.envelope import COUNTER_UNIT_US, OpenedFrame
 from cellmesh.protocol.wire.frame_codec import FrameBody, decode_block
 from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
     Batch,
     Block,
     BlockFrame,
@@ -30,6 +31,7 @@ from cellmesh.protocol.wire.frames import (
 
 # The largest block leaves room for the frame header of any relay, at any age.
 MAX_BLOCK_SIZE_BYTES = 232
+BARE_PREFIX_SIZE_BYTES = 9  # Of a new block's frame, with a schedule but no relays or polls.
 PUSH_INTERVAL_US = 8 * SECOND_US
 
 
@@ -71,6 +73,8 @@ class Replicator:
             sender.needy_us = now_us
             if body.is_open or body.has_more or body.server == self._context.address:
                 state.coverage_gap_us = now_us
+            if body.kind is RequestKind.BLOCKS and not body.requests_lease:
+                sender.struggling_us = now_us
             if (
                 body.kind is not RequestKind.BLOCKS
                 or body.is_open
@@ -84,6 +88,8 @@ class Replicator:
             self._receive_snapshot(body, sender, sent_us, now_us)
         elif isinstance(body, Batch):
             self._receive_entries(body, sender, now_us)
+        if isinstance(body, BlockFrame | Snapshot):
+            self.server.resume_parked_jobs(now_us)
         if state.is_sequencer and isinstance(body, RowDelta | Offer):
             self.sequencer.note_owner(sender.address, now_us)
             if not sender.is_repeater:
@@ -113,7 +119,9 @@ class Replicator:
     def extend_log(self, now_us: int, max_size_bytes: int) -> Log:
         """Write the next block as sequencer, and apply it like any other."""
         state = self.state
-        writer = self.sequencer.write_block(now_us, min(max_size_bytes, MAX_BLOCK_SIZE_BYTES))
+        overhead_bytes = state.envelope.get_overhead_bytes(is_short=False) + BARE_PREFIX_SIZE_BYTES
+        limit_bytes = min(MAX_BLOCK_SIZE_BYTES, MAX_FRAME_SIZE_BYTES - overhead_bytes)
+        writer = self.sequencer.write_block(now_us, min(max_size_bytes, limit_bytes))
         block = decode_block(self._context.network, writer.to_bytes())
         state.follower.add_block(block, now_us, now_us)
         log = state.follower.logs[block.header.id.log_id]
@@ -205,6 +213,7 @@ class Replicator:
         if header.id.log_id == log.log_id:
             if header.id == log.newest_header.id:
                 state.publisher.note_report_delay(header.report_delay_us, now_us)
+                state.pace.note_report_delay(header.report_delay_us)
             if now_us - created_us < FRESH_BLOCK_AGE_US:
                 self.intake.answer_block(block, now_us)
         self._track_own_row(log, block, now_us)
@@ -241,6 +250,7 @@ class Replicator:
             unknown_count = log.count_unknown_entries()
             self.intake.merge_logged_rows(log.apply_snapshot(snapshot), now_us)
             if log.count_unknown_entries() < unknown_count:
+                self.requester.snapshot_us = now_us
                 self.requester.note_answer(sender, now_us)
             self._track_own_row(log, None, now_us)
 

@@ -54,6 +54,7 @@ class Requester:
         self._request_count = self._context.address
         self._team_addresses = list_team_mates(self._context.network, self._context.member)
         self._is_stream_awaited = False
+        self.snapshot_us = DISTANT_PAST_US  # When a snapshot last filled table entries.
         self.stream_us = DISTANT_PAST_US  # When a frame of a requested stream last arrived.
         self.failure_count = 0  # Consecutive unanswered requests.
         self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
@@ -63,6 +64,8 @@ class Requester:
         return self.awaited_server is not None
 
     def note_request(self, request: Request, now_us: int) -> None:
+        if self._state.pace.is_routed and request.server == self._context.address:
+            return  # A child's request must not hold back the one that would answer it.
         follower = self._state.follower
         if request.kind is RequestKind.BLOCKS and follower.log is not None:
             missing = follower.list_missing_blocks()
@@ -134,7 +137,12 @@ class Requester:
 
         def rate_server(neighbour: Neighbour) -> float:
             margin_db = neighbours.estimate_margin_db(neighbour, now_us)
-            margin_db -= NEEDY_PENALTY_DB * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
+            is_parent = self._state.pace.is_routed and neighbour is parent  # It parks requests.
+            margin_db -= (
+                NEEDY_PENALTY_DB
+                * (not is_parent)
+                * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
+            )
             if is_scheduled:
                 surplus_db = max(0, neighbour.margin_db - SCHEDULED_USEFUL_MARGIN_DB)
                 margin_db -= 0.8 * surplus_db + 5 * neighbour.failure_count
@@ -145,11 +153,13 @@ class Requester:
             if self._state.pace.is_phased and not self._context.is_repeater:
                 # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
                 return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater
-            margin_db = min(margin_db, USEFUL_MARGIN_DB - 5 * neighbour.failure_count)
-            if self.failure_count >= 2 and not self._context.is_repeater:
-                # A near radio hears this node even through frames that hide it from a repeater.
-                return neighbours.get_two_way_margin_db(neighbour) - 10 * neighbour.is_repeater
-            return margin_db + 6 * neighbour.is_repeater + 9 * (neighbour is parent)
+            if self._prefers_near_radio(now_us) and not neighbour.is_repeater:
+                return margin_db
+            return (
+                min(margin_db, USEFUL_MARGIN_DB)
+                + 6 * neighbour.is_repeater
+                + 20 * (neighbour is parent and self.failure_count % 4 != 3)
+            )
 
         if needs_repeater and neighbours.repeater_count:
             return max(
@@ -159,6 +169,12 @@ class Requester:
         if is_scheduled and (server is None or rate_server(server) < GUESSED_MARGIN_DB):
             return self._guess_team_mate(now_us) or server
         return server
+
+    def _prefers_near_radio(self, now_us: int) -> bool:
+        """A near radio answers at low power, unless it too lacks what this node lacks."""
+        return self.failure_count % 2 == (now_us - self.overheard_us < NEEDY_TIMEOUT_US) and (
+            not self._context.is_repeater
+        )
 
     def _guess_team_mate(self, now_us: int) -> Neighbour | None:
         """Members of a small channel are often close, before this node has heard from them."""
@@ -175,7 +191,10 @@ class Requester:
     ) -> Request | None:
         if missing := self._state.follower.list_missing_blocks():
             log_id, number = missing[0]
-            has_more = len(missing) > 2 and (log_id, number + 1) in missing
+            has_more = (len(missing) > 2 or self._state.pace.is_routed) and (
+                log_id,
+                number + 1,
+            ) in missing
             return Request(
                 server, RequestKind.BLOCKS, get_log_tag(log_id), number, has_more, requests_lease
             )

@@ -42,6 +42,7 @@ COMPACT_ROW_SIZE_BITS = 22
 # A large mesh's first blocks carry no rows, so that the nodes still booting need no repair.
 BLANK_BLOCK_COUNT = 7
 BLANK_OWNER_COUNT = 44
+FORMING_UPTIME_US = 200 * SECOND_US
 SHUTDOWN_REPEAT_DELAYS_US = (5 * SECOND_US, 25 * SECOND_US, 45 * SECOND_US)
 LATE_SHARE_SMOOTHING = 0.08
 
@@ -55,7 +56,7 @@ class Sequencer:
         self.term_start_us = 0
         self._jitter = self._context.rng.random()
         roster = self._context.network.roster
-        self._has_repeaters = any(member.kind is NodeKind.REPEATER for member in roster.values())
+        self._repeater_count = sum(member.kind is NodeKind.REPEATER for member in roster.values())
         loaded_count = max(0, len(roster) - UNLOADED_OWNER_COUNT)
         self.report_delay_us = INITIAL_DELAY_PER_OWNER_US * loaded_count
         self._blank_block_count = BLANK_BLOCK_COUNT if len(roster) > BLANK_OWNER_COUNT else 0
@@ -83,19 +84,27 @@ class Sequencer:
             return NEVER_US
         crowd_s = len(context.network.roster) * (0.02 if context.is_repeater else 0.25)
         spread_us = int(self._jitter * (12 + crowd_s) * SECOND_US)
-        if not context.is_repeater and self._has_repeaters:
+        if not context.is_repeater and self._repeater_count:
             spread_us += int((12 + crowd_s / 2) * SECOND_US)
         if log is None:
             return 14 * SECOND_US + spread_us
-        header, interval_us = log.newest_header, state.pace.block_interval_us
+        header, interval_us = log.newest_header, state.pace.silence_unit_us
+        is_radio_log = not state.directory.is_repeater(header.sequencer)
+        if context.is_repeater and is_radio_log and log.is_blank and self._blank_block_count:
+            # A radio, perhaps at the edge of this large mesh, booted first.
+            return max(spread_us, self.last_block_us + 3 * interval_us)
         if not log.is_complete:
             return log.activity_us + 6 * interval_us + spread_us
         if header.deputy == context.address:
             timeout_us = interval_us * 5 // 2 if state.pace.is_polled else interval_us * 3
-            return log.newest_arrival_us if header.is_handover else log.activity_us + timeout_us
+            if header.is_handover:  # Tables that are behind would fork the log.
+                timeout_us = 0 if log.is_current or state.pace.is_polled else interval_us
+                return log.newest_arrival_us + timeout_us
+            return log.activity_us + timeout_us
         if not state.pace.is_polled:
             spread_us += min(header.report_delay_us // 10, 120 * SECOND_US)
         hop_allowance_us = min(state.neighbours.last_rank, 40) * SECOND_US // 2
+        hop_allowance_us *= 3 if state.pace.is_routed else 1
         return log.activity_us + 3 * interval_us + hop_allowance_us + spread_us
 
     def note_owner(self, address: int, now_us: int) -> None:
@@ -115,12 +124,14 @@ class Sequencer:
         deputy = self._choose_deputy(now_us)
         is_handover = deputy is not None and self._should_hand_over(deputy, now_us)
         log = state.follower.log
-        is_blank = log is None or (block_id.number <= self._blank_block_count and log.is_blank)
+        is_forming = self._is_forming(now_us)
+        is_early = block_id.number <= self._blank_block_count or is_forming
+        is_blank = log is None or (is_early and log.is_blank)
         header = BlockHeader(
             block_id,
             parent,
             self._context.address,
-            self._compute_weight(now_us),
+            0 if is_forming else self._compute_weight(now_us),
             None if deputy is None else deputy.address,
             is_handover,
             self._should_request_echo(now_us),
@@ -130,9 +141,8 @@ class Sequencer:
         writer = encode_block_header(header)
         builder = BatchBuilder(self._context.network, 8 * max_size_bytes - writer.size_bits)
         if block_id.number > 0:
-            self._fill_batch(
-                builder, not is_blank or block_id.number == self._blank_block_count, now_us
-            )
+            has_rows = not is_blank or block_id.number == self._blank_block_count
+            self._fill_batch(builder, has_rows and not is_forming, now_us)
         writer.append_writer(builder.encode())
         self.last_block_us = now_us
         return writer
@@ -176,6 +186,15 @@ class Sequencer:
             ):
                 builder.add_row(aged_row, None)
         self._repeats = [repeat for repeat in self._repeats if repeat[0] > now_us]
+
+    def _is_forming(self, now_us: int) -> bool:
+        """A deep mesh starts several logs at boot. Without rows, they merge at no cost."""
+        if not self._blank_block_count or now_us > FORMING_UPTIME_US:
+            return False
+        state = self._state
+        return state.pace.is_routed or (
+            state.pace.is_polled and 3 * state.neighbours.repeater_count < self._repeater_count
+        )
 
     def _has_retired(self, header: BlockHeader) -> bool:
         return header.is_handover and header.deputy != self._context.address
@@ -239,7 +258,11 @@ class Sequencer:
             return deputy.score >= score + POLLED_HANDOVER_ADVANTAGE
         is_peer = deputy.is_repeater == self._context.is_repeater
         is_spent = is_peer and not state.duty.has_reserve(now_us)
-        return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE
+        if state.pace.is_routed:  # A new root means a new tree, so hand over late.
+            is_spent &= state.duty.get_balance_us(now_us) < 0
+        return is_spent or deputy.score >= score + HANDOVER_SCORE_ADVANTAGE * (
+            3 if state.pace.is_large_tree and self._context.is_repeater else 1
+        )
 
     def _should_request_echo(self, now_us: int) -> bool:
         state = self._state
