@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from cellmesh.protocol.options import Options
+SLOT_YIELD = 0.85
+STARTUP_SLOT_COUNT = 46
 
 
 class Layout(NamedTuple):
@@ -13,27 +14,27 @@ class Layout(NamedTuple):
     rows_per_slot: float  # The load at which most reports still reach a collector.
 
 
-def choose_layout(collector_count: int, is_starting: bool, options: Options) -> Layout:
+def choose_layout(collector_count: int, is_starting: bool) -> Layout:
     """Fewer collectors separate fewer concurrent reports, so they need more slots.
 
     A starting mesh logs whole rows, which are six times as long as deltas: its rounds are long
     enough for the largest block.
     """
-    rows_per_slot = options.slot_yield * (1 + collector_count) ** 0.52
+    rows_per_slot = SLOT_YIELD * (1 + collector_count) ** 0.52
     is_small = collector_count < 15
-    repair_period = options.repair_period or (2 if is_small else 4)
+    repair_period = 2 if is_small else 4
     if is_starting:
         return Layout(
-            options.startup_slot_count + 2 * is_small,
+            STARTUP_SLOT_COUNT + 2 * is_small,
             8,
             4 if is_small else 3,
             repair_period,
             rows_per_slot,
         )
-    slot_count = options.slot_count or min(28 + collector_count // 3, 40)
+    slot_count = min(28 + collector_count // 3, 40)
     return Layout(
         slot_count,
-        options.uplink_slot_count or (12 if is_small else 8),
+        (12 if is_small else 8),
         1,
         repair_period,
         rows_per_slot,

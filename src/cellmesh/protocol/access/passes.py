@@ -11,6 +11,7 @@ PASS_GAP_US = 30_000  # A relay syncs the block's messages and turns its radio a
 SCHEDULE_SIZE_BYTES = 9  # With the rest of the block frame's prefix.
 LIST_SIZE_BYTES = 11  # Relays and polls of typical number. The second pass omits them.
 PARITY_OVERHEAD_BYTES = 7
+PARITY_PERIOD = 2
 
 
 class SecondPass(Enum):
@@ -22,7 +23,7 @@ class SecondPass(Enum):
 def choose_second_pass(block_number: int, options: Options) -> SecondPass:
     """Rows can wait a round for parity; messages get a third chance at once."""
     if options.second_pass == "alternate":
-        return SecondPass.MESSAGES if block_number % options.parity_period else SecondPass.PARITY
+        return SecondPass.MESSAGES if block_number % PARITY_PERIOD else SecondPass.PARITY
     return SecondPass(options.second_pass)
 
 

@@ -38,6 +38,11 @@ MIN_POLL_SLOT_COUNT = 4
 REPAIR_DEMAND_ROUND_COUNT = 5
 DEMAND_SMOOTHING = 0.2
 WIDE_RATE_SMOOTHING = 0.15
+WIDE_PER_SLOT = 3.5
+WIDE_PERIOD = 2
+FORWARD_RESERVE_MS = 650
+BLOCK_SLACK = 1.12
+RETRY_FACTOR = 0.55
 
 
 class Planner:
@@ -48,7 +53,7 @@ class Planner:
         self.polling = Polling(state, now_us)
         self.relay_choice = RelayChoice(state, self.polling)
         owner_count = len(state.context.network.roster)
-        self.rate_control = RateControl(replicator.sequencer, owner_count, self._options)
+        self.rate_control = RateControl(replicator.sequencer, owner_count)
         self._round_count = 0
         log = state.follower.log
         is_live = log is not None and now_us - log.newest_arrival_us < LIVE_LOG_AGE_US
@@ -84,12 +89,12 @@ class Planner:
         self, block: Block, relays: tuple[tuple[int, ...], ...], reserved_bytes: int, now_us: int
     ) -> Schedule:
         """Plan the round after `block`. Its block must have room for `reserved_bytes`."""
-        state, options = self._state, self._options
+        state = self._state
         airtime_us, slot_us = state.context.radio.airtime_us, state.pace.slot_us
         self._round_count += 1
         collector_count = len(self.polling.collectors)
         is_starting = self._is_starting(now_us)
-        layout = choose_layout(collector_count, is_starting, options)
+        layout = choose_layout(collector_count, is_starting)
         round_us = layout.slot_count * slot_us
         self._note_demand(block)
         backlog_bytes = self.polling.mean_backlog_bytes
@@ -97,22 +102,22 @@ class Planner:
             self.rate_control.pace_startup(backlog_bytes)
         elif not block.header.is_blank:
             self.rate_control.adapt_delay(block.batch, layout, backlog_bytes, round_us)
-        wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / options.wide_per_slot)
-        if wide_slot_count == 1 and self._round_count % options.wide_period:
-            wide_slot_count = int(self._wide_rate > options.wide_per_slot / 2)
+        wide_slot_count = layout.min_wide_slot_count + int(self._wide_rate / WIDE_PER_SLOT)
+        if wide_slot_count == 1 and self._round_count % WIDE_PERIOD:
+            wide_slot_count = int(self._wide_rate > WIDE_PER_SLOT / 2)
         self._repair_countdown = (self._repair_countdown - 1) % layout.repair_period
         has_demand = now_us - state.repair_demand_us < REPAIR_DEMAND_ROUND_COUNT * round_us
         repair_slot_count = self._count_repair_slots() if has_demand else 0
 
         poll_slot = 1 + layout.report_slot_count + MESSAGE_SLOT_COUNT
         poll_slot += 0 if self._repair_countdown else repair_slot_count
-        free_us = round_us - poll_slot * slot_us - options.forward_reserve_ms * 1000
+        free_us = round_us - poll_slot * slot_us - FORWARD_RESERVE_MS * 1000
         # The polls keep a share of the time for messages, unless one record needs it all.
         least_poll_us = min(
             MIN_POLL_SLOT_COUNT * slot_us, free_us - self._measure_passes(reserved_bytes)
         )
         poll_us = max(
-            free_us - self._measure_passes(int(self._demand_bytes * options.block_slack)),
+            free_us - self._measure_passes(int(self._demand_bytes * BLOCK_SLACK)),
             least_poll_us,
         )
         polls = self.polling.choose_polls(
@@ -128,7 +133,7 @@ class Planner:
             repair_slot_count,
             layout.repair_period,
             self._repair_countdown,
-            min(8, 1 + int(options.retry_factor * collector_count / self.polling.mean_poll_count)),
+            min(8, 1 + int(RETRY_FACTOR * collector_count / self.polling.mean_poll_count)),
             relays,
             polls,
         )
@@ -141,7 +146,7 @@ class Planner:
     def _note_demand(self, block: Block) -> None:
         self._recent_sizes_bytes.append(len(block.data))
         if not block.header.is_blank:
-            unsent_bytes = self._sequencer.unsent_size_bits / 8 * self._options.backlog_weight
+            unsent_bytes = self._sequencer.unsent_size_bits / 8
             demand_bytes = min(len(block.data) + unsent_bytes, MAX_FRAME_SIZE_BYTES)
             self._demand_bytes += DEMAND_SMOOTHING * (demand_bytes - self._demand_bytes)
             wide_count = len(block.batch.rows) + sum(

@@ -16,6 +16,9 @@ MIN_RATE = 0.12  # Keeps an idle repeater in the rotation.
 RATE_SMOOTHING = 0.35
 BACKLOG_SURVIVAL = 0.6  # The share of a backlog that no other repeater hands in meanwhile.
 UNHEARD_MISS_COUNT = 3
+MIN_POLL_MARGIN_DB = 9
+MIN_POLL_SIZE_BYTES = 33
+MAX_POLL_SIZE_BYTES = 99
 
 
 @dataclass(slots=True)
@@ -64,7 +67,7 @@ class Polling:
     def choose_polls(self, duration_us: int, now_us: int) -> tuple[Poll, ...]:
         """Fill `duration_us` with the collectors that hold the most, for the longest."""
         self._add_collectors(now_us)
-        state, options = self._state, self._state.context.options
+        state = self._state
         airtime_us, round_us = state.context.radio.airtime_us, state.pace.block_interval_us
         due_us = now_us + round_us // 2
 
@@ -74,19 +77,17 @@ class Polling:
             if is_silent:
                 heard_us = state.replica.heard_us[collector.address]
                 weight = 0.05 if now_us - heard_us < 600 * SECOND_US else 0.01
-            elif 0 <= self._get_margin_db(collector.address) < options.min_poll_margin_db:
+            elif 0 <= self._get_margin_db(collector.address) < MIN_POLL_MARGIN_DB:
                 weight = 0.6
             waiting_us = due_us - collector.polled_us
             return weight * collector.estimate_size_bytes(due_us) * waiting_us
 
         polls: list[Poll] = []
-        min_size_bytes = options.min_poll_size * (len(self.collectors) >= 15)
+        min_size_bytes = MIN_POLL_SIZE_BYTES * (len(self.collectors) >= 15)
         for collector in sorted(self.collectors.values(), key=get_priority, reverse=True):
-            size_bytes = max(
-                options.poll_slack * collector.estimate_size_bytes(due_us), min_size_bytes
-            )
+            size_bytes = max(collector.estimate_size_bytes(due_us), min_size_bytes)
             index = bisect.bisect_left(
-                POLL_SIZES_BYTES, min(POLL_OVERHEAD_BYTES + size_bytes, options.max_poll_size)
+                POLL_SIZES_BYTES, min(POLL_OVERHEAD_BYTES + size_bytes, MAX_POLL_SIZE_BYTES)
             )
             index = min(index, len(POLL_SIZES_BYTES) - 1)
             while index >= 0 and airtime_us[POLL_SIZES_BYTES[index]] + GUARD_US > duration_us:

@@ -11,6 +11,8 @@ REPLAN_ROUND_COUNT = 12
 EARLY_ROUND_COUNT = 36  # A new sequencer learns fast, and plans in every round.
 MIN_RELAY_MARGIN_DB = 11
 MAX_MISS_COUNT = 2  # Polls without an answer, the one that is planned included.
+ROTATION_PROBABILITY = 0.7
+CHOSEN_RELAY_COUNT = 4
 
 
 class RelayChoice:
@@ -36,7 +38,7 @@ class RelayChoice:
                 sets[
                     1
                     + self._state.context.rng.randrange(len(sets) - 1)
-                    * (self._state.context.rng.random() < self._state.context.options.rotation)
+                    * (self._state.context.rng.random() < ROTATION_PROBABILITY)
                 ],
             ]
         return tuple(sets)
@@ -75,6 +77,4 @@ class RelayChoice:
             chosen = state.context.rng.sample(addresses, min(RELAY_SET_COUNT, len(addresses)))
             return [(address,) for address in chosen]
         readers_m = list(positions_m.values())
-        return plan_relays(
-            own_position_m, candidates_m, readers_m, state.context.options.relay_set_count
-        )
+        return plan_relays(own_position_m, candidates_m, readers_m, CHOSEN_RELAY_COUNT)

@@ -18,6 +18,12 @@ from cellmesh.protocol.wire.frames import MESSAGE_SLOT_COUNT, Schedule
 
 MAX_POWER_REDUCTION_DB = 40
 MAX_PARITY_MISSING_COUNT = 3
+STREAM_REQUEST_PROBABILITY = 0.15
+CREW_REQUEST_PROBABILITY = 0.35
+PARITY_WAIT_ROUNDS = 6
+MIN_OVERLAP_DB = 25
+RADIO_TARGET_DB = 42
+HARMLESS_DB = -6
 
 
 class RepairSlots:
@@ -89,17 +95,15 @@ class RepairSlots:
             return
         probability = 1.0
         if start_us - requester.stream_us < self._pace.block_interval_us and not is_next_block_due:
-            probability = self._options.stream_request_probability
+            probability = STREAM_REQUEST_PROBABILITY
         elif failure_count:
             # Neighbours that fail together would keep colliding, so each then skips most rounds.
             rival_count = self._state.neighbours.count_needy_neighbours(start_us)
             probability = max(
-                self._options.crew_request_probability / 2,
+                CREW_REQUEST_PROBABILITY / 2,
                 min(
                     0.8,
-                    self._options.crew_request_probability
-                    * 4
-                    / (1 + rival_count + failure_count / 2),
+                    CREW_REQUEST_PROBABILITY * 4 / (1 + rival_count + failure_count / 2),
                 ),
             )
         if self._context.rng.random() < probability:
@@ -127,7 +131,7 @@ class RepairSlots:
         return (
             len(missing) <= MAX_PARITY_MISSING_COUNT
             and missing[0].log_id == log.log_id
-            and log.newest_number - missing[0].number < self._options.parity_wait_rounds
+            and log.newest_number - missing[0].number < PARITY_WAIT_ROUNDS
             and not self._context.is_repeater
         )
 
@@ -155,10 +159,10 @@ class RepairSlots:
                 each.margin_db for each in jobs if each.request.start == job.request.start
             )
             needed_db = self._get_needed_reduction_db()
-            is_too_faint = needed_db > 0 and margin_db - needed_db < self._options.min_overlap_db
+            is_too_faint = needed_db > 0 and margin_db - needed_db < MIN_OVERLAP_DB
             if is_too_faint or size_bytes < server.measure_reply(job):
                 return
-            surplus_db = margin_db - self._options.radio_target_db
+            surplus_db = margin_db - RADIO_TARGET_DB
             reduction_db = int(min(max(surplus_db, needed_db), MAX_POWER_REDUCTION_DB))
         self._transmitter.transmit(
             server.build_reply(job, now_us, size_bytes, reduction_db), now_us
@@ -167,9 +171,9 @@ class RepairSlots:
     def _can_overlap(self, server: Neighbour) -> bool:
         """Predict whether `server` can answer during the polls; it hears much the same nodes."""
         return not (server.is_repeater or self._context.is_repeater) and (
-            server.margin_db - self._get_needed_reduction_db() >= self._options.min_overlap_db
+            server.margin_db - self._get_needed_reduction_db() >= MIN_OVERLAP_DB
         )
 
     def _get_needed_reduction_db(self) -> float:
         """Return how far this node must lower its power to leave the polls undisturbed."""
-        return max(0, self._state.get_sequencer_margin_db() - self._options.harmless_db)
+        return max(0, self._state.get_sequencer_margin_db() - HARMLESS_DB)

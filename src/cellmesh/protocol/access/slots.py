@@ -25,6 +25,7 @@ MIN_WIDE_PROBABILITY = 0.25
 POLL_WAIT_US = 150 * SECOND_US
 EARLY_OWN_ROW_ROUND_COUNT = 10
 WHOLE_ROW_ATTEMPT_INTERVAL = 5  # Every fifth attempt is an offer, which needs no shared base.
+WIDE_BACKOFF = 0.6
 
 
 class SlotSender:
@@ -90,7 +91,7 @@ class SlotSender:
         needs_offer = background_due_us <= end_us or not can_report
         needs_offer |= (publisher.attempt_count + 1) % WHOLE_ROW_ATTEMPT_INTERVAL == 0
         # Wide slots are few, and the sequencer cannot see them collapse.
-        probability = self._context.options.wide_backoff ** max(attempt_count - 1, 0)
+        probability = WIDE_BACKOFF ** max(attempt_count - 1, 0)
         action: Action
         if needs_offer and wide_slots and rng.random() < max(MIN_WIDE_PROBABILITY, probability):
             slot = rng.choice(wide_slots)

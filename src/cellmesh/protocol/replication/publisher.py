@@ -10,6 +10,7 @@ MAX_HEARTBEAT_INTERVAL_US = 480 * SECOND_US
 EXPIRING_AGE_US = 600 * SECOND_US
 TREE_HEARTBEAT_INTERVAL_US = 200 * SECOND_US  # A row may take minutes to climb a deep tree.
 TELEMETRY_DELAY_FACTOR = 4
+STEADY_HEARTBEAT_INTERVAL_S = 390
 
 
 class Publisher:
@@ -136,7 +137,7 @@ class Publisher:
     def _get_heartbeat_us(self, base: Row) -> int:
         """Heartbeats are frequent at first, for the readers that booted just after this node."""
         interval_us = min(
-            max(self._context.options.heartbeat_s * SECOND_US, 2 * self.report_delay_us),
+            max(STEADY_HEARTBEAT_INTERVAL_S * SECOND_US, 2 * self.report_delay_us),
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )

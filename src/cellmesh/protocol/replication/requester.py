@@ -33,6 +33,7 @@ GUESSED_MARGIN_DB = 25
 USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
 PHASED_REPEATER_PENALTY_DB = 15
 OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
+REPEATER_SERVER_PENALTY_DB = 5
 
 
 def get_log_tag(log_id: int) -> int:
@@ -146,10 +147,7 @@ class Requester:
             if is_scheduled:
                 surplus_db = max(0, neighbour.margin_db - SCHEDULED_USEFUL_MARGIN_DB)
                 margin_db -= 0.8 * surplus_db + 5 * neighbour.failure_count
-                return (
-                    margin_db
-                    - self._context.options.repeater_server_penalty_db * neighbour.is_repeater
-                )
+                return margin_db - REPEATER_SERVER_PENALTY_DB * neighbour.is_repeater
             if self._state.pace.is_phased and not self._context.is_repeater:
                 # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
                 return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater

@@ -54,6 +54,7 @@ PARKED_JOB_TIMEOUT_US = 120 * SECOND_US
 LEASE_DURATION_US = 240 * SECOND_US
 LEASE_WARNING_US = 90 * SECOND_US
 NO_EVIDENCE_AGE_US = (1 << 30) * SECOND_US  # Older than any session.
+OPEN_MARGIN_DB = 28
 
 
 def has_short_header(block_number: int) -> bool:
@@ -147,7 +148,7 @@ class Server:
 
     def _should_volunteer(self, request: Request, margin_db: float) -> bool:
         """Answer an open request that names another server, about once in each neighbourhood."""
-        state, options = self._state, self._context.options
+        state = self._state
         is_block = request.kind is RequestKind.BLOCKS
         if (
             self.jobs
@@ -159,10 +160,10 @@ class Server:
             return is_block and (
                 state.is_sequencer or self._context.rng.random() < REPEATER_VOLUNTEER_PROBABILITY
             )
-        if margin_db < options.open_margin_db:
+        if margin_db < OPEN_MARGIN_DB:
             return False
         table = state.neighbours.table
-        rival_count = sum(each.margin_db >= options.open_margin_db for each in table.values())
+        rival_count = sum(each.margin_db >= OPEN_MARGIN_DB for each in table.values())
         return self._context.rng.random() * max(rival_count, 3) < 1.5
 
     def schedule_block(

@@ -49,6 +49,8 @@ REPAIR_DEMAND_US = 50 * SECOND_US
 OFFER_OVERHEAD_BYTES = 12
 PROMPT_RETRY_COUNT = 4
 RADIO_BACKUP_COUNT = 6  # About this many of the radios in range back up an offer.
+DIRECT_MARGIN_DB = 14
+POLLED_MARGIN_DB = 16
 
 
 class Uplink:
@@ -117,7 +119,6 @@ class Uplink:
                     and task.is_named
                     and self._context.is_repeater
                     and not task.attempt_count
-                    and self._context.options.named_always
                 ):
                     self._stand_down(task, sender, now_us)
             elif (is_primary or is_backup) and (task is None or is_primary or state.pace.is_polled):
@@ -242,8 +243,8 @@ class Uplink:
 
     def _is_near_collector(self, now_us: int) -> bool:
         """Return whether the sequencer, or a repeater in this round's polls, hears the node."""
-        state, schedule, options = self._state, self._state.pace.schedule, self._context.options
-        if state.get_sequencer_margin_db() >= options.direct_margin_db:
+        state, schedule = self._state, self._state.pace.schedule
+        if state.get_sequencer_margin_db() >= DIRECT_MARGIN_DB:
             return True
         if schedule is None or now_us - state.pace.anchor_us > state.pace.block_interval_us:
             return False
@@ -252,7 +253,7 @@ class Uplink:
         ]
         return any(
             (neighbour := state.neighbours.table.get(poll.address)) is not None
-            and state.neighbours.estimate_margin_db(neighbour, now_us) >= options.polled_margin_db
+            and state.neighbours.estimate_margin_db(neighbour, now_us) >= POLLED_MARGIN_DB
             and poll.size_bytes >= sum(sizes_bytes) + POLLED_MESSAGE_OVERHEAD_BYTES
             for poll in schedule.polls
         )
