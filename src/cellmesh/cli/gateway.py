@@ -68,5 +68,14 @@ def serve_web(
     locator = locate_node(data_directory, node_name)
     sighting_log = SightingLog(data_directory / "gateways" / f"page-{locator.address}.sqlite")
     mirror = NodeMirror(locator, sighting_log)
-    with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(serve_page(mirror, policy, port, lambda url: click.echo(f"Open {url}")))
+
+    async def serve_until_terminated() -> None:
+        # The default handler would raise KeyboardInterrupt inside whichever task is running.
+        task = asyncio.create_task(
+            serve_page(mirror, policy, port, lambda url: click.echo(f"Open {url}"))
+        )
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        await task
+
+    with contextlib.suppress(KeyboardInterrupt, asyncio.CancelledError):
+        asyncio.run(serve_until_terminated())

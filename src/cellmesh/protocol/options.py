@@ -9,7 +9,7 @@ import msgspec
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
-    # The other values shorten message delay but leave more readers behind: journal/relays.md.
+    # The other values repeat messages sooner but leave more readers behind: journal/relays.md.
     second_pass: Literal["alternate", "parity", "copy", "messages"] = "parity"
 
 
