@@ -58,7 +58,7 @@ def test_each_second_pass_delivers(second_pass):
     mesh = start_valley(generate_valley(42, 6), settling_time_s=240, second_pass=second_pass)
     frames = mesh.capture_frames()
     mesh.advance(30)
-    deliver_writes(mesh, "hello", timeout_s=400)
+    deliver_writes(mesh, "hello", timeout_s=180)
     assert get_polled_share(mesh) > 0.9
     has_parity = FrameType.PARITY in {get_frame_type(frame.payload) for frame in frames}
     assert has_parity == (second_pass in ("alternate", "parity"))
