@@ -1,5 +1,6 @@
 """What a node is given before its first boot. A disk wipe does not remove it."""
 
+import bisect
 import random
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -27,6 +28,10 @@ class RadioSettings:
     sensitivity_dbm: float
     turnaround_us: int  # From a transmit request to the first symbol, and from the last to receive.
     carrier_sense_us: int
+
+    def get_max_size_bytes(self, duration_us: int) -> int:
+        """Return the largest payload whose airtime is at most `duration_us`, or -1 if none."""
+        return bisect.bisect_right(self.airtime_us, duration_us) - 1
 
 
 @dataclass(frozen=True, slots=True)

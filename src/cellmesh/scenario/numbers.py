@@ -3,8 +3,6 @@
 import re
 from collections.abc import Iterable
 
-DECIMAL_MARKS = ".,"
-
 # Decimal mark -> pattern. Digit groups are separated by the other mark, a space or an apostrophe.
 NUMBER_PATTERNS = {
     mark: re.compile(

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+MIN_LARGE_MESH_COLLECTOR_COUNT = 15
 SLOT_YIELD = 0.85
 STARTUP_SLOT_COUNT = 46
 
@@ -21,7 +22,7 @@ def choose_layout(collector_count: int, is_starting: bool) -> Layout:
     enough for the largest block.
     """
     rows_per_slot = SLOT_YIELD * (1 + collector_count) ** 0.52
-    is_small = collector_count < 15
+    is_small = collector_count < MIN_LARGE_MESH_COLLECTOR_COUNT
     repair_period = 2 if is_small else 4
     if is_starting:
         return Layout(

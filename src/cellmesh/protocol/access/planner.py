@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from cellmesh.protocol.access.layout import choose_layout
+from cellmesh.protocol.access.layout import MIN_LARGE_MESH_COLLECTOR_COUNT, choose_layout
 from cellmesh.protocol.access.passes import PassTiming
 from cellmesh.protocol.access.polling import Polling
 from cellmesh.protocol.access.rate_control import RateControl
@@ -113,21 +113,18 @@ class Planner:
         poll_slot += 0 if self._repair_countdown else repair_slot_count
         free_us = round_us - poll_slot * slot_us - FORWARD_RESERVE_MS * 1000
         # The polls keep a share of the time for messages, unless one record needs it all.
-        least_poll_us = min(
-            MIN_POLL_SLOT_COUNT * slot_us, free_us - self._measure_passes(reserved_bytes)
-        )
+        max_poll_us = free_us - self._measure_passes(reserved_bytes)
         poll_us = max(
             free_us - self._measure_passes(int(self._demand_bytes * BLOCK_SLACK)),
-            least_poll_us,
+            MIN_POLL_SLOT_COUNT * slot_us,
         )
-        polls = self.polling.choose_polls(
-            min(poll_us, free_us - self._measure_passes(reserved_bytes)), now_us
-        )
+        polls = self.polling.choose_polls(min(poll_us, max_poll_us), now_us)
         poll_us = sum(airtime_us[poll.size_bytes] + GUARD_US for poll in polls)
+        is_large = collector_count >= MIN_LARGE_MESH_COLLECTOR_COUNT
         return Schedule(
             layout.slot_count,
             1 + layout.report_slot_count,
-            min(wide_slot_count, (layout.report_slot_count - 2 * (collector_count >= 15)) // 2),
+            min(wide_slot_count, (layout.report_slot_count - 2 * is_large) // 2),
             True,
             poll_slot + poll_us // slot_us,
             repair_slot_count,

@@ -3,6 +3,7 @@
 import bisect
 from dataclasses import dataclass
 
+from cellmesh.protocol.access.layout import MIN_LARGE_MESH_COLLECTOR_COUNT
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.provisioning import NodeKind
 from cellmesh.protocol.replication.pace import GUARD_US
@@ -83,7 +84,9 @@ class Polling:
             return weight * collector.estimate_size_bytes(due_us) * waiting_us
 
         polls: list[Poll] = []
-        min_size_bytes = MIN_POLL_SIZE_BYTES * (len(self.collectors) >= 15)
+        min_size_bytes = MIN_POLL_SIZE_BYTES * (
+            len(self.collectors) >= MIN_LARGE_MESH_COLLECTOR_COUNT
+        )
         for collector in sorted(self.collectors.values(), key=get_priority, reverse=True):
             size_bytes = max(collector.estimate_size_bytes(due_us), min_size_bytes)
             index = bisect.bisect_left(

@@ -4,7 +4,6 @@ In a repair round the replies have slots before the polls. In other rounds a rad
 during the polls, at a power that its near neighbour hears and the sequencer does not.
 """
 
-import bisect
 from functools import partial
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -146,13 +145,13 @@ class RepairSlots:
         self._transmitter.transmit(request, now_us)
 
     def _send_reply(self, end_us: int, is_overlapped: bool, now_us: int) -> None:
-        server, airtime_us = self._server, self._context.radio.airtime_us
+        server = self._server
         server.drop_expired_jobs(now_us)
         jobs = [job for job in server.jobs if job.due_us <= now_us + 2 * self._pace.slot_us]
         if not jobs:
             return
         job = min(jobs, key=lambda job: (job.request.has_more, job.due_us))
-        size_bytes = bisect.bisect_right(airtime_us, end_us - now_us - GUARD_US) - 1
+        size_bytes = self._context.radio.get_max_size_bytes(end_us - now_us - GUARD_US)
         reduction_db = 0
         if is_overlapped:
             margin_db = min(

@@ -7,7 +7,6 @@ Many radios send in one slot, and each repeater captures the nearest. Neighbours
 every few rounds, or at reduced power during the polls.
 """
 
-import bisect
 from functools import partial
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -113,8 +112,7 @@ class RoundAccess:
                 MIN_SENSES_AFTER_BUSY, FORWARD_WAIT_SENSE_COUNT - 1
             )
         elif not self._remaining_sense_count:
-            airtime_us = self._context.radio.airtime_us
-            size_bytes = bisect.bisect_right(airtime_us, self._sense_deadline_us - now_us) - 1
+            size_bytes = self._context.radio.get_max_size_bytes(self._sense_deadline_us - now_us)
             offer = self._replicator.uplink.build_offer(
                 now_us, size_bytes, has_own_row=False, has_background=False
             )

@@ -4,7 +4,6 @@ Every frame starts with a slot, because a receiver that has locked on one frame 
 start later, however strong they are.
 """
 
-import bisect
 from functools import partial
 
 from cellmesh.protocol.access.agenda import Action, Agenda
@@ -155,8 +154,12 @@ class SlotSender:
         """Return the size of a frame with the messages that are due, or 0."""
         size_bytes = 0
         for item, task in self._state.custody.items.items():
-            is_due = isinstance(item, Entry) and is_urgent(item, task) and task.due_us <= due_by_us
-            if isinstance(item, Entry) and is_due and self._takes_message_slot(item, task):
+            if (
+                isinstance(item, Entry)
+                and is_urgent(item, task)
+                and task.due_us <= due_by_us
+                and self._takes_message_slot(item, task)
+            ):
                 is_implied = item.id.session_id == self._state.owner.row.session_id
                 entry_size_bytes = len(item.body or b"") + (5 if is_implied else 10)
                 if size_bytes and size_bytes + entry_size_bytes > MAX_MESSAGE_FRAME_SIZE_BYTES:
@@ -176,8 +179,7 @@ class SlotSender:
         has_own_row = self._state.publisher.get_due_us() <= now_us + SECOND_US
         size_bytes = WIDE_FRAME_SIZE_BYTES
         if self._is_oversized:
-            airtime_us = self._context.radio.airtime_us
-            size_bytes = max(size_bytes, bisect.bisect_right(airtime_us, end_us - now_us) - 1)
+            size_bytes = max(size_bytes, self._context.radio.get_max_size_bytes(end_us - now_us))
         sizes_bytes = [size_bytes, MAX_FRAME_SIZE_BYTES] if self._is_oversized else [size_bytes]
         self._is_oversized = not any(
             self._transmitter.transmit(

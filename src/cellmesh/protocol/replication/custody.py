@@ -77,16 +77,6 @@ class Custody:
             return NEVER_US
         return min((task.due_us for task in tasks), default=NEVER_US)
 
-    def get_forwarded_entry_due_us(self) -> int:
-        return min(
-            (
-                task.due_us
-                for item, task in self.items.items()
-                if is_urgent(item, task) and not task.is_own
-            ),
-            default=NEVER_US,
-        )
-
     def get_due_us(self) -> int:
         tasks = (*self.rows.values(), *self.items.values())
         return min((task.due_us for task in tasks), default=NEVER_US)

@@ -5,12 +5,11 @@ from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.replication.pace import Pace
 
-HEARTBEAT_INTERVAL_US = 270 * SECOND_US
+HEARTBEAT_INTERVAL_US = 390 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 480 * SECOND_US
 EXPIRING_AGE_US = 600 * SECOND_US
 TREE_HEARTBEAT_INTERVAL_US = 200 * SECOND_US  # A row may take minutes to climb a deep tree.
 TELEMETRY_DELAY_FACTOR = 4
-STEADY_HEARTBEAT_INTERVAL_S = 390
 
 
 class Publisher:
@@ -137,7 +136,7 @@ class Publisher:
     def _get_heartbeat_us(self, base: Row) -> int:
         """Heartbeats are frequent at first, for the readers that booted just after this node."""
         interval_us = min(
-            max(STEADY_HEARTBEAT_INTERVAL_S * SECOND_US, 2 * self.report_delay_us),
+            max(HEARTBEAT_INTERVAL_US, 2 * self.report_delay_us),
             MAX_HEARTBEAT_INTERVAL_US,
             max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
         )

@@ -38,7 +38,6 @@ OWN_ENTRY_RETRY_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 1500 * SECOND_US
 INITIAL_DELAY_PER_OWNER_US = 1_500_000
 UNLOADED_OWNER_COUNT = 20
-COMPACT_ROW_SIZE_BITS = 22
 # A large mesh's first blocks carry no rows, so that the nodes still booting need no repair.
 BLANK_BLOCK_COUNT = 7
 BLANK_OWNER_COUNT = 44
@@ -65,7 +64,6 @@ class Sequencer:
         self.last_block_us = -NEVER_US
         self.unsent_size_bits = 0
         self.oversized_bytes = 0  # The largest record that needs most of a block and is unsent.
-        self.row_load = 0.0  # The last block's rows, in units of a compact row.
 
     @property
     def is_active(self) -> bool:
@@ -171,7 +169,6 @@ class Sequencer:
         for _, task in packing.item_tasks:
             task.attempt_count += 1
             task.due_us = now_us + OWN_ENTRY_RETRY_US * min(task.attempt_count, 6)
-        self.row_load = builder.row_size_bits / COMPACT_ROW_SIZE_BITS
         self.unsent_size_bits = builder.refused_size_bits
         self.oversized_bytes = count_bytes(builder.oversized_bits)
 

@@ -64,7 +64,6 @@ class BatchBuilder:
         self.record_count = 0
         self.refused_size_bits = 0
         self.oversized_bits = 0  # The largest refused record that takes over half of the batch.
-        self._whole_row_size_bits = 0
 
     @property
     def size_bits(self) -> int:
@@ -73,10 +72,6 @@ class BatchBuilder:
     @property
     def free_size_bits(self) -> int:
         return self._max_size_bits - self.size_bits
-
-    @property
-    def row_size_bits(self) -> int:
-        return self._whole_row_size_bits + self.has_deltas * self._delta_section_size_bits
 
     @property
     def has_deltas(self) -> bool:
@@ -97,9 +92,7 @@ class BatchBuilder:
         writer.write_rice(ROW_CODE, 0)
         writer.write_bits(row.address, ADDRESS_BITS)
         writer.append_writer(encode_row(self._network, aged_row))
-        is_added = self._add_encoded_item(writer)
-        self._whole_row_size_bits += is_added * writer.size_bits
-        return is_added
+        return self._add_encoded_item(writer)
 
     def encode(self) -> BitWriter:
         writer = self._encode_deltas(self._deltas, self._delta_age_us)
