@@ -15,6 +15,8 @@ NEVER_US = 1 << 62
 DISTANT_PAST_US = -NEVER_US
 SYNC_DURATION_US = 10_000
 
+REPORT_SIZE_BYTES = 22  # A frame with its sender's position and telemetry.
+NOMINAL_REPORT_AIRTIME_US = 329_728  # Of such a frame at spreading factor 11 and 250 kHz.
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 1
 
@@ -30,6 +32,7 @@ class NodeContext:
         self.options = parse_options(boot.options)
         self.rng = boot.rng
         self.effects = Effects()
+        self._time_scale = self.radio.airtime_us[REPORT_SIZE_BYTES] / NOMINAL_REPORT_AIRTIME_US
         self._stored_records = boot.stored_records
         self._deferred_records: dict[str, Any] = {}
         for _, version in self.load_records(RECORD_FORMAT_KEY):
@@ -81,5 +84,9 @@ class NodeContext:
         self.effects = Effects()
         return effects
 
+    def scale_delay_us(self, nominal_s: float) -> int:
+        """Convert a delay that suits the nominal modem setting to the one in use."""
+        return int(nominal_s * self._time_scale * SECOND_US)
+
     def draw_delay_us(self, minimum_s: float, maximum_s: float) -> int:
-        return int(self.rng.uniform(minimum_s, maximum_s) * SECOND_US)
+        return self.scale_delay_us(self.rng.uniform(minimum_s, maximum_s))

@@ -1,16 +1,13 @@
 """The cells protocol behind the node interface."""
 
-from collections.abc import Sequence
-
 from cellmesh.protocol.access.switch import Access
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.replica import get_cell_views
-from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY, RowDelta
+from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
 from cellmesh.protocol.interface import BootContext, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
-from cellmesh.protocol.replication.packing import drop_finished_tasks
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import (
@@ -26,15 +23,14 @@ from cellmesh.protocol.values import (
     validate_text,
 )
 from cellmesh.protocol.wire.bits import MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import FrameBody, decode_body
-from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer, ParityFrame, Request
+from cellmesh.protocol.wire.frames import Role
 
 # An upper bound of the time from building a frame to its first symbol: syncs and turnaround.
 SEND_LATENCY_US = 100_000
 SHUTDOWN_TIMEOUT_US = 27 * SECOND_US
-SEQUENCER_AUDIT_INTERVAL_S = 10
-SMALL_MESH_AUDIT_INTERVAL_S = 20
-OWNERS_PER_AUDIT_SECOND = 12  # Larger meshes audit less often.
+REVIEW_INTERVAL_S = 4
+MEMBERS_PER_REVIEW_SECOND = 20  # Larger meshes review less often.
+EXPIRY_INTERVAL_S = 60
 
 
 class CellNode:
@@ -45,7 +41,8 @@ class CellNode:
         self._transmitter = Transmitter(self._state)
         self._access = Access(self._replicator, self._transmitter)
         self._now_us = 0
-        self._audit_us = self._draw_audit_delay_us()
+        self._review_us = self._draw_review_delay_us()
+        self._expiry_us = 0
         self._shutdown_deadline_us = NEVER_US
         self.rejected_frame_count = 0
         self.reaction_delay_us = self._access.reaction_delay_us
@@ -60,8 +57,8 @@ class CellNode:
         state = self._state
         if now_us >= state.replica.next_expiry_us:
             state.replica.expire_owners(now_us)
-        if now_us >= self._audit_us:
-            self._run_audit(now_us)
+        if now_us >= self._review_us:
+            self._review_state(now_us)
         if not self._complete_shutdown(now_us):
             self._access.handle_timer(now_us)
         self.reaction_delay_us = self._access.reaction_delay_us
@@ -73,40 +70,25 @@ class CellNode:
         self._update_deadline()
 
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int) -> bool:
-        state, network = self._state, self._context.network
+        state, airtime_us = self._state, self._context.radio.airtime_us
         now_us = self._now_us = max(self._now_us, arrival_us)
         try:
             frame = state.envelope.open_frame(arrival_us, payload)
-            if frame is not None:
-                body = decode_body(
-                    network, frame.frame_type, frame.sender, frame.session_id, frame.body
-                )
         except MalformedFrameError:
             frame = None
         if frame is None:
             self.rejected_frame_count += 1
             return False
-        state.envelope.accept_frame(frame, arrival_us)
-        sent_us = arrival_us - network.radio.airtime_us[len(payload)] - SEND_LATENCY_US
-        is_full_power = isinstance(body, RowDelta | Offer | Request | ParityFrame) or (
-            isinstance(body, BlockFrame) and body.role is not BlockRole.REPLY
+        start_us = arrival_us - airtime_us[len(payload)]
+        sent_us = built_us = start_us - SEND_LATENCY_US
+        if frame.header.role is Role.PASS:
+            built_us -= airtime_us[-1] + 2 * SEND_LATENCY_US
+        sender = state.neighbours.note_frame(
+            frame.sender, rssi_dbm + frame.header.power_reduction_db, now_us
         )
-        sender = state.neighbours.note_frame(frame.sender, rssi_dbm, now_us, is_full_power)
-        bodies: Sequence[FrameBody] = (body,)
-        if isinstance(body, ParityFrame):
-            bodies = self._replicator.recover_block_frames(body, sent_us)
-        for body in bodies:
-            is_new_block = self._replicator.receive_body(frame, body, sender, sent_us, now_us)
-            log = state.follower.log
-            if isinstance(body, BlockFrame) and log and body.block.header.id.log_id == log.log_id:
-                self._access.note_block_frame(body, sender, is_new_block, len(payload), arrival_us)
-            elif isinstance(body, Offer):
-                self._access.note_offer(body, frame.sender, len(payload), now_us)
-            elif isinstance(body, Request):
-                self._access.note_request(body, now_us)
+        self._access.note_frame(frame, sender, start_us, arrival_us)
+        self._replicator.receive_content(frame, sender, built_us, now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
-        if self._access.is_deadline_fixed and isinstance(body, RowDelta | ParityFrame):
-            return True
         earliest_us = min(self.next_deadline_us, arrival_us + self.reaction_delay_us)
         self._update_deadline()
         self.next_deadline_us = max(self.next_deadline_us, earliest_us)
@@ -134,9 +116,9 @@ class CellNode:
         self._begin_write(now_us)
         entries = self._state.outbox.send_message(now_us, recipient, text)
         for entry in entries:
-            self._state.custody.add_own_entry(entry, now_us)
-        self._state.unaudited_senders.add(self._context.address)
-        self._access.note_message(now_us)
+            self._replicator.relaying.add_own_entry(entry, now_us)
+        self._replicator.intake.settle_ring(self._context.address, now_us)
+        self._access.note_write(now_us)
         self._update_deadline()
         return entries[-1].id
 
@@ -144,8 +126,8 @@ class CellNode:
         self._now_us = now_us
         if not self._state.owner.row.is_ended:
             self._state.owner.end_session(now_us)
-            self._state.publisher.clear_retry()
-            self._access.note_message(now_us)
+            self._state.publisher.hasten_retry(now_us)
+            self._access.note_write(now_us)
             self._shutdown_deadline_us = now_us + SHUTDOWN_TIMEOUT_US
             self._update_deadline()
 
@@ -183,36 +165,38 @@ class CellNode:
 
     def _finish_write(self, copy: CellCopy) -> CellCopy:
         if self._context.effects.records:
-            self._state.publisher.note_write(copy.kind, copy.sequence, self._now_us)
+            self._state.publisher.note_write(copy.kind, self._now_us)
+            self._access.note_write(self._now_us)
             self._update_deadline()
         return copy
 
-    def _run_audit(self, now_us: int) -> None:
-        state = self._state
-        if state.envelope.is_session_exhausted(now_us):
-            state.owner.renew_session(now_us, state.owner.row.epoch + 1)
-        state.neighbours.expire_neighbours(now_us)
-        state.custody.expire_history(now_us)
-        self._replicator.audit.audit_log(now_us)
-        self._replicator.intake.send_replies(now_us)
-        drop_finished_tasks(state, now_us)
-        self._audit_us = now_us + self._draw_audit_delay_us()
+    def _review_state(self, now_us: int) -> None:
+        state, replicator = self._state, self._replicator
+        if now_us >= self._expiry_us:
+            self._expiry_us = now_us + self._context.scale_delay_us(EXPIRY_INTERVAL_S)
+            if state.envelope.is_session_exhausted(now_us):
+                state.owner.renew_session(now_us, state.owner.row.epoch + 1)
+            state.neighbours.expire_neighbours(now_us)
+            replicator.relaying.expire_history(now_us)
+        state.router.expire_children(now_us)
+        replicator.control.review_state(now_us)
+        replicator.control.send_replies(now_us)
+        self._access.review_route(now_us)
+        self._review_us = now_us + self._draw_review_delay_us()
 
-    def _draw_audit_delay_us(self) -> int:
-        interval_s = float(SEQUENCER_AUDIT_INTERVAL_S)
-        if not self._state.is_sequencer:
-            owner_count = len(self._context.network.roster)
-            interval_s = max(SMALL_MESH_AUDIT_INTERVAL_S, owner_count / OWNERS_PER_AUDIT_SECOND)
+    def _draw_review_delay_us(self) -> int:
+        member_count = 0 if self._state.router.is_root else len(self._context.network.roster)
+        interval_s = max(REVIEW_INTERVAL_S, member_count / MEMBERS_PER_REVIEW_SECOND)
         return self._context.draw_delay_us(0.75 * interval_s, 1.25 * interval_s)
 
     def _get_shutdown_us(self) -> int:
-        """Stop as soon as the log has the notice and all own messages are acknowledged."""
+        """Stop as soon as a relay has the notice and all own messages are acknowledged."""
         state = self._state
         if self._shutdown_deadline_us == NEVER_US:
             return NEVER_US
         is_published = (
-            not state.is_row_unlogged(state.owner.row)
-            and not state.is_sequencer
+            state.publisher.is_confirmed
+            and not state.router.is_relay
             and WriteState.PENDING not in state.outbox.states.values()
         )
         return max(self._transmitter.idle_us, 0 if is_published else self._shutdown_deadline_us)
@@ -227,8 +211,8 @@ class CellNode:
 
     def _update_deadline(self) -> None:
         self.next_deadline_us = min(
-            self._access.get_deadline_us(self._now_us),
+            self._access.get_deadline_us(),
             self._state.replica.next_expiry_us,
-            self._audit_us,
+            self._review_us,
             self._get_shutdown_us(),
         )

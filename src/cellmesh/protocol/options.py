@@ -9,8 +9,17 @@ import msgspec
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
-    # The other values repeat messages sooner but leave more readers behind: journal/relays.md.
-    second_pass: Literal["alternate", "parity", "copy", "messages"] = "parity"
+    polls: int = 3
+    pollb: int = 60
+    slots: int = 0
+    mslots: int = 0
+    bb: int = 230
+    red: int = 12
+    sends: int = 2
+    fix: int = 1
+    a: float = 0
+    b: float = 0
+    c: float = 0
 
 
 def parse_options(options: Mapping[str, str]) -> Options:

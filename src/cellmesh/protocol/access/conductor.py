@@ -1,100 +1,160 @@
-"""The sequencer's transmissions in rounds: it ends each polled round with a block."""
+"""The root's decisions in rounds: whom to poll, who relays, and how often owners report."""
 
-import bisect
-from dataclasses import replace
-from functools import partial
+from dataclasses import dataclass
 
-from cellmesh.protocol.access.passes import PassTiming
-from cellmesh.protocol.access.planner import Planner
-from cellmesh.protocol.effects import Transmission
-from cellmesh.protocol.replication.custody import is_urgent
-from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES, Replicator
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, BlockRole, Entry, Offer
+import numpy as np
 
-EMPTY_BLOCK_SIZE_BYTES = 14
-ENTRY_OVERHEAD_BYTES = 9
-MESSAGE_SHARE_BYTES = 110
+from cellmesh.protocol.access.layout import PASS_GAP_US, get_slot_us
+from cellmesh.protocol.access.relay_planning import RelayPlanner
+from cellmesh.protocol.cells.rows import POSITION
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import Schedule
+from cellmesh.protocol.wire.header_codec import PERIOD_UNIT_SYMBOLS, list_roster_repeaters
+
+MIN_MEMBER_COUNT = 44
+MIN_AUDIBLE_REPEATER_COUNT = 4
+MIN_AUDIBLE_REPEATER_SHARE = 0.55
+MIN_AUDIBLE_NODE_COUNT = 60
+FORWARD_ALLOWANCE_S = 0.8
+INITIAL_DELAY_PER_MEMBER_US = 200_000
+MAX_REPORT_DELAY_US = 400 * SECOND_US
+INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
+MIN_RATE = 0.35
+RATE_SMOOTHING = 0.3
+FAILURE_DISCOUNT = 0.6
+MAX_FAILURE_COUNT = 4
+TARGET_BACKLOG_COUNT = 3
+CONTROL_GAIN = 0.015
+PRESSURE_SMOOTHING = 0.15
+
+
+@dataclass(slots=True)
+class Collector:
+    rate: float = INITIAL_RATE
+    backlog_count: int = 0
+    round_count: int = 0  # Since it was last polled.
+    answered_round_count: int = 0  # Since it last answered.
+    failure_count: int = 0
+
+    @property
+    def expected_count(self) -> float:
+        count = self.backlog_count + max(self.rate, MIN_RATE) * self.round_count
+        return count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
 
 
 class Conductor:
-    def __init__(self, replicator: Replicator) -> None:
-        self._replicator = replicator
-        self._state = replicator.state
-        self._context = replicator.state.context
-        self._planner: Planner | None = None
-        self._reserved_bytes = 0
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = context = state.context
+        repeaters = list_roster_repeaters(context.network)
+        self._collectors = {each: Collector() for each in repeaters if each != context.address}
+        self._planner: RelayPlanner | None = None
+        self._polled: set[int] = set()
+        self._poll_backlog_count = 0.0
+        self._pressure = 0.0
+        self.report_delay_us = context.scale_delay_us(
+            INITIAL_DELAY_PER_MEMBER_US * len(context.network.roster) / SECOND_US
+        )
+        self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
-    def note_offer(self, offer: Offer, sender: int, size_bytes: int, now_us: int) -> None:
-        if self._planner is not None and self._state.is_sequencer:
-            self._planner.polling.note_answer(sender, size_bytes, offer.backlog_bytes)
-            if offer.header.has_repair_demand:
-                self._state.repair_demand_us = now_us
-
-    def choose_mode(self, now_us: int) -> bool:
-        """Return whether the next block opens a round."""
-        if self._planner is None or not self._replicator.sequencer.is_active:
-            self._planner = Planner(self._replicator, now_us)
-        return self._planner.choose_mode(now_us)
-
-    def build_polled_block(self, anchor_us: int | None, now_us: int) -> Transmission:
-        """`anchor_us` is the start of the next round, if rounds are already running."""
-        replicator, planner = self._replicator, self._planner
-        assert planner is not None
-        if anchor_us is None:
-            anchor_us = now_us + 3 * self._context.radio.airtime_us[MAX_FRAME_SIZE_BYTES // 2]
-            planner.limit_report_delay()
-        relays = planner.relay_choice.choose_relays(now_us)
-        size_bytes, pass_count = self._fit_block(anchor_us - now_us, len(relays))
-        log = replicator.extend_log(now_us, size_bytes)
-        block = log.get_block(log.newest_number)
-        # The next round leaves room for a record that did not fit this one.
-        oversized_bytes = replicator.sequencer.oversized_bytes
-        self._reserved_bytes = min(oversized_bytes + EMPTY_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES)
-        schedule = planner.plan_round(block, relays[:pass_count], self._reserved_bytes, now_us)
-        while True:
-            self._state.pace.set_schedule(schedule, anchor_us)
-            transmission = replicator.server.build_block_frame(
-                log, log.newest_number, BlockRole.ORIGINAL, now_us
-            )
-            if transmission is not None:
-                return transmission
-            if schedule.polls:
-                schedule = replace(schedule, polls=schedule.polls[:-1])
-            else:
-                assert schedule.relays, "a block of MAX_BLOCK_SIZE_BYTES fits without lists"
-                schedule = replace(schedule, relays=schedule.relays[:-1])
-
-    def _fit_block(self, duration_us: int, relay_set_count: int) -> tuple[int, int]:
-        """Return the largest block, and the most relay passes, that end within `duration_us`.
-
-        Readers ask for repair as soon as the next round starts, so no pass may be later. The
-        second pass gives way to messages that would otherwise wait a round.
-        """
-        message_size_bytes = self._measure_messages()
-        timing = PassTiming(self._state, message_size_bytes)
-        least_bytes = max(self._reserved_bytes, EMPTY_BLOCK_SIZE_BYTES)
-        sizes_bytes = range(least_bytes, max(least_bytes, timing.max_block_size_bytes) + 1)
-        needed_bytes = min(EMPTY_BLOCK_SIZE_BYTES + message_size_bytes, MESSAGE_SHARE_BYTES)
-        for pass_count in range(min(relay_set_count, timing.max_pass_count), 0, -1):
-            measure = partial(timing.measure_passes, pass_count)
-            index = bisect.bisect_right(sizes_bytes, duration_us, key=measure)
-            if index and (pass_count == 1 or sizes_bytes[index - 1] >= needed_bytes):
-                return sizes_bytes[index - 1], pass_count
-        if least_bytes > timing.max_block_size_bytes or not relay_set_count:
-            return least_bytes, min(
-                relay_set_count, timing.measure_passes(1, least_bytes) <= duration_us
-            )
-        self._reserved_bytes = 0
-        return (
-            (least_bytes, 0)
-            if least_bytes == EMPTY_BLOCK_SIZE_BYTES
-            else self._fit_block(duration_us, relay_set_count)
+    def is_mesh_suitable(self, now_us: int) -> bool:
+        """Rounds need a crowd, and a root that can poll most repeaters directly."""
+        state, context = self._state, self._context
+        if context.options.access != "rounds" or not state.can_collect:
+            return False
+        if len(context.network.roster) < MIN_MEMBER_COUNT:
+            return False
+        table, heard_us = state.neighbours.table, state.replica.heard_us
+        audible_count = sum(
+            each in table and table[each].margin_db > 2 for each in self._collectors
+        )
+        alive_count = sum(now_us - heard_us[each] < 400 * SECOND_US for each in self._collectors)
+        hysteresis = 1 if state.schedule is None else 0.5
+        return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
+            audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
+            or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT
         )
 
-    def _measure_messages(self) -> int:
-        sizes_bytes = [
-            ENTRY_OVERHEAD_BYTES + len(item.body or b"")
-            for item, task in self._state.custody.items.items()
-            if isinstance(item, Entry) and is_urgent(item, task)
+    def note_poll(self, frame: Frame) -> None:
+        if frame.header.score and self.successor is None:
+            self.successor = (frame.header.score, frame.sender)
+        if frame.sender not in self._polled:
+            return
+        self._polled.remove(frame.sender)
+        collector, backlog_count = self._collectors[frame.sender], frame.header.backlog_count
+        count = len(frame.content.records) + len(frame.content.items) + backlog_count
+        rate = max(0, count - collector.backlog_count) / max(1, collector.answered_round_count)
+        collector.rate += RATE_SMOOTHING * (rate - collector.rate)
+        collector.backlog_count = backlog_count
+        collector.answered_round_count = collector.failure_count = 0
+        self._poll_backlog_count += 0.2 * (backlog_count - self._poll_backlog_count)
+
+    def plan_round(self) -> Schedule:
+        """Return the next round's schedule, without its start."""
+        context, options = self._context, self._context.options
+        polls = self._choose_polls()
+        repeater_count = len(self._collectors) + 1
+        slot_count = options.slots or min(8, max(4, round(22 / repeater_count**0.4)))
+        slot_count += options.mslots
+        period_us = (
+            len(polls) * get_slot_us(context, options.pollb)
+            + slot_count * get_slot_us(context)
+            + context.scale_delay_us(FORWARD_ALLOWANCE_S)
+            + 2 * (context.radio.airtime_us[options.bb] + PASS_GAP_US)
+        )
+        period_us -= period_us % (PERIOD_UNIT_SYMBOLS * context.radio.symbol_us)
+        return Schedule(
+            0, period_us, slot_count, self.report_delay_us, polls, self._choose_relays()
+        )
+
+    def steer_report_delay(self, unsent_count: int) -> None:
+        """Take the number of rows that a broadcast left behind."""
+        load = max(unsent_count / 4, self._poll_backlog_count) / TARGET_BACKLOG_COUNT
+        self._pressure += PRESSURE_SMOOTHING * (min(load, 3) - 1 - self._pressure)
+        offset_us = self._context.scale_delay_us(30)
+        delay_us = (self.report_delay_us + offset_us) * (1 + CONTROL_GAIN * self._pressure)
+        self.report_delay_us = min(max(0, int(delay_us) - offset_us), MAX_REPORT_DELAY_US)
+
+    def _choose_polls(self) -> tuple[int, ...]:
+        for address in self._polled:
+            collector = self._collectors[address]
+            collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
+            if collector.failure_count > 1:
+                collector.backlog_count = 0
+        for collector in self._collectors.values():
+            collector.round_count += 1
+            collector.answered_round_count += 1
+        ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].expected_count)
+        polls = tuple(ranked[: self._context.options.polls])
+        for address in polls:
+            self._collectors[address].round_count = 0
+        self._polled = set(polls)
+        return polls
+
+    def _choose_relays(self) -> tuple[int, ...]:
+        state, context = self._state, self._context
+        table, own = state.neighbours.table, state.owner.row.cells[POSITION]
+        audible = [
+            address
+            for address, collector in self._collectors.items()
+            if address in table and table[address].margin_db > 4 and collector.failure_count < 3
         ]
-        return sum(sizes_bytes)
+        points = {
+            record.row.address: cell.value
+            for record in state.replica.known_records
+            if record.is_shown and (cell := record.row.cells[POSITION]) is not None
+        }
+        candidates = [address for address in audible if address in points]
+        if own is None or not candidates:
+            return tuple(context.rng.sample(audible, min(2, len(audible))))
+        if self._planner is None:
+            self._planner = RelayPlanner()
+        cell_size_m = context.network.position_tolerance_m
+        return self._planner.choose_relays(
+            np.array(own.value) * cell_size_m,
+            candidates,
+            list(points),
+            np.array(list(points.values())) * cell_size_m,
+        )

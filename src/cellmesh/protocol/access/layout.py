@@ -1,42 +1,42 @@
-"""The sizes of a polled round's parts, from the size of the mesh."""
+"""The parts of a round, as times on this node's clock.
 
-from typing import NamedTuple
+| polls | uplink slots | forwards | broadcast | pass |
+"""
 
-MIN_LARGE_MESH_COLLECTOR_COUNT = 15
-SLOT_YIELD = 0.85
-STARTUP_SLOT_COUNT = 46
+from dataclasses import dataclass
+
+from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
+from cellmesh.protocol.wire.frames import Schedule
+
+GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
+PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
+MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
 
 
-class Layout(NamedTuple):
+def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
+    radio = context.radio
+    return radio.airtime_us[size_bytes] + GUARD_US + radio.symbol_us // 2
+
+
+@dataclass(frozen=True, slots=True)
+class Layout:
+    start_us: int
+    poll_us: int
+    uplink_us: int
+    slot_us: int
     slot_count: int
-    report_slot_count: int  # Wide slots included.
-    min_wide_slot_count: int
-    repair_period: int
-    rows_per_slot: float  # The load at which most reports still reach a collector.
+    end_us: int
+
+    @property
+    def forward_us(self) -> int:
+        return self.get_slot_start_us(self.slot_count)
+
+    def get_slot_start_us(self, index: int) -> int:
+        return self.uplink_us + index * self.slot_us
 
 
-def choose_layout(collector_count: int, is_starting: bool) -> Layout:
-    """Fewer collectors separate fewer concurrent reports, so they need more slots.
-
-    A starting mesh logs whole rows, which are six times as long as deltas: its rounds are long
-    enough for the largest block.
-    """
-    rows_per_slot = SLOT_YIELD * (1 + collector_count) ** 0.52
-    is_small = collector_count < MIN_LARGE_MESH_COLLECTOR_COUNT
-    repair_period = 2 if is_small else 4
-    if is_starting:
-        return Layout(
-            STARTUP_SLOT_COUNT + 2 * is_small,
-            8,
-            4 if is_small else 3,
-            repair_period,
-            rows_per_slot,
-        )
-    slot_count = min(28 + collector_count // 3, 40)
-    return Layout(
-        slot_count,
-        (12 if is_small else 8),
-        1,
-        repair_period,
-        rows_per_slot,
-    )
+def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
+    poll_us = get_slot_us(context, context.options.pollb)
+    uplink_us = start_us + len(schedule.polls) * poll_us
+    end_us = start_us + schedule.period_us
+    return Layout(start_us, poll_us, uplink_us, get_slot_us(context), schedule.slot_count, end_us)

@@ -1,4 +1,4 @@
-"""Chooses the repeaters that relay each block at the same time, from the positions in the log.
+"""Chooses the repeaters that relay a broadcast at the same time, from the owners' positions.
 
 The model is nominal: every repeater and radio has the same antenna, and power falls with the
 fourth power of distance. A wrong prediction only costs repairs.
@@ -7,8 +7,10 @@ fourth power of distance. A wrong prediction only costs repairs.
 import numpy as np
 from numpy.typing import NDArray
 
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+
 NOMINAL_RANGE_M = 7_500  # Where a repeater's mean power meets a radio's sensitivity.
-SEQUENCER_GAIN = 2.0  # The sequencer is elected for its reach.
+ROOT_GAIN = 2.0  # The root is elected for its reach.
 CAPTURE_RATIO = 4.0
 # Logistic approximations of log-normal shadowing and fading, as exponents of the power ratio.
 RANGE_EXPONENT = 1.1
@@ -17,6 +19,9 @@ DELIVERY_PROBABILITY = 0.95
 FIRST_CHOICE_COUNT = 6
 MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
+DEFICIT_SMOOTHING = 0.35
+DEFICIT_WEIGHT = 12
+REST_ROUND_COUNT = 2
 
 Powers = NDArray[np.float64]  # Mean power over sensitivity, by transmitter and reader.
 
@@ -54,23 +59,36 @@ def _choose_pass(powers: Powers, missing: Powers, is_free: NDArray[np.bool_]) ->
     return best_relays
 
 
-def plan_relays(
-    sequencer_m: tuple[float, float],
-    candidates_m: dict[int, tuple[float, float]],
-    readers_m: list[tuple[float, float]],
-    pass_count: int,
-) -> list[tuple[int, ...]]:
-    """Return disjoint sets of relays; each covers what the sequencer and the sets before miss."""
-    addresses = list(candidates_m)
-    sources = np.array([*candidates_m.values(), sequencer_m])
-    distances_m = np.linalg.norm(sources[:, None] - np.array(readers_m), axis=2)
-    powers = (NOMINAL_RANGE_M / np.maximum(distances_m, 50)) ** 4
-    powers[-1] *= SEQUENCER_GAIN
-    missing = 1 - _predict_reception(powers[-1], powers[-1])
-    powers, is_free = powers[:-1], np.ones(len(addresses), dtype=np.bool_)
-    passes: list[tuple[int, ...]] = []
-    while len(passes) < pass_count and (relays := _choose_pass(powers, missing, is_free)):
-        passes.append(tuple(addresses[index] for index in relays))
-        is_free[relays] = False
-        missing *= 1 - _predict_reception(powers[relays].max(axis=0), powers[relays].sum(axis=0))
-    return passes
+class RelayPlanner:
+    """Favours the readers that recent rounds served worst, and rests each relay between turns.
+
+    The rotation also evens out the links that the nominal model gets wrong.
+    """
+
+    def __init__(self) -> None:
+        self._deficits = np.zeros(MAX_NODE_COUNT)
+        self._recent_passes: list[tuple[int, ...]] = []
+
+    def choose_relays(
+        self,
+        root_m: NDArray[np.float64],
+        candidates: list[int],
+        readers: list[int],
+        readers_m: NDArray[np.float64],
+    ) -> tuple[int, ...]:
+        """`candidates` are among `readers`, whose positions are the rows of `readers_m`."""
+        sources_m = np.vstack([readers_m[[readers.index(each) for each in candidates]], root_m])
+        squares_m2 = ((sources_m[:, None] - readers_m) ** 2).sum(axis=2)
+        powers = (NOMINAL_RANGE_M**2 / np.maximum(squares_m2, 50**2)) ** 2
+        root_powers, powers = ROOT_GAIN * powers[-1], powers[:-1]
+        missing = 1 - _predict_reception(root_powers, root_powers)
+        rest_count = min(REST_ROUND_COUNT, len(candidates) // (2 * MAX_RELAY_COUNT))
+        resting = {each for relays in self._recent_passes[:rest_count] for each in relays}
+        is_free = np.array([each not in resting for each in candidates])
+        weights = missing * (1 + DEFICIT_WEIGHT * self._deficits[readers])
+        indexes = _choose_pass(powers, weights, is_free) or [int(is_free.argmax())]
+        missing *= 1 - _predict_reception(powers[indexes].max(axis=0), powers[indexes].sum(axis=0))
+        self._deficits[readers] += DEFICIT_SMOOTHING * (missing - self._deficits[readers])
+        relays = tuple(candidates[index] for index in indexes)
+        self._recent_passes = [relays, *self._recent_passes[: REST_ROUND_COUNT - 1]]
+        return relays

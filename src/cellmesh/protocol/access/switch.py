@@ -1,21 +1,16 @@
-"""Chooses between rounds and carrier sense, from the schedule in the followed log's frames."""
+"""Chooses between rounds and carrier sense, from the schedule in the root's frames."""
 
-from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.contention import ContentionAccess
-from cellmesh.protocol.access.flooding import BlockFlooding
-from cellmesh.protocol.access.phased import PhasedAccess
-from cellmesh.protocol.access.rounds import PASS_ROLES, RoundAccess
+from cellmesh.protocol.access.rounds import RoundAccess
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.tree import TreeRelay
-from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import BlockFrame, BlockRole, Offer, Request
+from cellmesh.protocol.wire.envelope import Frame
 
-SCHEDULE_TIMEOUT_US = 100 * SECOND_US
 PROMPT_REACTION_US = 20_000
-# A radio in polled rounds answers a request during the polls, after the report slots.
-POLLED_RADIO_REACTION_US = 1_500_000
+ROUND_RADIO_REACTION_US = 1_500_000  # In rounds a radio acts only at times that it has planned.
+STALE_ROOT_ROUNDS = 2.5
 
 
 class Access:
@@ -23,81 +18,72 @@ class Access:
 
     def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
         self._state = replicator.state
-        self._pace = replicator.state.pace
-        self._flooding = BlockFlooding(replicator)
-        self._conductor = Conductor(replicator)
-        method = PhasedAccess if self._pace.is_phased else ContentionAccess
-        self._contention = method(replicator, transmitter, self._flooding, self._conductor)
-        self._rounds = RoundAccess(replicator, transmitter, self._flooding, self._conductor)
-        self._schedule_heard_us = 0
+        self._transmitter = transmitter
+        self._contention = ContentionAccess(replicator, transmitter)
+        self._rounds = RoundAccess(replicator, transmitter)
+        self._contention.start_access(0)
 
     @property
     def reaction_delay_us(self) -> int:
-        is_polled_radio = self._pace.is_polled and not self._state.context.is_repeater
-        return POLLED_RADIO_REACTION_US if is_polled_radio else PROMPT_REACTION_US
+        is_planned = self._state.schedule is not None and not self._state.can_collect
+        return ROUND_RADIO_REACTION_US if is_planned else PROMPT_REACTION_US
 
-    @property
-    def is_deadline_fixed(self) -> bool:
-        """Return whether only a block frame can change the deadline."""
-        return self._pace.is_polled
-
-    def get_deadline_us(self, now_us: int) -> int:
+    def get_deadline_us(self) -> int:
         if self._contention.is_sensing or self._rounds.is_sensing:
             return NEVER_US
-        deadline_us = self._rounds.get_deadline_us(now_us)
-        if self._pace.is_polled:
-            return deadline_us
-        return min(deadline_us, self._contention.get_deadline_us(now_us))
+        if self._state.schedule is not None:
+            return self._rounds.get_deadline_us()
+        election_us = self._state.router.get_election_us()
+        return min(self._contention.get_deadline_us(), election_us or NEVER_US)
 
     def handle_timer(self, now_us: int) -> None:
+        state, router = self._state, self._state.router
         if self._contention.is_sensing or self._rounds.is_sensing:
             return
-        if self._state.is_sequencer:
-            self._schedule_heard_us = now_us
-        elif now_us - self._schedule_heard_us > SCHEDULE_TIMEOUT_US:
-            self._pace.set_schedule(None)
-        self._rounds.handle_timer(now_us)
-        effects = self._state.context.effects
-        if not (self._pace.is_polled or effects.sense_carrier or effects.transmission):
+        if state.schedule is not None:
+            self._rounds.handle_timer(now_us)
+            if state.schedule is None:
+                self._contention.start_access(now_us)
+            return
+        if now_us >= (router.get_election_us() or NEVER_US):
+            router.become_root(now_us)
+            self._contention.schedule_route_news(now_us)
+        if (
+            router.is_root
+            and now_us >= self._transmitter.idle_us
+            and self._rounds.conductor.is_mesh_suitable(now_us)
+        ):
+            self._rounds.start_as_root(now_us)
+        else:
             self._contention.handle_timer(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
         method = self._rounds if self._rounds.is_sensing else self._contention
         method.handle_carrier_sense(now_us, is_busy)
 
-    def _get_relay(self) -> TreeRelay | BlockFlooding:
-        return self._contention.tree if self._pace.is_routed else self._flooding
+    def review_route(self, now_us: int) -> None:
+        if self._state.schedule is None:
+            self._state.router.challenge_root(now_us)
+            self._state.router.choose_parent(now_us)
+            self._contention.schedule_route_news(now_us)
 
-    def note_message(self, now_us: int) -> None:
-        self._rounds.slots.plan_messages(now_us)
+    def note_write(self, now_us: int) -> None:
+        if self._state.schedule is not None:
+            self._rounds.note_write(now_us)
 
-    def note_request(self, request: Request, now_us: int) -> None:
-        if request.requests_lease:
-            self._contention.tree.note_lease_request(request.server, now_us)
-        self._rounds.repair_slots.plan_reply(now_us)
-
-    def note_offer(self, offer: Offer, sender: int, size_bytes: int, now_us: int) -> None:
-        self._conductor.note_offer(offer, sender, size_bytes, now_us)
-
-    def note_block_frame(
-        self, frame: BlockFrame, sender: Neighbour, is_new: bool, size_bytes: int, arrival_us: int
-    ) -> None:
-        """Take a frame with a block of the followed log."""
-        state, pace, log = self._state, self._pace, self._state.follower.log
-        if log is None or state.is_sequencer:
-            self._get_relay().note_block_frame(frame, sender, is_new, arrival_us)
-            return
-        is_newest = frame.block.header.id == log.newest_header.id
-        has_lists = frame.role in PASS_ROLES
-        is_overdue = arrival_us - self._schedule_heard_us > pace.block_interval_us // 2
-        if is_newest and (is_new or (has_lists and is_overdue)):
-            if frame.schedule is not None:
-                radio = state.context.radio
-                sent_us = arrival_us - radio.airtime_us[size_bytes] - radio.turnaround_us
-                pace.set_schedule(frame.schedule, pace.get_anchor_us(frame.schedule, sent_us))
-                self._schedule_heard_us = arrival_us
-            elif frame.role is not BlockRole.REPLY:
-                pace.set_schedule(None)
-        self._get_relay().note_block_frame(frame, sender, is_new, arrival_us)
-        self._contention.note_block_frame(frame, sender.address, is_new, arrival_us)
-        self._rounds.note_block_frame(frame, sender, is_new, size_bytes, arrival_us)
+    def note_frame(self, frame: Frame, sender: Neighbour, start_us: int, arrival_us: int) -> None:
+        """`start_us` is the time of the frame's first symbol."""
+        state, route = self._state, frame.header.route
+        if route is not None:
+            schedule, router = state.schedule, state.router
+            stale_us = NEVER_US
+            if schedule is not None and frame.header.schedule is not None:
+                stale_us = int(STALE_ROOT_ROUNDS * schedule.period_us)
+            is_lesser = router.note_route(sender, route, start_us, arrival_us, stale_us)
+            if schedule is None:
+                if router.parent is None or sender is router.parent or route.is_relay:
+                    router.choose_parent(arrival_us)
+                self._contention.note_route(is_lesser, arrival_us)
+            elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
+                self._rounds.note_lesser_root(arrival_us)
+        self._rounds.note_frame(frame, start_us, arrival_us)

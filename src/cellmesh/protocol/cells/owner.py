@@ -19,7 +19,7 @@ from cellmesh.protocol.cells.rows import (
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
 from cellmesh.protocol.values import CellCopy
-from cellmesh.protocol.wire.row_codec import SESSION_ID_BITS
+from cellmesh.protocol.wire.value_codec import SESSION_ID_BITS
 
 EPOCH_KEY = "epoch"
 CELL_KEY_PREFIX = "cell/"
@@ -38,10 +38,6 @@ class Owner:
         for key, (stamp, value) in context.load_records(CELL_KEY_PREFIX):
             kind = int(key)
             self._store_cell(0, kind, tuple(value) if kind == POSITION else value, Stamp(*stamp))
-
-    @property
-    def is_acknowledged(self) -> bool:
-        return self._acknowledged_sequences == list(self.row.order[2:])
 
     def get_tick_age_us(self, now_us: int) -> int:
         return now_us - self.session_start_us - self.row.tick * TICK_US
@@ -88,18 +84,18 @@ class Owner:
         if cell is None or cell.yields_to(stamp):
             self._store_cell(now_us, kind, value, stamp)
 
-    def note_own_row(self, now_us: int, row: Row, is_held_by_peer: bool) -> None:
-        """Take a row with this node's address that came from the network."""
-        if row.session_id != self.row.session_id:
-            self.note_session(now_us, row.epoch, row.session_id)
-            for kind, cell in enumerate(row.cells):
-                if cell is not None:
-                    self.adopt_write(now_us, kind, row.get_stamp(cell), cell.value)
-        elif is_held_by_peer:
-            for kind, copy in enumerate(row.copies):
-                if copy is not None and copy.sequence > self._acknowledged_sequences[kind]:
-                    self._acknowledged_sequences[kind] = copy.sequence
-                    self._context.emit_event(CellAcknowledged(copy))
+    def note_other_session(self, now_us: int, row: Row) -> None:
+        """Take a row of another session of this node."""
+        self.note_session(now_us, row.epoch, row.session_id)
+        for kind, cell in enumerate(row.cells):
+            if cell is not None:
+                self.adopt_write(now_us, kind, row.get_stamp(cell), cell.value)
+
+    def acknowledge_copy(self, copy: CellCopy | None) -> None:
+        """Take proof that another node holds `copy`, of the current session."""
+        if copy is not None and copy.sequence > self._acknowledged_sequences[copy.kind]:
+            self._acknowledged_sequences[copy.kind] = copy.sequence
+            self._context.emit_event(CellAcknowledged(copy))
 
     def _get_tick(self, now_us: int) -> int:
         return max(self.row.tick, (now_us - self.session_start_us) // TICK_US)

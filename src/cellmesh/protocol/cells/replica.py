@@ -8,7 +8,14 @@ is the later of the two, whatever their epochs say.
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from cellmesh.protocol.cells.rows import MAX_TICK_US, MIN_TICK_US, SUBTICK_BITS, Row, Stamp
+from cellmesh.protocol.cells.rows import (
+    MAX_TICK_US,
+    MIN_TICK_US,
+    SUBTICK_BITS,
+    Row,
+    Stamp,
+    keep_later_fix,
+)
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState
@@ -31,11 +38,27 @@ class RetainedWrite(NamedTuple):
 
 @dataclass(slots=True)
 class OwnerRecord:
-    row: Row
+    row: Row  # The newest version of each cell: `whole_row`, perhaps with a later position.
+    whole_row: Row  # The newest row that the owner had at one instant.
     evidence_us: int  # A lower bound of the start of `row.tick`.
     started_by_us: int  # An upper bound of the start of the session.
     is_shown: bool = False
     retained: dict[int, RetainedWrite] = field(default_factory=dict)
+
+    @property
+    def whole_evidence_us(self) -> int:
+        return self.evidence_us - (self.row.tick - self.whole_row.tick) * MAX_TICK_US
+
+    def is_same_session(self, tick: int, evidence_us: int, now_us: int) -> bool:
+        """Return whether a session that reached `tick` after `evidence_us` must be this one.
+
+        It started before this one was last running, and was running after this one started.
+        """
+        return (
+            now_us - tick * MIN_TICK_US <= self.evidence_us
+            and evidence_us > self.started_by_us
+            and evidence_us - tick * MAX_TICK_US <= self.started_by_us
+        )
 
 
 def get_cell_views(row: Row, tick_age_us: int) -> dict[CellKind, CellView]:
@@ -52,26 +75,33 @@ class Replica:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
+        self.known_records: list[OwnerRecord] = []
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
         self.next_expiry_us = NEVER_US
         self.epoch_floors: dict[int, EpochFloor] = {}  # To be sent to their owners.
 
-    def merge_row(self, row: Row, evidence_us: int, now_us: int) -> bool:
-        """Return whether `row` replaced the held one."""
+    def merge_row(self, row: Row, evidence_us: int, now_us: int, is_whole: bool = True) -> bool:
+        """Return whether `row` is new. Unless `is_whole`, it is the held row with a later fix."""
         record = self.records[row.address]
         previous = None
         if record is None:
-            record = self.records[row.address] = OwnerRecord(row, evidence_us, NEVER_US)
+            record = self.records[row.address] = OwnerRecord(row, row, evidence_us, NEVER_US)
+            self.known_records.append(record)
         elif record.row.session_id == row.session_id:
             previous = record.row
-            if row.order <= previous.order:
+            if row.order <= (record.whole_row if is_whole else previous).order:
                 return False
+            if is_whole:
+                has_fix, record.whole_row = previous is not record.whole_row, row
+                if has_fix:
+                    row = keep_later_fix(self._context.network, row, previous)
             predicted_us = record.evidence_us + (row.tick - previous.tick) * MIN_TICK_US
             if predicted_us > evidence_us:
                 evidence_us = min(predicted_us, now_us)
         elif self._is_later_session(record, row, evidence_us):
             evidence_us = max(evidence_us, record.evidence_us)
             self._retain_writes(record)
+            record.whole_row = row
             record.started_by_us = NEVER_US
         else:
             return False
@@ -101,17 +131,14 @@ class Replica:
 
     def expire_owners(self, now_us: int) -> None:
         self.next_expiry_us = NEVER_US
-        for record, heard_us in zip(self.records, self.heard_us, strict=True):
-            if record is not None and record.is_shown:
+        for record in self.known_records:
+            if record.is_shown:
+                heard_us = self.heard_us[record.row.address]
                 if heard_us + GONE_TIMEOUT_US <= now_us:
                     self._hide_owner(record)
                 else:
                     self.next_expiry_us = min(self.next_expiry_us, heard_us + GONE_TIMEOUT_US)
         self.next_expiry_us = max(self.next_expiry_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
-
-    def get_row(self, address: int) -> Row | None:
-        record = self.records[address]
-        return None if record is None else record.row
 
     def is_alive(self, address: int) -> bool:
         record = self.records[address]
@@ -172,7 +199,7 @@ class Replica:
     def _is_readable(self, record: OwnerRecord, now_us: int) -> bool:
         """A row made after this reader's boot is not older than anything it showed before."""
         return (
-            record.evidence_us >= 0
+            record.whole_evidence_us >= 0
             and not record.row.is_ended
             and now_us - self.heard_us[record.row.address] < GONE_TIMEOUT_US
         )

@@ -1,4 +1,4 @@
-"""A row is all of one owner's latest-value cells at one instant. Rows replicate atomically.
+"""A row is all of one owner's latest-value cells at one instant.
 
 A session's uptime is counted in ticks. A row's `tick` proves that the owner was running when that
 tick began, and a cell's sequence is its write's tick followed by a counter within the tick. One
@@ -6,20 +6,15 @@ small number therefore gives version, value age and liveness, and no relay can r
 """
 
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Any, NamedTuple
 
 from cellmesh.protocol.cells.grid import get_coordinates
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.provisioning import Member, Network
 from cellmesh.protocol.values import (
-    MAX_TEMPERATURE_C,
-    MIN_TEMPERATURE_C,
     CellCopy,
     CellKind,
     pack_position,
-    pack_telemetry,
-    unpack_telemetry,
 )
 
 TICK_US = 30 * SECOND_US
@@ -79,13 +74,6 @@ class Row:
     def get_stamp(self, cell: Cell) -> Stamp:
         return cell.origin or Stamp(self.epoch, self.session_id, cell.sequence)
 
-    def supersedes(self, other: "Row | None") -> bool:
-        if other is None:
-            return True
-        if other.session_id == self.session_id:
-            return self.order > other.order
-        return self.epoch > other.epoch
-
     def has_urgent_change(self, base: "Row | None") -> bool:
         """Return whether anything other than position, telemetry and tick differs from `base`."""
         return (
@@ -137,89 +125,12 @@ def update_row(network: Network, base: Row, tick: int, cells: Cells, is_ended: b
     )
 
 
-def strip_row(network: Network, row: Row, tick: int) -> Row:
-    """Return the row without position and telemetry: a base that does not go out of date."""
-    cells = (row.cells[IDENTITY], None, None, row.cells[STATUS])
-    return update_row(network, row, tick, cells, False)
-
-
-class CellChange(NamedTuple):
-    kind: int
-    tick_offset: int  # The row's tick minus the write's.
-    subtick: int
-    value: Any  # A pair of differences if the delta is compact, otherwise the cell's value.
-    origin: Stamp | None = None
-
-
-@dataclass(slots=True, eq=False)
-class RowDelta:
-    """A row as its difference from an earlier row of the same session. Immutable."""
-
-    address: int
-    tick_step: int
-    changes: tuple[CellChange, ...]
-    is_compact: bool  # Only position and telemetry change, and their values are differences.
-    is_ended: bool = False
-
-
-def describe_change(kind: int, cell: Cell, tick: int) -> CellChange:
-    tick_offset = tick - (cell.sequence >> SUBTICK_BITS)
-    return CellChange(kind, tick_offset, cell.sequence & SUBTICK_MASK, cell.value, cell.origin)
-
-
-def restore_cell(change: CellChange, tick: int, value: Any) -> Cell:
-    return Cell(tick - change.tick_offset << SUBTICK_BITS | change.subtick, value, change.origin)
-
-
-def _get_pair(kind: int, cell: Cell) -> tuple[int, int]:
-    return cell.value if kind == POSITION else unpack_telemetry(cell.value)
-
-
-def compute_delta(base: Row, row: Row) -> RowDelta:
-    """`row` is `base` or a later row of the same session."""
-    changes = []
-    differences = []
-    for kind, (old, new) in enumerate(zip(base.cells, row.cells, strict=True)):
-        if new is None or new == old:
-            continue
-        change = describe_change(kind, new, row.tick)
-        changes.append(change)
-        if kind in (POSITION, TELEMETRY) and old is not None and new.origin is None:
-            old_pair, new_pair = _get_pair(kind, old), _get_pair(kind, new)
-            difference = (new_pair[0] - old_pair[0], new_pair[1] - old_pair[1])
-            differences.append(change._replace(value=difference))
-    is_compact = len(differences) == len(changes) and not row.is_ended
-    return RowDelta(
-        row.address,
-        row.tick - base.tick,
-        tuple(differences if is_compact else changes),
-        is_compact,
-        row.is_ended,
-    )
-
-
-@lru_cache(maxsize=512)
-def apply_delta(network: Network, base: Row, delta: RowDelta) -> Row | None:
-    """Return None if `delta` cannot have been computed from `base`."""
-    tick = base.tick + delta.tick_step
-    cells = list(base.cells)
-    for change in delta.changes:
-        value = change.value
-        old = cells[change.kind]
-        if delta.is_compact:
-            if old is None:
-                return None
-            old_pair = _get_pair(change.kind, old)
-            value = (old_pair[0] + value[0], old_pair[1] + value[1])
-            if change.kind == TELEMETRY:
-                pair, value = value, pack_telemetry(*value)
-                if not (0 <= pair[0] <= 100 and MIN_TEMPERATURE_C <= pair[1] <= MAX_TEMPERATURE_C):
-                    return None
-            elif max(map(abs, value)) > MAX_COORDINATE:
-                return None
-        new = cells[change.kind] = restore_cell(change, tick, value)
-        if change.tick_offset > tick or (old is not None and new.sequence <= old.sequence):
-            return None
-    if tick > MAX_TICK:
-        return None
-    return update_row(network, base, tick, tuple(cells), delta.is_ended)
+def keep_later_fix(network: Network, row: Row, other: Row) -> Row:
+    """Return `row` with the tick and position of `other`, of the same session, if later."""
+    position, other_position = row.cells[POSITION], other.cells[POSITION]
+    if other_position and (position is None or other_position.sequence > position.sequence):
+        position = other_position
+    elif other.tick <= row.tick:
+        return row
+    cells = (row.cells[IDENTITY], position, *row.cells[TELEMETRY:])
+    return update_row(network, row, max(row.tick, other.tick), cells, row.is_ended)

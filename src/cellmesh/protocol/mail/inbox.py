@@ -14,7 +14,7 @@ from cellmesh.protocol.wire.frames import Entry, Notice, NoticeKind
 # How long a holder may take to answer a MISSING notice. Its backoff grows with the mesh.
 MIN_SUPPLY_TIMEOUT_US = 30 * SECOND_US
 SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
-MAX_SUPPLY_TIMEOUT_US = 90 * SECOND_US
+MAX_SUPPLY_TIMEOUT_US = 300 * SECOND_US
 
 
 class Inbox:
@@ -56,26 +56,14 @@ class Inbox:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
 
-    def note_announcement(self, notice: Notice, is_conclusive: bool, now_us: int) -> None:
-        """Take a MISSING or LOST notice from the log.
-
-        It is conclusive if the log reaches other nodes and this node has all its earlier blocks.
-        """
+    def note_announcement(self, notice: Notice, now_us: int) -> None:
+        """Take a MISSING or LOST notice that is on its way through the mesh."""
         missing = self.missing_entries.get(notice.id)
-        if missing is None:
-            return
-        missing.announced_us = now_us
-        if is_conclusive:
+        if missing is not None:
+            missing.announced_us = now_us
             is_lost = notice.kind is NoticeKind.LOST
             missing.note_announcement(is_lost, self._supply_timeout_us, now_us)
             self.deliver_entries(notice.id.sender, now_us)
-
-    def is_fetching(self, sender: int) -> bool:
-        """Return whether entries of `sender` are missing that the mesh may still supply."""
-        return any(
-            self.missing_entries[message_id].announcement_count < 2
-            for message_id in self._missing_ids.get(sender, ())
-        )
 
     def forget_announcements(self) -> None:
         """Start all timeouts again, because this node may have missed the answers."""

@@ -52,12 +52,12 @@ class MissingEntry:
     def is_unanswered(self) -> bool:
         return self.announcement_count >= PRESUMED_LOST_ANNOUNCEMENT_COUNT
 
-    def is_announcement_due(self, now_us: int, is_sequencer: bool) -> bool:
+    def is_announcement_due(self, now_us: int, is_root: bool) -> bool:
         """The sequencer's interval is the shortest, which saves the others an uplink."""
         is_left_to_neighbours = (
             self.is_first_in_stream
             and self.request_count < ESCALATION_REQUEST_COUNT
-            and not (self.is_lost or is_sequencer)
+            and not (self.is_lost or is_root)
         )
         if is_left_to_neighbours or not self.is_announceable:
             return False
@@ -69,7 +69,7 @@ class MissingEntry:
             interval_us = IDLE_INTERVAL_US
         else:
             interval_us = REPEAT_INTERVAL_US
-        if not is_sequencer and not (self.is_blocking and interval_us == URGENT_INTERVAL_US):
+        if not is_root and not (self.is_blocking and interval_us == URGENT_INTERVAL_US):
             interval_us += 2 * URGENT_INTERVAL_US
         return now_us > max(self.since_us + ANNOUNCEMENT_GRACE_US, self.announced_us + interval_us)
 

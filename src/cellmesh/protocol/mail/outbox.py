@@ -11,7 +11,7 @@ from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 from cellmesh.protocol.wire.crypto import encrypt_data
-from cellmesh.protocol.wire.frames import PREFACE_RECIPIENT, Entry, Preface
+from cellmesh.protocol.wire.frames import MAX_HEAD_COUNT, PREFACE_RECIPIENT, Entry, Preface
 from cellmesh.protocol.wire.item_codec import encode_preface
 
 STATE_KEY_PREFIX = "sent/"
@@ -44,7 +44,7 @@ class Outbox:
         stream = self._rings.get_stream(MessageId(context.address, row.session_id, 1))
         entries = []
         if stream is None:
-            preface = Preface(self._rings.list_heads(context.address), row.member)
+            preface = Preface(self._rings.list_heads(context.address)[-MAX_HEAD_COUNT:], row.member)
             if preface != Preface():
                 preface_id = MessageId(context.address, row.session_id, 1)
                 body = encode_preface(context.network, preface)

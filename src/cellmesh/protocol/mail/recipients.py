@@ -3,11 +3,10 @@
 import zlib
 from functools import lru_cache
 
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, Network
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Network
 
 FIRST_CHANNEL_CODE = MAX_NODE_COUNT
 FIRST_HASHED_CODE = 1 << 32
-MAX_TEAM_SIZE = 24
 
 
 @lru_cache(maxsize=4)
@@ -24,13 +23,6 @@ def list_roster_channels(network: Network) -> tuple[str, ...]:
     """Return the channels, largest first, so that the busiest have the shortest codes."""
     addresses = _group_roster_by_channel(network)
     return tuple(sorted(addresses, key=lambda channel: (-len(addresses[channel]), channel)))
-
-
-def list_team_mates(network: Network, member: Member) -> list[int]:
-    """Return the other addresses on the member's smallest channel, if that is small."""
-    addresses = _group_roster_by_channel(network)
-    team = min((addresses.get(channel, []) for channel in member.channels), key=len, default=[])
-    return [address for address in team if address != member.address and len(team) <= MAX_TEAM_SIZE]
 
 
 def get_channel_code(network: Network, channel: str) -> int:

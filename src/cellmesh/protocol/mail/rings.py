@@ -11,7 +11,6 @@ from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.frames import (
     EVICTED_RECIPIENT,
-    MAX_HEAD_COUNT,
     PREFACE_RECIPIENT,
     Entry,
     Heads,
@@ -153,30 +152,11 @@ class Rings:
         return evicted_ids
 
     def list_heads(self, sender: int) -> Heads:
-        """Return the newest streams that no other stream follows in full."""
+        """Return the streams that no other stream follows in full."""
         streams = self.list_streams(sender)
         linked_heads = {link for stream in streams for link in stream.links}
         heads = [StreamHead(stream.session_id, stream.entry_count) for stream in streams]
-        return tuple(head for head in heads if head not in linked_heads)[-MAX_HEAD_COUNT:]
-
-    def is_covered(self, message_id: MessageId, heads: Heads) -> bool | None:
-        """Return whether a reader of `heads` learns of the entry; None if a preface is missing."""
-        streams = self.streams.get(message_id.sender, {})
-        result: bool | None = False
-        queue, visited = list(heads), set(heads)
-        while queue:
-            head = queue.pop()
-            if head.session_id == message_id.session_id:
-                if head.entry_count >= message_id.number:
-                    return True
-                continue
-            stream = streams.get(head.session_id)
-            if stream is None or stream.preface is None:
-                result = None
-            else:
-                queue.extend(link for link in stream.links if link not in visited)
-                visited.update(stream.links)
-        return result
+        return tuple(head for head in heads if head not in linked_heads)
 
     def _extend_stream(self, sender: int, head: StreamHead) -> bool:
         streams = self.streams.setdefault(sender, {})

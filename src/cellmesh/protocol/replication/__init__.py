@@ -1,1 +1,1 @@
-"""The replication log: election, forwarding to the sequencer, and repair."""
+"""What a node sends: its own changes, what it relays, and repair."""

@@ -2,8 +2,8 @@
 
 from cellmesh.protocol.context import SECOND_US
 
-RADIO_DUTY_CYCLE = 0.075
-REPEATER_DUTY_CYCLE = 0.28
+RADIO_DUTY_CYCLE = 0.08
+REPEATER_DUTY_CYCLE = 0.3
 BURST_US = 60 * SECOND_US
 
 
@@ -16,6 +16,10 @@ class DutyBudget:
     def get_balance_us(self, now_us: int) -> int:
         refill_us = int((now_us - self._updated_us) * self.duty_cycle)
         return min(BURST_US, self._balance_us + refill_us)
+
+    @property
+    def is_exhausted(self) -> bool:
+        return self._balance_us < 0
 
     def has_reserve(self, now_us: int) -> bool:
         return self.get_balance_us(now_us) > BURST_US // 3

@@ -1,177 +1,163 @@
-"""Fills a batch from custody: messages first, in fair shares, then rows by urgency."""
+"""Fills one frame from a backlog. Nothing changes until the frame is sealed."""
 
-from dataclasses import dataclass, field, replace
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from typing import Any
 
-from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import POSITION, TICK_US
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.replication.custody import Task, is_urgent
+from cellmesh.protocol.cells.records import Form, Record
+from cellmesh.protocol.effects import Transmission
+from cellmesh.protocol.replication.backlog import Backlog, Priority, Task
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.frames import AgedRow, Correction, Entry, Item, Notice, NoticeKind
+from cellmesh.protocol.wire.bits import count_bytes
+from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    Content,
+    Entry,
+    Header,
+    Item,
+    Role,
+    Topic,
+)
 
-TASK_TIMEOUT_US = 180 * SECOND_US
-MAX_ATTEMPT_COUNT = 4
-MAX_NAMED_ATTEMPT_COUNT = 8  # Without rounds, for a record that no other node backs up.
-# A row goes this much later than its arrival suggests if its position has not changed.
-STATIONARY_HANDICAP_US = 15 * SECOND_US
-EXPIRING_AGE_US = 420 * SECOND_US  # A row this far ahead of the log keeps its owner from expiring.
-URGENT_HEAD_START_US = 30 * SECOND_US
+MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
+MAX_RECORD_COUNT = 80
+BROADCAST_COMPLETE_COUNT = 2  # A session's first records carry its id.
+MESSAGE_REPEAT_COUNT = 2
 
-
-@dataclass(slots=True)
-class Packing:
-    """What went into a batch."""
-
-    item_tasks: list[tuple[Item, Task]] = field(default_factory=list)
-    row_tasks: list[tuple[int, Task]] = field(default_factory=list)
-    has_own_row: bool = False
-
-
-def drop_finished_tasks(state: NodeState, now_us: int) -> None:
-    custody = state.custody
-    if custody.rows:
-        custody.rows = {
-            address: task
-            for address, task in custody.rows.items()
-            if _is_row_needed(state, address, task, now_us)
-        }
-    if custody.items:
-        custody.items = {
-            item: task
-            for item, task in custody.items.items()
-            if _is_item_needed(state, item, task, now_us)
-        }
+TaskFilter = Callable[[Task], bool]
 
 
-def _is_exhausted(state: NodeState, task: Task, now_us: int) -> bool:
-    if state.is_sequencer:
-        return False
-    is_expired = now_us - max(task.since_us, task.due_us) > TASK_TIMEOUT_US
-    is_sole_holder = task.is_named and state.pace.is_routed
-    max_count = MAX_NAMED_ATTEMPT_COUNT if is_sole_holder else MAX_ATTEMPT_COUNT
-    return is_expired or task.attempt_count >= max_count
+class Packer:
+    def __init__(
+        self, state: NodeState, backlog: Backlog, header: Header, size_bytes: int, now_us: int
+    ) -> None:
+        self._state = state
+        self._backlog = backlog
+        self._now_us = now_us
+        self._items: list[Item] = []
+        self._addresses: list[int] = []
+        self.header = header
+        self.content = Content()
+        self.max_size_bytes = size_bytes
+        self.can_overflow = True  # The first record or item may exceed `max_size_bytes`.
+        self.size_bytes = self._measure_content(self.content)
 
+    @property
+    def is_empty(self) -> bool:
+        content = self.content
+        return not (content.own_record or content.records or content.items or content.request)
 
-def _is_row_needed(state: NodeState, address: int, task: Task, now_us: int) -> bool:
-    record = state.replica.records[address]
-    if record is None or now_us - record.evidence_us > GONE_TIMEOUT_US:
-        return False
-    if _is_exhausted(state, task, now_us):
-        return False
-    if task.is_forced and not state.is_sequencer:
-        return not (task.attempt_count or task.overheard_count)
-    return state.is_row_unlogged(record.row)
-
-
-def _is_item_needed(state: NodeState, item: Item, task: Task, now_us: int) -> bool:
-    if isinstance(item, Entry):
-        if task.is_own:
-            return state.outbox.is_pending(item.id)
-        if not task.is_forced and state.is_entry_logged(item.id):
+    def add_fields(self, can_overflow: bool = False, **fields: Any) -> bool:
+        """Set fields of the content; return whether they fit."""
+        content = replace(self.content, **fields)
+        size_bytes = self._measure_content(content)
+        can_overflow &= self.can_overflow and self.is_empty
+        if size_bytes > (MAX_FRAME_SIZE_BYTES if can_overflow else self.max_size_bytes):
             return False
-    elif isinstance(item, Correction):
-        record = state.replica.records[item.address]
-        cell = None if record is None else record.row.cells[item.kind]
-        if cell is not None and not cell.yields_to(item.stamp):
-            return False
-    elif (
-        isinstance(item, Notice)
-        and item.kind is NoticeKind.LOST
-        and state.rings.get_whole_entry(item.id) is not None
-    ):
-        return False
-    return not _is_exhausted(state, task, now_us)
+        self.content, self.size_bytes = content, size_bytes
+        return True
 
+    def add_own_record(self) -> bool:
+        record = self._state.publisher.describe_own_row(self._now_us)
+        return self.add_fields(can_overflow=True, own_record=record)
 
-def pack_entries(
-    state: NodeState, builder: BatchBuilder, packing: Packing, tasks: list[tuple[Item, Task]]
-) -> None:
-    """Add entries in each sender's order, taking turns among the senders."""
-    turn_counts: dict[int, int] = {}
-    queue = []
-    for item, task in tasks:
-        if isinstance(item, Entry):
-            turn = turn_counts[item.id.sender] = turn_counts.get(item.id.sender, 0) + 1
-            queue.append((turn, item, task))
-    blocked_senders = set()
-    for _, entry, task in sorted(queue, key=lambda queued: queued[0]):
-        if entry.id.sender in blocked_senders:
-            continue
-        is_backfill = bool(state.is_entry_logged(entry.id)) or (
-            task.is_forced and not state.is_sequencer
+    def add_digests(self, topics: Iterable[Topic]) -> None:
+        """A digest is withheld while news of its topic waits, which would explain a mismatch."""
+        backlog, digests = self._backlog, list(self.content.digests)
+        for topic in topics:
+            if topic is Topic.HEADS:
+                is_waiting = any(
+                    isinstance(item, Entry) and not task.send_count and item not in self._items
+                    for item, task in backlog.items.items()
+                )
+            else:
+                is_waiting = any(
+                    not task.send_count and address not in self._addresses
+                    for address, task in backlog.rows.items()
+                )
+            if not is_waiting:
+                digests[topic] = self._state.digests.compute_digest(topic)
+        self.add_fields(digests=tuple(digests))
+
+    def add_items(self, is_selected: TaskFilter) -> None:
+        """Senders take turns, so that one sender's burst does not hold up the others."""
+        turns: Counter[int] = Counter()
+        ranked = []
+        for task in self._backlog.items.values():
+            if is_selected(task) and task.item is not None and task.item not in self._items:
+                sender = task.item.id.sender if isinstance(task.item, Entry) else -1
+                turns[sender] += task.priority is Priority.URGENT
+                key = (task.priority, min(task.send_count, 1), turns[sender], len(ranked))
+                ranked.append((key, task.item))
+        refusal_count = 0
+        for _, item in sorted(ranked, key=lambda pair: pair[0]):
+            if self.add_fields(can_overflow=True, items=(*self.content.items, item)):
+                self._items.append(item)
+            elif (refusal_count := refusal_count + 1) == MAX_REFUSAL_COUNT:
+                return
+
+    def add_rows(self, is_selected: TaskFilter) -> None:
+        tasks = sorted(
+            (task.send_count and task.priority is not Priority.URGENT, task.send_count)
+            + (task.priority is not Priority.URGENT, task.since_us, address)
+            for address, task in self._backlog.rows.items()
+            if is_selected(task) and address not in self._addresses
         )
-        if builder.add_item(replace(entry, is_backfill=is_backfill)):
-            packing.item_tasks.append((entry, task))
-            if state.is_sequencer:
-                state.rings.add_entry(entry)
-                state.rings.sync_entry(entry.id)
-        else:
-            blocked_senders.add(entry.id.sender)
+        addresses = [key[-1] for key in tasks[:MAX_RECORD_COUNT]]
+        groups = [self._describe_owner(address) for address in addresses]
+        held, count = self.content.records, 0
+        low, high = 1, len(groups)
+        while low <= high:
+            middle = high if not count and high == len(groups) else (low + high) // 2
+            records = (*held, *(record for group in groups[:middle] for record in group))
+            if self.add_fields(can_overflow=middle == 1, records=records):
+                count, low = middle, middle + 1
+            else:
+                high = middle - 1
+        if not count and groups and len(groups[0]) > 1 and self.is_empty:
+            count = self.add_fields(can_overflow=True, records=(groups[0][0],))
+        self._addresses += addresses[:count]
 
+    def sync_entries(self) -> None:
+        """An entry in a frame acknowledges it, so its body must be on this node's disk."""
+        for item in self.content.items:
+            if isinstance(item, Entry) and item.body is not None:
+                self._state.rings.sync_entry(item.id)
 
-def list_due_items(
-    state: NodeState, due_by_us: int, is_urgent_kind: bool
-) -> list[tuple[Item, Task]]:
-    return [
-        (item, task)
-        for item, task in state.custody.items.items()
-        if task.due_us <= due_by_us and is_urgent(item, task) == is_urgent_kind
-    ]
+    def seal_frame(self, get_repeat_delay_us: Callable[[Task], int]) -> Transmission:
+        state, backlog, now_us = self._state, self._backlog, self._now_us
+        self.sync_entries()
+        for item in self._items:
+            if self._note_sent(backlog.items[item], get_repeat_delay_us):
+                del backlog.items[item]
+        for address in self._addresses:
+            if self._note_sent(backlog.rows[address], get_repeat_delay_us):
+                del backlog.rows[address]
+        if state.schedule is None or self.header.role is Role.BROADCAST:
+            for record in self.content.records:
+                state.announcements.note_record(record, now_us)
+        return state.envelope.seal_frame(now_us, self.header, self.content)
 
+    def _note_sent(self, task: Task, get_repeat_delay_us: Callable[[Task], int]) -> bool:
+        """Return whether the task is finished."""
+        task.send_count += 1
+        task.remaining_count -= 1
+        task.due_us = self._now_us + get_repeat_delay_us(task)
+        return task.remaining_count <= 0
 
-def pack_own_row(state: NodeState, builder: BatchBuilder, packing: Packing, now_us: int) -> None:
-    """After two failures the row goes whole, in case this node's log table is of another fork."""
-    row = state.publisher.refresh_row(now_us)
-    is_suspect = state.publisher.attempt_count >= 3 and state.publisher.attempt_count % 2 == 1
-    is_suspect |= state.pace.is_polled and (
-        state.publisher.attempt_count >= 3 or not state.is_current
-    )
-    base = None if is_suspect else state.follower.get_logged_row(row.address)
-    packing.has_own_row = builder.add_row(AgedRow(row, state.owner.get_tick_age_us(now_us)), base)
+    def _describe_owner(self, address: int) -> list[Record]:
+        task, is_gather = self._backlog.rows[address], self.header.role is Role.GATHER
+        form = Form.COMPLETE if is_gather and task.send_count else task.form
+        return self._state.announcements.describe_owner(
+            address,
+            form,
+            1 if is_gather else BROADCAST_COMPLETE_COUNT,
+            task.priority is Priority.URGENT,
+            self._now_us,
+        )
 
-
-def pack_background(
-    state: NodeState, builder: BatchBuilder, packing: Packing, due_by_us: int, now_us: int
-) -> None:
-    """Add control items, then entries that some reader lacks and rows, with equal shares."""
-    tasks = list_due_items(state, due_by_us, is_urgent_kind=False)
-    for item, task in tasks:
-        if not isinstance(item, Entry) and builder.add_item(item):
-            packing.item_tasks.append((item, task))
-    backfills: list[tuple[Item, Task]] = [
-        (item, task) for item, task in tasks if isinstance(item, Entry)
-    ]
-    first_count = max(1, builder.free_size_bits // (2 * 8 * 24))
-    pack_entries(state, builder, packing, backfills[:first_count])
-    _pack_rows(state, builder, packing, due_by_us, now_us)
-    pack_entries(state, builder, packing, backfills[first_count:])
-
-
-def _pack_rows(
-    state: NodeState, builder: BatchBuilder, packing: Packing, due_by_us: int, now_us: int
-) -> None:
-    queue = []
-    for address, task in state.custody.rows.items():
-        aged_row = state.get_aged_row(address, now_us)
-        if aged_row is not None and task.due_us <= due_by_us:
-            row, base = aged_row.row, state.follower.get_logged_row(address)
-            order_us = task.since_us
-            is_known = base is not None and base.session_id == row.session_id
-            if base is not None and is_known and (row.tick - base.tick) * TICK_US > EXPIRING_AGE_US:
-                order_us -= GONE_TIMEOUT_US
-            elif base is None or row.has_urgent_change(base):
-                order_us -= URGENT_HEAD_START_US
-            elif row.cells[POSITION] == base.cells[POSITION]:
-                order_us += STATIONARY_HANDICAP_US
-            if state.pace.is_large_tree:
-                # Each hop loses rows, so without this the far owners would be reported gone.
-                is_same_session = base is not None and base.session_id == row.session_id
-                order_us -= (row.tick - (base.tick if base and is_same_session else 0)) * TICK_US
-            queue.append((order_us, address, aged_row, base, task))
-    for _, address, aged_row, base, task in sorted(queue, key=lambda queued: queued[:2]):
-        # A reader that cannot follow the deltas must still learn of a shutdown.
-        if builder.add_row(
-            aged_row, None if aged_row.row.is_ended and state.is_sequencer else base
-        ):
-            packing.row_tasks.append((address, task))
+    def _measure_content(self, content: Content) -> int:
+        body = self._state.envelope.encode_body(self._now_us, self.header, content)
+        return OVERHEAD_SIZE_BYTES + count_bytes(body.size_bits)

@@ -1,169 +1,144 @@
-"""When the node's own row is due to be sent."""
+"""When the node's own row is due, in which form, and whether another node has confirmed it."""
+
+from collections import deque
 
 from cellmesh.protocol.cells.owner import Owner
-from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TELEMETRY, TICK_US, Row
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
-from cellmesh.protocol.replication.pace import Pace
+from cellmesh.protocol.cells.records import Form, Record, describe_row, is_record_of
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, TICK_US, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 
-HEARTBEAT_INTERVAL_US = 390 * SECOND_US
-MAX_HEARTBEAT_INTERVAL_US = 480 * SECOND_US
-EXPIRING_AGE_US = 600 * SECOND_US
-TREE_HEARTBEAT_INTERVAL_US = 200 * SECOND_US  # A row may take minutes to climb a deep tree.
-TELEMETRY_DELAY_FACTOR = 4
+MIN_HEARTBEAT_INTERVAL_US = 60 * SECOND_US
+HEARTBEAT_INTERVAL_PER_MEMBER_US = 3 * SECOND_US
+MAX_HEARTBEAT_INTERVAL_US = 300 * SECOND_US
+MAX_WHOLE_INTERVAL_US = 420 * SECOND_US  # A restarted reader needs a whole row of each owner.
+TELEMETRY_DELAY_FACTOR = 3
+MAX_TELEMETRY_DELAY_US = 330 * SECOND_US
+COMPLETE_ATTEMPT_COUNT = 2  # After this many failures, the receivers may lack a brief row's base.
+SENT_ROW_COUNT = 8
 
 
 class Publisher:
-    def __init__(self, context: NodeContext, owner: Owner, pace: Pace) -> None:
-        self._pace = pace
+    def __init__(self, context: NodeContext, owner: Owner) -> None:
         self._context = context
         self._owner = owner
-        self.logged_row: Row | None = None  # The newest own row seen in the followed log.
-        self.is_presumed = False  # `logged_row` is a guess, made while the tables lag.
-        self.sent_row: Row | None = None
+        self._sent_rows: deque[Row] = deque(maxlen=SENT_ROW_COUNT)
+        self._confirmed_row: Row | None = None  # Another node holds its tick and position.
+        self._confirmed_whole_row: Row | None = None
+        self._first_writes_us = [NEVER_US, NEVER_US]  # Of unsent positions and telemetry.
+        self._last_fix_us = DISTANT_PAST_US
+        self._retry_us = DISTANT_PAST_US
+        self._jitter = context.rng.random()
         self.attempt_count = 0
         self.report_delay_us = 0
-        self._retry_us = DISTANT_PAST_US
-        self._first_contact_us: int | None = None
-        self._jitter = context.rng.random()
-        self._write_times_us: tuple[list[tuple[int, int]], ...] = ([], [], [], [])
+        self.uses_fixes = False
+        self._heartbeat_interval_us = min(
+            MIN_HEARTBEAT_INTERVAL_US
+            + HEARTBEAT_INTERVAL_PER_MEMBER_US * len(context.network.roster),
+            MAX_HEARTBEAT_INTERVAL_US,
+        )
 
     @property
-    def base_row(self) -> Row | None:
-        """The logged row, if it is the current row or an earlier one of its session."""
-        row, own = self.logged_row, self._owner.row
-        return row if row and row.session_id == own.session_id and row.order <= own.order else None
+    def _base_row(self) -> Row | None:
+        row = self._confirmed_whole_row
+        return row if row and row.session_id == self._owner.row.session_id else None
 
     @property
-    def overload_delay_us(self) -> int:
-        """The part of the report delay that the 60 s promise has no room for."""
-        return max(0, self.report_delay_us - TICK_US)
-
-    @property
-    def can_use_report(self) -> bool:
-        """Whether only position, telemetry and tick differ from the logged row."""
-        return self.base_row is not None and not self.is_urgent
+    def is_confirmed(self) -> bool:
+        return self._base_row is not None and self._base_row.order == self._owner.row.order
 
     @property
     def is_urgent(self) -> bool:
-        return self.base_row is not None and self._owner.row.has_urgent_change(self.base_row)
+        row, base = self._owner.row, self._base_row
+        return row.is_ended and base is None or base is not None and row.has_urgent_change(base)
 
-    def is_expiring(self, now_us: int) -> bool:
-        """Return whether readers will soon report this node gone."""
-        base = self.base_row
-        return (
-            base is not None
-            and now_us - self._owner.session_start_us - base.tick * TICK_US > EXPIRING_AGE_US
-        )
+    def note_write(self, kind: int, now_us: int) -> None:
+        if kind in (POSITION, TELEMETRY):
+            index = kind - POSITION
+            self._first_writes_us[index] = min(self._first_writes_us[index], now_us)
+            if kind == POSITION:
+                self._last_fix_us = now_us
+        else:
+            self.hasten_retry(now_us + SECOND_US // 4)
 
-    def note_write(self, kind: int, sequence: int, now_us: int) -> None:
-        """Record the first and the last write that the log lacks."""
-        writes = self._write_times_us[kind]
-        if not writes or writes[-1][0] != sequence:
-            writes.append((sequence, now_us))
-            del writes[8:-1]
-            if kind not in (POSITION, TELEMETRY):
-                self._retry_us = min(self._retry_us, now_us + SECOND_US)
-
-    def note_report_delay(self, report_delay_us: int, now_us: int) -> None:
-        self.report_delay_us = report_delay_us
-        if self._first_contact_us is None:
-            self._first_contact_us = now_us
-
-    def set_logged_row(self, row: Row | None, now_us: int) -> None:
-        previous, self.logged_row, self.is_presumed = self.logged_row, row, False
-        if row is None and previous is not None:
-            self._first_contact_us = now_us
-        if (base := self.base_row) is not None and base.supersedes(previous):
-            if self.sent_row is None or not self.sent_row.supersedes(base):
-                self.attempt_count = 0
-                self._retry_us = DISTANT_PAST_US
-            self._jitter = self._context.rng.random()
-            for kind, writes in enumerate(self._write_times_us):
-                writes[:] = [write for write in writes if write[0] > base.order[2 + kind]]
-
-    def presume_logged(self, now_us: int) -> None:
-        if self.sent_row is not None:
-            self.set_logged_row(self.sent_row, now_us)
-            self.is_presumed = True
-
-    def note_sent(self, now_us: int, timeout_us: int) -> None:
-        self.sent_row = self._owner.row
-        self.attempt_count += 1
-        self._retry_us = now_us + timeout_us
-
-    def postpone_retry(self, retry_us: int) -> None:
-        self._retry_us = max(self._retry_us, retry_us)
-
-    def restart_first_report(self, now_us: int) -> None:
-        """Spread the first reports from now on, because the log has taken none so far."""
-        self._first_contact_us = now_us
-
-    def clear_retry(self) -> None:
-        self._retry_us = DISTANT_PAST_US
-
-    def refresh_row(self, now_us: int) -> Row:
-        """Return the row to send. A row of the previous tick is sent as it is: that is shorter."""
-        owner, base = self._owner, self.base_row
-        if (
-            base is None
-            or owner.row.order == base.order
-            or owner.get_tick_age_us(now_us) > TICK_US * 3 // 2
-        ):
-            owner.advance_tick(now_us)
-        return owner.row
+    def hasten_retry(self, retry_us: int) -> None:
+        self._retry_us = min(self._retry_us, retry_us)
 
     def get_due_us(self) -> int:
-        row, base, delay_us = self._owner.row, self.base_row, self.report_delay_us
-        if base is None:
-            spread_us = 0 if row.is_ended else int(self._jitter * delay_us)
-            due_us = (self._first_contact_us or 0) + spread_us
-        elif row.has_urgent_change(base):
-            due_us = 0
-        else:
-            due_us = self._get_heartbeat_us(base)
-            if row.cells[POSITION] != base.cells[POSITION]:
-                due_us = min(due_us, self._get_position_due_us())
-            if row.cells[TELEMETRY] != base.cells[TELEMETRY]:
-                first_us, _ = self._get_write_span_us(TELEMETRY)
-                # A tree's report delay is long already, and copies must converge in 2 minutes.
-                factor = 1 if self._pace.is_routed else TELEMETRY_DELAY_FACTOR
-                due_us = min(
-                    due_us,
-                    first_us + factor * delay_us,
-                )
-        return max(due_us, self._retry_us)
+        base, confirmed = self._base_row, self._confirmed_row
+        if self.attempt_count or self.is_urgent:
+            return self._retry_us
+        if base is None or confirmed is None:
+            spread_us = int(2 * self._jitter * self.report_delay_us)
+            if self._owner.row.epoch > 1:  # A restart; only a cold start needs to be spread out.
+                spread_us //= 4
+            return max(self._retry_us, self._owner.session_start_us + spread_us)
+        heartbeat_us = self._get_tick_start_us(confirmed) + int(
+            self._heartbeat_interval_us * (1 - self._jitter / 4)
+        )
+        return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
-    def _get_heartbeat_us(self, base: Row) -> int:
-        """Heartbeats are frequent at first, for the readers that booted just after this node."""
-        interval_us = min(
-            max(HEARTBEAT_INTERVAL_US, 2 * self.report_delay_us),
-            MAX_HEARTBEAT_INTERVAL_US,
-            max((base.tick + 1) * TICK_US, 2 * self.report_delay_us),
+    def describe_own_row(self, now_us: int) -> Record:
+        owner, base = self._owner, self._base_row
+        owner.advance_tick(now_us)
+        row = owner.row
+        if base is None or self.attempt_count >= COMPLETE_ATTEMPT_COUNT:
+            return describe_row(row, Form.COMPLETE)
+        is_whole = (
+            not self.uses_fixes
+            or self.is_urgent
+            or self.attempt_count
+            or self._first_writes_us[0] == NEVER_US
+            or self._get_telemetry_due_us() - self.report_delay_us // 2 <= now_us
+            or now_us - self._get_tick_start_us(base) + self.report_delay_us // 2
+            > MAX_WHOLE_INTERVAL_US
         )
-        if self._pace.is_large_tree:
-            interval_us = min(interval_us, TREE_HEARTBEAT_INTERVAL_US)
-        if base.order[2:] == self._owner.row.order[2:] and not (
-            self._owner.is_acknowledged or self.is_presumed
-        ):
-            interval_us = min(interval_us, 2 * TICK_US)
-        spread_us = int(
-            self._jitter * min(interval_us - TICK_US, TICK_US) + self._jitter * SECOND_US
-        )
-        tick_start_us = self._owner.session_start_us + base.tick * TICK_US
-        return tick_start_us + max(TICK_US, interval_us - TICK_US) + spread_us
+        return describe_row(row, Form.BRIEF if is_whole else Form.FIX, has_texts=self.is_urgent)
+
+    def note_sent(self, record: Record, retry_us: int) -> None:
+        self._sent_rows.append(self._owner.row)
+        self._first_writes_us[0] = NEVER_US
+        if record.form is not Form.FIX:
+            self._first_writes_us[1] = NEVER_US
+        self.attempt_count += 1
+        self._retry_us = retry_us
+
+    def note_echo(self, record: Record) -> bool:
+        """Take a record of the current session that another node sent; return if it is news."""
+        owner = self._owner
+        if is_record_of(record, owner.row) and record.form is not Form.FIX:
+            self._first_writes_us = [NEVER_US, NEVER_US]
+        for row in (*self._sent_rows, owner.row):
+            if row.session_id == owner.row.session_id and is_record_of(record, row):
+                break
+        else:
+            return False
+        for copy in (row.copies[POSITION],) if record.form is Form.FIX else row.copies:
+            owner.acknowledge_copy(copy)
+        base = self._base_row
+        if base is None or self._confirmed_row is None or row.order > self._confirmed_row.order:
+            self._confirmed_row = row
+        if record.form is not Form.FIX and (base is None or row.order > base.order):
+            self._confirmed_whole_row = row
+        if not self.attempt_count or row.order < self._sent_rows[-1].order:
+            return False
+        if record.form is Form.FIX and self._confirmed_whole_row is not None:
+            if row.cells[TELEMETRY] != self._confirmed_whole_row.cells[TELEMETRY]:
+                self.note_write(TELEMETRY, self._get_tick_start_us(row))
+        self.attempt_count, self._retry_us = 0, DISTANT_PAST_US
+        self._jitter = self._context.rng.random()
+        return True
+
+    def _get_tick_start_us(self, row: Row) -> int:
+        return self._owner.session_start_us + row.tick * TICK_US
 
     def _get_position_due_us(self) -> int:
         """Prefer the moment just after a write, when the value stays current for longest."""
-        first_us, last_us = self._get_write_span_us(POSITION)
-        delay_us = self.report_delay_us
-        threshold_us = delay_us - int(self._jitter * TICK_US)
-        if last_us - first_us >= threshold_us:
-            return last_us
-        return first_us + delay_us + min(delay_us, SECOND_US)
+        first_us = self._first_writes_us[0]
+        threshold_us = self.report_delay_us - int(self._jitter * TICK_US)
+        if self._last_fix_us - first_us >= threshold_us:
+            return self._last_fix_us
+        return first_us + min(self.report_delay_us + SECOND_US, 2 * self.report_delay_us)
 
-    def _get_write_span_us(self, kind: int) -> tuple[int, int]:
-        if writes := self._write_times_us[kind]:
-            return writes[0][1], writes[-1][1]
-        tick = self._owner.row.order[2 + kind] >> SUBTICK_BITS
-        written_us = self._owner.session_start_us + tick * TICK_US
-        return written_us, written_us
+    def _get_telemetry_due_us(self) -> int:
+        factor = TELEMETRY_DELAY_FACTOR if self.uses_fixes else 1
+        return self._first_writes_us[1] + min(factor * self.report_delay_us, MAX_TELEMETRY_DELAY_US)

@@ -1,259 +1,164 @@
-"""Asks one neighbour at a time for what this node lacks: blocks, table snapshots and entries."""
+"""Notices what this node lacks, and asks one neighbour for it."""
 
-from dataclasses import replace
+from dataclasses import dataclass
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
-from cellmesh.protocol.effects import Transmission
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.mail.missing import MissingEntry
-from cellmesh.protocol.mail.recipients import list_team_mates
-from cellmesh.protocol.replication.log import UNKNOWN, Log
-from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frame_codec import encode_request
 from cellmesh.protocol.wire.frames import (
-    BLOCK_NUMBER_BITS,
-    LOG_TAG_BITS,
+    SALT_BITS,
     SESSION_TAG_BITS,
-    FrameType,
     MissingRange,
     Request,
-    RequestKind,
+    Summary,
+    Topic,
 )
 
-MAX_RANGE_COUNT = 12
-# A missing entry is first left to the log, which usually brings it within this time.
-ENTRY_GRACE_US = 8 * SECOND_US
-ENTRY_RETRY_US = 6 * SECOND_US
-MAX_ENTRY_RETRY_US = 120 * SECOND_US
-# A neighbour that has just asked for a block probably lacks the same ones.
-NEEDY_PENALTY_DB = 20
-NEEDY_TIMEOUT_US = 20 * SECOND_US
-SCHEDULED_USEFUL_MARGIN_DB = 40
-GUESSED_MARGIN_DB = 25
-USEFUL_MARGIN_DB = 15  # Without concurrent senders, a stronger link is no better.
-PHASED_REPEATER_PENALTY_DB = 15
-OWN_RANGE_LEAD = 6  # Adjacent addresses tend to be crew mates, whose frames the rows unlock.
-REPEATER_SERVER_PENALTY_DB = 5
+MAX_ADDRESS_COUNT = 40
+MAX_RANGE_COUNT = 10
+MAX_BUCKET_COUNTS = (32, 48)  # By topic.
+OWNERS_PER_BUCKET = (3, 1)
+# While rows keep changing, a difference is usually an update on its way.
+CHANGING_ROWS_GRACE_FACTOR = 8
+MAX_BACKOFF_FACTOR = 6
+FRESH_ROOT_S = 40
 
 
-def get_log_tag(log_id: int) -> int:
-    return log_id % (1 << LOG_TAG_BITS)
-
-
-def get_session_tag(session_id: int) -> int:
-    return session_id % (1 << SESSION_TAG_BITS)
+@dataclass(slots=True)
+class Mismatch:
+    since_us: int
+    digests: tuple[int, int]  # The neighbour's and this node's, when last compared.
+    is_confirmed: bool = False  # It has outlasted the time that an update takes.
 
 
 class Requester:
-    def __init__(self, state: NodeState) -> None:
+    def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
         self._context = state.context
-        self.awaited_server: int | None = None
-        self._is_bulk_awaited = False
-        self._shared_gap_grace_us = self._context.draw_delay_us(90, 400)
-        self.catch_up_us = 0  # When a snapshot or a reply last brought heads or entries.
-        self._request_count = self._context.address
-        self._team_addresses = list_team_mates(self._context.network, self._context.member)
-        self._is_stream_awaited = False
-        self.snapshot_us = DISTANT_PAST_US  # When a snapshot last filled table entries.
-        self.stream_us = DISTANT_PAST_US  # When a frame of a requested stream last arrived.
-        self.failure_count = 0  # Consecutive unanswered requests.
-        self.overheard_us = DISTANT_PAST_US  # When another node last asked for the same.
+        self._intake = intake
+        self._mismatches: dict[Topic, Mismatch] = {}
+        self._next_request_us = 0
+        self._jitter = state.context.rng.random()
+        self.attempt_count = 0  # Requests since the last one that brought anything.
+        self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
-    def is_awaiting(self) -> bool:
-        return self.awaited_server is not None
+    def _grace_us(self) -> int:
+        """Return how long repeats may still bring what is missing."""
+        schedule = self._state.schedule
+        if schedule is not None:
+            return int(schedule.period_us * 1.6)
+        crowd_size = 0 if self._state.router.is_relay else len(self._state.neighbours.table)
+        return self._context.scale_delay_us(3 + self._jitter * (1 + crowd_size / 3))
 
-    def note_request(self, request: Request, now_us: int) -> None:
-        if self._state.pace.is_routed and request.server == self._context.address:
-            return  # A child's request must not hold back the one that would answer it.
-        follower = self._state.follower
-        if request.kind is RequestKind.BLOCKS and follower.log is not None:
-            missing = follower.list_missing_blocks()
-            if request.start == (missing[0].number if missing else follower.log.newest_number + 1):
-                self.overheard_us = now_us
+    def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
+        """Take the digests of the parent, or in rounds of the root."""
+        state = self._state
+        for topic, digest in zip(Topic, digests, strict=True):
+            if digest is None:
+                continue
+            pair = (digest, state.digests.compute_digest(topic))
+            if pair[0] == pair[1]:
+                self._mismatches.pop(topic, None)
+                if not self._mismatches and not state.inbox.missing_entries:
+                    self.attempt_count = 0
+                continue
+            mismatch = self._mismatches.setdefault(topic, Mismatch(now_us, pair))
+            grace_us = self._grace_us
+            if topic is Topic.ROWS and pair != mismatch.digests:
+                grace_us = CHANGING_ROWS_GRACE_FACTOR * grace_us + state.publisher.report_delay_us
+            is_merging = (
+                state.schedule is None
+                and now_us - state.router.root_since_us < self._context.scale_delay_us(FRESH_ROOT_S)
+                and state.router.is_relay
+            )
+            mismatch.digests = pair
+            mismatch.is_confirmed |= is_merging or now_us - mismatch.since_us >= grace_us
 
-    def note_answer(self, server: Neighbour, now_us: int, is_bulk: bool = True) -> None:
-        """Take note of a frame that brought something that this node lacked."""
-        if is_bulk:
-            self.stream_us = now_us if self._is_stream_awaited else DISTANT_PAST_US
-        elif self._is_bulk_awaited:
-            return
-        if server.address == self.awaited_server:
-            server.failure_count = 0
-        self.awaited_server = None
-        self.failure_count = 0
+    def note_progress(self, now_us: int) -> None:
+        """Take repair that brought something; more of it may follow."""
+        self.attempt_count = 0
+        schedule = self._state.schedule
+        delay_us = self._grace_us // 2 if schedule is None else schedule.period_us
+        self._next_request_us = now_us + delay_us
 
-    def get_need_us(self) -> int:
-        """Return since when the node has lacked something that a neighbour may have."""
-        state, log = self._state, self._state.follower.log
-        if log is None:
-            return NEVER_US
-        if not (log.is_current and log.is_complete):
-            return 0
-        missing_entries = state.inbox.missing_entries.values()
-        return min(map(self._get_entry_due_us, missing_entries), default=NEVER_US)
+    def postpone_request(self, now_us: int) -> None:
+        """Take a neighbour's request, whose broadcast reply may serve this node too."""
+        self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
 
-    def build_request(
-        self,
-        now_us: int,
-        *,
-        is_next_block_due: bool = False,
-        requests_lease: bool = False,
-        server: Neighbour | None = None,
-    ) -> Transmission | None:
-        state, log = self._state, self._state.follower.log
-        if log is None:
-            return None
-        if self.awaited_server is not None:
-            state.neighbours.note_failure(self.awaited_server)
-            self.failure_count += 1
-            self.awaited_server = None
-        server = server or self.choose_server(now_us)
-        if server is None:
-            return None
-        request = self._choose_request(
-            log, server.address, is_next_block_due, requests_lease, now_us
+    def get_due_us(self) -> int:
+        due_us = min(
+            (missing.since_us for missing in self._list_missing_entries()), default=NEVER_US
         )
-        if request is None:
-            if not requests_lease:
-                return None
-            request = self._request_next_block(log, server.address, requests_lease)
-        else:
-            self.awaited_server = server.address
-            self._request_count += 1
-            is_next_block = request.kind is RequestKind.BLOCKS and request.start > log.newest_number
-            self._is_bulk_awaited = not is_next_block
-            self._is_stream_awaited = request.has_more
-        is_short = state.can_use_short_header(now_us) and self.failure_count % 3 != 2
-        if request.kind is not RequestKind.ENTRIES and self.failure_count >= 2:
-            request = replace(request, is_open=True)
-        body = encode_request(request)
-        return state.envelope.seal_frame(now_us, FrameType.REQUEST, body, is_short)
+        if self._intake.unresolved_us:
+            due_us = min(due_us, next(iter(self._intake.unresolved_us.values())))
+        due_us += self._grace_us
+        if any(mismatch.is_confirmed for mismatch in self._mismatches.values()):
+            due_us = 0
+        return max(due_us, self._next_request_us)
 
-    def choose_server(self, now_us: int, needs_repeater: bool = False) -> Neighbour | None:
-        """Prefer a strong link, and without rounds a neighbour that is nearer the sequencer."""
-        neighbours, is_scheduled = self._state.neighbours, self._state.pace.is_polled
-        _, parent = neighbours.get_route(now_us)
+    @property
+    def lacks_messages(self) -> bool:
+        mismatch = self._mismatches.get(Topic.HEADS)
+        return bool(mismatch and mismatch.is_confirmed or self._list_missing_entries())
 
-        def rate_server(neighbour: Neighbour) -> float:
-            margin_db = neighbours.estimate_margin_db(neighbour, now_us)
-            is_parent = self._state.pace.is_routed and neighbour is parent  # It parks requests.
-            margin_db -= (
-                NEEDY_PENALTY_DB
-                * (not is_parent)
-                * (now_us - neighbour.needy_us < NEEDY_TIMEOUT_US)
-            )
-            if is_scheduled:
-                surplus_db = max(0, neighbour.margin_db - SCHEDULED_USEFUL_MARGIN_DB)
-                margin_db -= 0.8 * surplus_db + 5 * neighbour.failure_count
-                return margin_db - REPEATER_SERVER_PENALTY_DB * neighbour.is_repeater
-            if self._state.pace.is_phased and not self._context.is_repeater:
-                # A radio's reply disturbs few nodes; a repeater's disturbs all other repeaters.
-                return margin_db - PHASED_REPEATER_PENALTY_DB * neighbour.is_repeater
-            if self._prefers_near_radio(now_us) and not neighbour.is_repeater:
-                return margin_db
-            return (
-                min(margin_db, USEFUL_MARGIN_DB)
-                + 6 * neighbour.is_repeater
-                + 20 * (neighbour is parent and self.failure_count % 4 != 3)
-            )
+    def get_entry_source(self) -> int | None:
+        """Return the neighbour that told of an entry that is missing, on every other attempt."""
+        missing = self._list_missing_entries()
+        if not missing or missing[0].request_count % 2:
+            return None
+        return self._intake.head_sources.get(missing[0].id.sender)
 
-        if needs_repeater and neighbours.repeater_count:
-            return max(
-                (each for each in neighbours.table.values() if each.is_repeater), key=rate_server
-            )
-        server = max(neighbours.table.values(), key=rate_server, default=None)
-        if is_scheduled and (server is None or rate_server(server) < GUESSED_MARGIN_DB):
-            return self._guess_team_mate(now_us) or server
-        return server
+    def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
+        ranges = tuple(
+            MissingRange(sender, session_id % (1 << SESSION_TAG_BITS), number)
+            for sender, session_id, number in (each.id for each in self._list_missing_entries())
+        )
+        summaries = tuple(
+            self._summarize(topic)
+            for topic, mismatch in self._mismatches.items()
+            if mismatch.is_confirmed
+        )
+        addresses = sorted(list(self._intake.unresolved_us)[:address_count])
+        is_mutual = bool(summaries) and (self._state.schedule is None or self.attempt_count > 0)
+        return Request(server, tuple(addresses), ranges, summaries, is_mutual)
 
-    def _prefers_near_radio(self, now_us: int) -> bool:
-        """A near radio answers at low power, unless it too lacks what this node lacks."""
-        return self.failure_count % 2 == (now_us - self.overheard_us < NEEDY_TIMEOUT_US) and (
-            not self._context.is_repeater
+    def build_mutual_request(self) -> Request | None:
+        request = self.mutual_request
+        return request and Request(
+            request.server, summaries=tuple(self._summarize(s.topic) for s in request.summaries)
         )
 
-    def _guess_team_mate(self, now_us: int) -> Neighbour | None:
-        """Members of a small channel are often close, before this node has heard from them."""
-        addresses = [a for a in self._team_addresses if a not in self._state.neighbours.table]
-        if not addresses or self.failure_count % 2:
-            return None
-        if sum(a in self._state.neighbours.table for a in self._team_addresses) > len(addresses):
-            return None
-        address = addresses[self._request_count % len(addresses)]
-        return Neighbour(address, False, GUESSED_MARGIN_DB, now_us)
-
-    def _choose_request(
-        self, log: Log, server: int, is_next_block_due: bool, requests_lease: bool, now_us: int
-    ) -> Request | None:
-        if missing := self._state.follower.list_missing_blocks():
-            log_id, number = missing[0]
-            has_more = (len(missing) > 2 or self._state.pace.is_routed) and (
-                log_id,
-                number + 1,
-            ) in missing
-            return Request(
-                server, RequestKind.BLOCKS, get_log_tag(log_id), number, has_more, requests_lease
-            )
-        if is_next_block_due:
-            return self._request_next_block(log, server, requests_lease)
-        first_address = max(0, self._context.address - OWN_RANGE_LEAD)
-        if log.rows[self._context.address] is UNKNOWN or (
-            log.rows[first_address] is UNKNOWN and self.failure_count < 2
-        ):
-            start = log.rows.index(UNKNOWN, first_address)
-            return Request(server, RequestKind.ROWS, get_log_tag(log.log_id), start, True)
-        if UNKNOWN in log.heads:
-            start = log.heads.index(UNKNOWN)
-            return Request(server, RequestKind.HEADS, get_log_tag(log.log_id), start, True)
-        if request := self._request_entries(server, now_us):
-            return request
-        if UNKNOWN in log.rows:
-            start = log.rows.index(UNKNOWN)
-            return Request(server, RequestKind.ROWS, get_log_tag(log.log_id), start, True)
-        return None
-
-    @staticmethod
-    def _request_next_block(log: Log, server: int, requests_lease: bool) -> Request:
-        number = (log.newest_number + 1) % (1 << BLOCK_NUMBER_BITS)
-        tag = get_log_tag(log.log_id)
-        return Request(server, RequestKind.BLOCKS, tag, number, False, requests_lease)
-
-    def _request_entries(self, server: int, now_us: int) -> Request | None:
-        by_sender: dict[int, MissingEntry] = {}  # A request has one range for each sender.
-        for missing in sorted(
-            self._state.inbox.missing_entries.values(),
-            key=lambda missing: (missing.request_count, missing.id.sender),
-        ):
-            if self._get_entry_due_us(missing) <= now_us:
-                by_sender.setdefault(missing.id.sender, missing)
-        due_entries = list(by_sender.values())[:MAX_RANGE_COUNT]
-        for missing in due_entries:
+    def note_request_sent(self, request: Request, interval_us: int, now_us: int) -> None:
+        if self.mutual_request and not request.is_mutual:
+            if request.server == self.mutual_request.server:
+                self.mutual_request = None
+                return
+        for missing in self._list_missing_entries():
             missing.request_count += 1
             missing.requested_us = now_us
-        ranges = tuple(
-            MissingRange(sender, get_session_tag(session_id), number)
-            for sender, session_id, number in sorted(missing.id for missing in due_entries)
-        )
-        if not ranges:
-            return None
-        needs_all_bodies = self._context.is_repeater
-        return Request(
-            server, RequestKind.ENTRIES, ranges=ranges, needs_all_bodies=needs_all_bodies
-        )
+        unresolved_us = self._intake.unresolved_us
+        for address in request.addresses:  # The owner's next record renews the need.
+            if unresolved_us.pop(address, None) is not None and self.attempt_count < 3:
+                unresolved_us[address] = now_us
+        for summary in request.summaries:
+            if summary.topic in self._mismatches:
+                self._mismatches[summary.topic].is_confirmed = False
+        self.attempt_count += 1
+        self._jitter = self._context.rng.random()
+        factor = min(self.attempt_count, MAX_BACKOFF_FACTOR) * (0.75 + self._jitter / 2)
+        self._next_request_us = now_us + int(interval_us * factor)
 
-    def _get_entry_due_us(self, missing: MissingEntry) -> int:
-        if not missing.should_request:
-            return NEVER_US
-        retry_us = min(
-            ENTRY_RETRY_US << min(max(0, missing.request_count - 2), 8), MAX_ENTRY_RETRY_US
-        )
-        pace = self._state.pace
-        grace_us = 3 * pace.block_interval_us if pace.is_phased else ENTRY_GRACE_US
-        if self._state.pace.is_polled and missing.since_us > self.catch_up_us + ENTRY_GRACE_US:
-            # The node has missed no block, so its neighbours lack the entry too.
-            if missing.announcement_count:
-                return NEVER_US
-            grace_us = self._shared_gap_grace_us
-        return max(missing.since_us + grace_us, missing.requested_us + retry_us)
+    def _list_missing_entries(self) -> list[MissingEntry]:
+        entries = [
+            each for each in self._state.inbox.missing_entries.values() if each.should_request
+        ]
+        entries.sort(key=lambda each: (each.request_count, not each.is_blocking))
+        return entries[:MAX_RANGE_COUNT]
+
+    def _summarize(self, topic: Topic) -> Summary:
+        digests = self._state.digests
+        owner_count = len(digests.list_hashes(topic))
+        bucket_count = min(owner_count // OWNERS_PER_BUCKET[topic] + 4, MAX_BUCKET_COUNTS[topic])
+        return digests.summarize(topic, self._context.rng.getrandbits(SALT_BITS), bucket_count)

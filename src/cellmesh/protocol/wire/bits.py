@@ -104,11 +104,6 @@ class BitReader:
     def read_sized_bytes(self) -> bytes:
         return self.read_bytes(self.read_unsigned(4, 255))
 
-    def read_remainder(self) -> bytes:
-        """Skip to the next byte boundary and return the rest."""
-        self.read_bits(self.remaining_bits % 8)
-        return self.read_bytes(self.remaining_bits // 8)
-
     def expect_end(self) -> None:
         if self.value or self.remaining_bits >= 8:
             raise MalformedFrameError(f"{self.remaining_bits} unexpected trailing bits")

@@ -11,9 +11,9 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES
 
-WIRE_VERSION = 1
+NONCE_PREFIX = 1  # Stored direct messages are encrypted with it, so it never changes.
 TAG_SIZE_BYTES = 4
-NONCE_FORMAT = struct.Struct(">BHII")  # Wire version, address, session id, counter.
+NONCE_FORMAT = struct.Struct(">BHII")  # Prefix, address, session id, counter.
 
 
 @lru_cache(maxsize=16)
@@ -24,7 +24,7 @@ def _get_cipher(key: bytes) -> AESCCM:
 def encrypt_data(
     key: bytes, address: int, session_id: int, counter: int, plaintext: bytes, associated: bytes
 ) -> bytes:
-    nonce = NONCE_FORMAT.pack(WIRE_VERSION, address, session_id, counter)
+    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
     return _get_cipher(key).encrypt(nonce, plaintext, associated)
 
 
@@ -33,7 +33,7 @@ def decrypt_data(
     key: bytes, address: int, session_id: int, counter: int, ciphertext: bytes, associated: bytes
 ) -> bytes | None:
     """Return None if authentication fails."""
-    nonce = NONCE_FORMAT.pack(WIRE_VERSION, address, session_id, counter)
+    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
     try:
         return _get_cipher(key).decrypt(nonce, ciphertext, associated)
     except InvalidTag:

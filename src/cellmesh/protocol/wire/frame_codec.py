@@ -1,341 +1,199 @@
-"""Bit coding of frame bodies.
+"""Bit coding of a frame's body: the sender's epoch, a header and the content.
 
 Decoders are pure and return immutable values, so their caches never change a result.
 """
 
-from collections.abc import Collection, Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
-from cellmesh.protocol.cells.rows import RowDelta
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
-from cellmesh.protocol.wire.batch_codec import (
-    BatchBuilder,
-    read_batch,
-    read_next_address,
-    reencode_batch,
-)
-from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.bits import BitReader, BitWriter
 from cellmesh.protocol.wire.frames import (
-    BLOCK_NUMBER_BITS,
-    LOG_ID_BITS,
-    LOG_TAG_BITS,
-    MAX_FRAME_SIZE_BYTES,
-    MAX_RANK,
-    MAX_SCORE,
-    PARITY_WINDOW_SIZE,
-    REPORT_TYPES,
+    BUCKET_HASH_BITS,
+    DIGEST_BITS,
+    SALT_BITS,
     SESSION_TAG_BITS,
-    AgedBlock,
-    Batch,
-    Block,
-    BlockFrame,
-    BlockHeader,
-    BlockId,
-    BlockRole,
-    FrameType,
+    Content,
+    Header,
+    Liveness,
     MissingRange,
-    Offer,
-    OfferHeader,
-    ParityFrame,
     Request,
-    RequestKind,
-    Schedule,
-    Snapshot,
+    Summary,
+    Topic,
 )
-from cellmesh.protocol.wire.item_codec import read_heads
-from cellmesh.protocol.wire.row_codec import read_age, read_delta, read_row, write_age
-from cellmesh.protocol.wire.schedule_codec import read_schedule, write_schedule
+from cellmesh.protocol.wire.header_codec import read_header
+from cellmesh.protocol.wire.item_codec import (
+    END_CODE,
+    ImpliedStream,
+    encode_item,
+    get_next_implied_stream,
+    read_item,
+)
+from cellmesh.protocol.wire.record_codec import (
+    encode_own_record,
+    encode_records,
+    get_gap_order,
+    read_address,
+    read_own_record,
+    read_records,
+)
+from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, read_age, write_age
 
-BLOCK_ID_BITS = LOG_ID_BITS + BLOCK_NUMBER_BITS
-REPORT_DELAY_UNIT_US = 2 * SECOND_US
-SNAPSHOT_HEADER_SIZE_BITS = 1 + BLOCK_ID_BITS + 2 * ADDRESS_BITS + 7
-MAX_SNAPSHOT_RECORD_COUNT = 127
-SNAPSHOT_GAP_ORDER = 0
-RANGE_GAP_ORDER = 4
-BLOCK_SIZE_ORDER = 5
-BACKLOG_UNIT_BYTES = 12
-MAX_BACKLOG = 14
-MAX_BACKLOG_SIZE_BITS = 7
-
-FrameBody = RowDelta | Offer | BlockFrame | ParityFrame | Request | Snapshot | Batch
-
-
-def _write_block_id(writer: BitWriter, block_id: BlockId) -> None:
-    writer.write_bits(block_id.log_id, LOG_ID_BITS)
-    writer.write_bits(block_id.number, BLOCK_NUMBER_BITS)
-
-
-def _read_block_id(reader: BitReader) -> BlockId:
-    return BlockId(reader.read_bits(LOG_ID_BITS), reader.read_bits(BLOCK_NUMBER_BITS))
+MAX_BUCKET_COUNT = 128
+SPAN_ORDER = 3
 
 
-def _write_optional_address(writer: BitWriter, address: int | None) -> None:
-    writer.write_flag(address is not None)
-    if address is not None:
-        writer.write_bits(address, ADDRESS_BITS)
+class Author(NamedTuple):
+    """What the envelope tells about a frame's sender, so that its content can omit it."""
+
+    address: int
+    session_id: int
+    tick: int
 
 
-def _read_optional_address(reader: BitReader) -> int | None:
-    return reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None
+class Body(NamedTuple):
+    epoch: int
+    header: Header
+    content: Content
 
 
-def encode_block_header(header: BlockHeader) -> BitWriter:
-    writer = BitWriter()
-    _write_block_id(writer, header.id)
-    if header.id.number == 0:
-        writer.write_flag(header.parent is not None)
-        if header.parent is not None:
-            _write_block_id(writer, header.parent)
-    writer.write_bits(header.sequencer, ADDRESS_BITS)
-    writer.write_bits(header.weight, 4)
-    _write_optional_address(writer, header.deputy)
-    writer.write_flag(header.is_handover)
-    writer.write_flag(header.requests_echo)
-    writer.write_flag(header.is_blank)
-    write_age(writer, header.report_delay_us, REPORT_DELAY_UNIT_US)
-    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
-    return writer
-
-
-@lru_cache(maxsize=48)
-def decode_block(network: Network, data: bytes) -> Block:
-    reader = BitReader(data)
-    block_id = _read_block_id(reader)
-    header = BlockHeader(
-        block_id,
-        _read_block_id(reader) if block_id.number == 0 and reader.read_flag() else None,
-        reader.read_bits(ADDRESS_BITS),
-        reader.read_bits(4),
-        _read_optional_address(reader),
-        reader.read_flag(),
-        reader.read_flag(),
-        reader.read_flag(),
-        read_age(reader, REPORT_DELAY_UNIT_US),
-    )
-    batch = read_batch(reader, network)
-    reader.expect_end()
-    return Block(header, batch, data)
-
-
-@lru_cache(maxsize=4)
-def measure_block(network: Network, data: bytes) -> dict[Purpose, int]:
-    """Return a block's bits by purpose, for the off-air airtime ledger."""
-    block = decode_block(network, data)
-    writer = encode_block_header(block.header)
-    writer.append_writer(reencode_batch(network, block.batch))
-    return writer.purpose_sizes_bits
-
-
-def encode_block_prefix(
-    role: BlockRole,
-    rank: int,
-    age_us: int,
-    schedule: Schedule | None,
-    earlier_blocks: Sequence[AgedBlock] = (),
-) -> BitWriter:
-    """Encode the part of a block frame that changes at each hop, padded to whole bytes."""
-    writer = BitWriter()
-    writer.write_bits(role, 3)
-    writer.write_bits(rank, MAX_RANK.bit_length())
-    write_age(writer, age_us, SECOND_US)
-    writer.write_flag(schedule is not None)
-    if schedule is not None:
-        write_schedule(writer, schedule)
-    else:
-        for block, earlier_age_us in earlier_blocks:
-            writer.write_flag(True)
-            write_age(writer, earlier_age_us, SECOND_US)
-            writer.write_unsigned(len(block.data), BLOCK_SIZE_ORDER)
-            writer.write_bytes(block.data)
-            writer.attribute_bits(Purpose.REPAIR, 8 * len(block.data))
-        writer.write_flag(False)
-    writer.write_bits(0, -writer.size_bits % 8)
-    repair_size_bits = writer.purpose_sizes_bits.get(Purpose.REPAIR, 0)
-    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits - repair_size_bits)
-    return writer
-
-
-def _read_block_prefix(reader: BitReader) -> tuple[BlockRole, int, int, Schedule | None]:
-    role = reader.read_bits(3)
-    if role >= len(BlockRole):
-        raise MalformedFrameError(f"unknown block role={role}")
-    rank = reader.read_bits(MAX_RANK.bit_length())
-    age_us = read_age(reader, SECOND_US)
-    schedule = read_schedule(reader) if reader.read_flag() else None
-    return BlockRole(role), rank, age_us, schedule
-
-
-def _read_block_frame(reader: BitReader, network: Network) -> BlockFrame:
-    role, rank, age_us, schedule = _read_block_prefix(reader)
-    earlier_blocks = []
-    while schedule is None and reader.read_flag():
-        earlier_age_us = read_age(reader, SECOND_US)
-        data = reader.read_bytes(reader.read_unsigned(BLOCK_SIZE_ORDER, MAX_FRAME_SIZE_BYTES))
-        earlier_blocks.append(AgedBlock(decode_block(network, data), earlier_age_us))
-    block = decode_block(network, reader.read_remainder())
-    return BlockFrame(role, rank, age_us, schedule, block, tuple(earlier_blocks))
-
-
-def encode_parity(block_id: BlockId, numbers: Collection[int], data: bytes) -> BitWriter:
-    """Encode what follows the block prefix in a parity frame. `numbers` includes the block's."""
-    writer = BitWriter()
-    _write_block_id(writer, block_id)
-    for offset in range(1, PARITY_WINDOW_SIZE):
-        writer.write_flag(block_id.number - offset in numbers)
-    writer.write_bits(0, -writer.size_bits % 8)
-    writer.write_bytes(data)
-    writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
-    return writer
-
-
-def _read_parity_frame(reader: BitReader) -> ParityFrame:
-    _, rank, age_us, schedule = _read_block_prefix(reader)
-    reader.read_bits(reader.remaining_bits % 8)
-    block_id = _read_block_id(reader)
-    offsets = [0, *(offset for offset in range(1, PARITY_WINDOW_SIZE) if reader.read_flag())]
-    if offsets[-1] > block_id.number:
-        raise MalformedFrameError(f"parity offset={offsets[-1]} exceeds number={block_id.number}")
-    numbers = tuple(block_id.number - offset for offset in offsets)
-    return ParityFrame(rank, age_us, schedule, block_id, numbers, reader.read_remainder())
-
-
-def encode_offer_header(header: OfferHeader) -> BitWriter:
-    writer = BitWriter()
-    writer.write_unsigned(header.rank, 2)
-    if writer.write_flag(header.score > 0):
-        writer.write_bits(header.score, MAX_SCORE.bit_length())
-    _write_optional_address(writer, header.next_hop)
-    writer.write_flag(header.is_escalated)
-    writer.write_flag(header.has_repair_demand)
-    return writer
-
-
-def encode_offer(header: OfferHeader, builder: BatchBuilder, base: BlockId | None) -> BitWriter:
-    writer = encode_offer_header(header)
-    writer.append_writer(builder.encode())
-    if builder.has_deltas:
-        assert base is not None
-        _write_block_id(writer, base)
-    backlog = -(-builder.refused_size_bits // (8 * BACKLOG_UNIT_BYTES))
-    writer.write_unsigned(min(backlog, MAX_BACKLOG))
-    return writer
-
-
-def _read_offer(reader: BitReader, network: Network, sender: int, session_id: int) -> Offer:
-    header = OfferHeader(
-        reader.read_unsigned(2, MAX_RANK),
-        reader.read_bits(MAX_SCORE.bit_length()) if reader.read_flag() else 0,
-        _read_optional_address(reader),
-        reader.read_flag(),
-        reader.read_flag(),
-    )
-    batch = read_batch(reader, network, (sender, session_id))
-    base = _read_block_id(reader) if batch.deltas else None
-    return Offer(header, base, batch, BACKLOG_UNIT_BYTES * reader.read_unsigned(0, MAX_BACKLOG))
-
-
-def encode_request(request: Request) -> BitWriter:
+def encode_request(network: Network, request: Request) -> BitWriter:
     writer = BitWriter()
     writer.write_bits(request.server, ADDRESS_BITS)
-    writer.write_bits(request.kind, 2)
-    if request.kind is RequestKind.ENTRIES:
-        writer.write_flag(request.needs_all_bodies)
-        writer.write_unsigned(len(request.ranges), 1)
-        previous = -1
-        for missing in request.ranges:
-            writer.write_rice(missing.sender - previous - 1, RANGE_GAP_ORDER)
-            writer.write_bits(missing.session_tag, SESSION_TAG_BITS)
-            writer.write_unsigned(missing.first_number - 1)
-            previous = missing.sender
-    else:
-        writer.write_bits(request.log_tag, LOG_TAG_BITS)
-        writer.write_bits(request.start, BLOCK_NUMBER_BITS)
-        writer.write_flag(request.has_more)
-        writer.write_flag(request.requests_lease)
-        writer.write_flag(request.is_open)
-    writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
-    return writer
-
-
-def _read_request(reader: BitReader) -> Request:
-    server, kind = reader.read_bits(ADDRESS_BITS), RequestKind(reader.read_bits(2))
-    if kind is not RequestKind.ENTRIES:
-        log_tag, start = reader.read_bits(LOG_TAG_BITS), reader.read_bits(BLOCK_NUMBER_BITS)
-        return Request(
-            server, kind, log_tag, start, reader.read_flag(), reader.read_flag(), reader.read_flag()
-        )
-    needs_all_bodies = reader.read_flag()
-    ranges = []
-    sender = -1
-    for _ in range(reader.read_unsigned(1, MAX_NODE_COUNT)):
-        sender = read_next_address(reader, sender, RANGE_GAP_ORDER)
-        session_tag = reader.read_bits(SESSION_TAG_BITS)
-        ranges.append(MissingRange(sender, session_tag, reader.read_unsigned() + 1))
-    return Request(server, kind, ranges=tuple(ranges), needs_all_bodies=needs_all_bodies)
-
-
-def measure_snapshot_record(gap: int, record: BitWriter) -> int:
-    return (gap >> SNAPSHOT_GAP_ORDER) + 1 + SNAPSHOT_GAP_ORDER + record.size_bits
-
-
-def encode_snapshot(
-    kind: RequestKind, block_id: BlockId, start: int, end: int, records: dict[int, BitWriter]
-) -> BitWriter:
-    """`records` maps ascending addresses to encoded rows or heads."""
-    writer = BitWriter()
-    writer.write_flag(kind is RequestKind.HEADS)
-    _write_block_id(writer, block_id)
-    writer.write_bits(start, ADDRESS_BITS)
-    writer.write_bits(end - 1, ADDRESS_BITS)
-    writer.write_bits(len(records), MAX_SNAPSHOT_RECORD_COUNT.bit_length())
-    previous = start - 1
-    for address, record in records.items():
-        writer.write_rice(address - previous - 1, SNAPSHOT_GAP_ORDER)
-        writer.write_bits(record.value, record.size_bits)
+    writer.write_unsigned(len(request.addresses))
+    previous = 0
+    for address in request.addresses:
+        writer.write_unsigned(address - previous, get_gap_order(network, len(request.addresses)))
         previous = address
+    writer.write_unsigned(len(request.ranges))
+    for missing in request.ranges:
+        writer.write_bits(missing.sender, ADDRESS_BITS)
+        writer.write_bits(missing.session_tag, SESSION_TAG_BITS)
+        writer.write_unsigned(missing.first_number - 1)
+    writer.write_unsigned(len(request.summaries))
+    for summary in request.summaries:
+        writer.write_bits(summary.topic, 1)
+        writer.write_bits(summary.salt, SALT_BITS)
+        writer.write_unsigned(len(summary.hashes) - 1, 3)
+        for value in summary.hashes:
+            writer.write_bits(value, BUCKET_HASH_BITS)
+    writer.write_flag(request.is_mutual)
     writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
     return writer
 
 
-def _read_snapshot(reader: BitReader, network: Network) -> Snapshot:
-    kind = RequestKind.HEADS if reader.read_flag() else RequestKind.ROWS
-    block_id = _read_block_id(reader)
-    start, end = reader.read_bits(ADDRESS_BITS), reader.read_bits(ADDRESS_BITS) + 1
-    rows = []
-    heads = []
-    address = start - 1
-    for _ in range(reader.read_bits(MAX_SNAPSHOT_RECORD_COUNT.bit_length())):
-        address = read_next_address(reader, address, SNAPSHOT_GAP_ORDER)
-        if kind is RequestKind.ROWS:
-            rows.append(read_row(reader, network, address))
-        else:
-            heads.append((address, read_heads(reader)))
-    if end <= max(start, address):
-        raise MalformedFrameError(f"snapshot start={start}, end={end}, last address={address}")
-    return Snapshot(kind, block_id, start, end, tuple(rows), tuple(heads))
+def _read_summary(reader: BitReader) -> Summary:
+    topic, salt = Topic(reader.read_bits(1)), reader.read_bits(SALT_BITS)
+    bucket_count = reader.read_unsigned(3, MAX_BUCKET_COUNT - 1) + 1
+    return Summary(
+        topic, salt, tuple(reader.read_bits(BUCKET_HASH_BITS) for _ in range(bucket_count))
+    )
 
 
-@lru_cache(maxsize=48)
-def decode_body(
-    network: Network, frame_type: int, sender: int, session_id: int, data: bytes
-) -> FrameBody:
-    reader = BitReader(data)
-    body: FrameBody
-    if frame_type in REPORT_TYPES:
-        body = read_delta(reader, sender)
-    elif frame_type == FrameType.OFFER:
-        body = _read_offer(reader, network, sender, session_id)
-    elif frame_type == FrameType.BLOCK:
-        body = _read_block_frame(reader, network)
-    elif frame_type == FrameType.REQUEST:
-        body = _read_request(reader)
-    elif frame_type == FrameType.SNAPSHOT:
-        body = _read_snapshot(reader, network)
-    elif frame_type == FrameType.ENTRIES:
-        body = read_batch(reader, network)
-    else:
-        body = _read_parity_frame(reader)
+def _read_request(reader: BitReader, network: Network) -> Request:
+    server, address_count = reader.read_bits(ADDRESS_BITS), reader.read_unsigned(0, MAX_NODE_COUNT)
+    addresses = [0]
+    for _ in range(address_count):
+        addresses.append(read_address(reader, addresses[-1], get_gap_order(network, address_count)))
+    ranges = tuple(
+        MissingRange(
+            reader.read_bits(ADDRESS_BITS),
+            reader.read_bits(SESSION_TAG_BITS),
+            reader.read_unsigned() + 1,
+        )
+        for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT))
+    )
+    summaries = tuple(_read_summary(reader) for _ in range(reader.read_unsigned(0, len(Topic))))
+    return Request(server, tuple(addresses[1:]), ranges, summaries, reader.read_flag())
+
+
+def _write_liveness(writer: BitWriter, liveness: Liveness) -> None:
+    start_bits = writer.size_bits
+    write_age(writer, liveness.age_us, TICK_US)
+    writer.write_unsigned(len(liveness.spans))
+    end = 0
+    for span in liveness.spans:
+        writer.write_unsigned(span.start - end)
+        writer.write_unsigned(len(span), SPAN_ORDER)
+        end = span.stop
+    writer.attribute_bits(Purpose.LIVENESS, writer.size_bits - start_bits)
+
+
+def _read_liveness(reader: BitReader) -> Liveness:
+    age_us, end, spans = read_age(reader, TICK_US), 0, []
+    for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT)):
+        start = end + reader.read_unsigned(0, MAX_NODE_COUNT - end)
+        end = start + reader.read_unsigned(SPAN_ORDER, MAX_NODE_COUNT - start)
+        spans.append(range(start, end))
+    return Liveness(age_us, tuple(spans))
+
+
+def encode_content(network: Network, content: Content, author: Author | None) -> BitWriter:
+    """`author` is None in a broadcast and its pass, whose content has more than one sender."""
+    writer = BitWriter()
+    if author is not None:
+        writer.write_flag(content.own_record is not None)
+        if content.own_record is not None:
+            writer.append_writer(encode_own_record(network, content.own_record, author.tick))
+    if writer.write_flag(bool(content.records)):
+        writer.append_writer(encode_records(network, content.records))
+    has_digest = content.digests != (None, None)
+    if writer.write_flag(has_digest or bool(content.liveness or content.request)):
+        for digest in content.digests:
+            writer.write_flag(digest is not None)
+            if digest is not None:
+                writer.write_bits(digest, DIGEST_BITS)
+                writer.attribute_bits(Purpose.SUMMARIES, DIGEST_BITS)
+        writer.write_flag(content.liveness is not None)
+        if content.liveness is not None:
+            _write_liveness(writer, content.liveness)
+        writer.write_flag(content.request is not None)
+        if content.request is not None:
+            writer.append_writer(encode_request(network, content.request))
+    implied: ImpliedStream = author and author[:2]
+    for item in content.items:
+        writer.append_writer(encode_item(item, implied))
+        implied = get_next_implied_stream(item, implied)
+    writer.write_rice(END_CODE, 0)
+    return writer
+
+
+def _read_content(reader: BitReader, network: Network, author: Author | None) -> Content:
+    own_record = liveness = request = None
+    if author is not None and reader.read_flag():
+        own_record = read_own_record(reader, network, author.address, author.tick)
+    records = read_records(reader, network) if reader.read_flag() else ()
+    heads_digest = rows_digest = None
+    if reader.read_flag():
+        heads_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
+        rows_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
+        liveness = _read_liveness(reader) if reader.read_flag() else None
+        request = _read_request(reader, network) if reader.read_flag() else None
+    items = []
+    implied: ImpliedStream = author and author[:2]
+    while (code := reader.read_rice(0)) != END_CODE:
+        items.append(read_item(reader, network, code, implied))
+        implied = get_next_implied_stream(items[-1], implied)
     reader.expect_end()
-    return body
+    digests = (heads_digest, rows_digest)
+    return Content(own_record, records, tuple(items), digests, liveness, request)
+
+
+@lru_cache(maxsize=8)
+def _decode_shared_content(network: Network, value: int, size_bits: int) -> Content:
+    """A broadcast and its pass yield one object, so that a reader can skip the second."""
+    reader = BitReader(b"")
+    reader.value, reader.remaining_bits = value, size_bits
+    return _read_content(reader, network, None)
+
+
+@lru_cache(maxsize=64)
+def decode_body(network: Network, author: Author, data: bytes) -> Body:
+    reader = BitReader(data)
+    epoch, header = reader.read_unsigned(1, MAX_WIRE_EPOCH), read_header(reader, network)
+    if not header.role.is_downlink:
+        return Body(epoch, header, _read_content(reader, network, author))
+    reader.read_bits(reader.remaining_bits % 8)
+    return Body(epoch, header, _decode_shared_content(network, reader.value, reader.remaining_bits))

@@ -13,8 +13,10 @@ from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import (
     EVICTED_RECIPIENT,
+    LOCAL_NOTICE_KINDS,
     MAX_HEAD_COUNT,
     PREFACE_RECIPIENT,
+    SERIAL_BITS,
     Correction,
     Entry,
     EpochFloor,
@@ -25,7 +27,7 @@ from cellmesh.protocol.wire.frames import (
     Preface,
     StreamHead,
 )
-from cellmesh.protocol.wire.row_codec import (
+from cellmesh.protocol.wire.value_codec import (
     MAX_WIRE_EPOCH,
     SESSION_ID_BITS,
     read_member,
@@ -37,7 +39,7 @@ from cellmesh.protocol.wire.row_codec import (
 )
 
 # Item type codes, written in unary. 0 ends the list.
-END_CODE, ROW_CODE, ENTRY_CODE, NOTICE_CODE, EPOCH_FLOOR_CODE, CORRECTION_CODE = range(6)
+END_CODE, ENTRY_CODE, NOTICE_CODE, EPOCH_FLOOR_CODE, CORRECTION_CODE = range(5)
 MAX_BODY_SIZE_BYTES = 206
 
 # The stream that an id is most likely to belong to: (sender, session id).
@@ -154,12 +156,15 @@ def encode_item(item: Item, implied: ImpliedStream) -> BitWriter:
         writer.write_rice(NOTICE_CODE, 0)
         writer.write_rice(item.kind, 0)
         _write_id(writer, item.id, implied)
+        if item.kind not in LOCAL_NOTICE_KINDS:
+            writer.write_bits(item.serial, SERIAL_BITS)
     elif isinstance(item, EpochFloor):
         purpose = Purpose.LIVENESS
         writer.write_rice(EPOCH_FLOOR_CODE, 0)
         writer.write_bits(item.address, ADDRESS_BITS)
         writer.write_unsigned(item.epoch)
         writer.write_bits(item.session_id, SESSION_ID_BITS)
+        writer.write_bits(item.serial, SERIAL_BITS)
     else:
         purpose = Purpose.REPAIR
         writer.write_rice(CORRECTION_CODE, 0)
@@ -167,6 +172,7 @@ def encode_item(item: Item, implied: ImpliedStream) -> BitWriter:
         writer.write_bits(item.kind, 2)
         write_stamp(writer, item.stamp)
         write_value(writer, item.kind, item.value)
+        writer.write_bits(item.serial, SERIAL_BITS)
     writer.attribute_bits(purpose, writer.size_bits)
     return writer
 
@@ -178,12 +184,22 @@ def read_item(reader: BitReader, network: Network, code: int, implied: ImpliedSt
         kind = reader.read_rice(0)
         if kind >= len(NoticeKind):
             raise MalformedFrameError(f"unknown notice kind={kind}")
-        return Notice(NoticeKind(kind), _read_id(reader, implied))
+        message_id = _read_id(reader, implied)
+        serial = 0 if kind in LOCAL_NOTICE_KINDS else reader.read_bits(SERIAL_BITS)
+        return Notice(NoticeKind(kind), message_id, serial)
     address = reader.read_bits(ADDRESS_BITS)
     if code == EPOCH_FLOOR_CODE:
         epoch = reader.read_unsigned(0, MAX_WIRE_EPOCH)
-        return EpochFloor(address, epoch, reader.read_bits(SESSION_ID_BITS))
+        return EpochFloor(
+            address, epoch, reader.read_bits(SESSION_ID_BITS), reader.read_bits(SERIAL_BITS)
+        )
     if code == CORRECTION_CODE:
         kind = reader.read_bits(2)
-        return Correction(address, kind, read_stamp(reader), read_value(reader, kind))
+        return Correction(
+            address,
+            kind,
+            read_stamp(reader),
+            read_value(reader, kind),
+            reader.read_bits(SERIAL_BITS),
+        )
     raise MalformedFrameError(f"unknown item code={code}")

@@ -1,0 +1,140 @@
+"""The root's frame of each round: new messages and rows, liveness, and the next schedule."""
+
+from itertools import groupby
+
+from cellmesh.protocol.access.conductor import Conductor
+from cellmesh.protocol.access.layout import GUARD_US, PASS_GAP_US
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    Header,
+    Liveness,
+    Role,
+    Schedule,
+    Topic,
+)
+
+# A reader must have evidence this fresh when it loses contact, or it reports an owner gone early.
+LIVENESS_AGE_US = 420 * SECOND_US
+LIVENESS_INTERVAL_ROUNDS = 3
+MAX_SPAN_COUNT = 12
+MIN_SIZE_BYTES = 100
+DIGEST_SIZE_BYTES = 5
+REPAIR_SHARE = 0.6  # Repeats and repair fill a frame up to this share while new rows wait.
+REQUEST_INTERVAL_S = 20
+
+
+class Broadcasting:
+    def __init__(
+        self, replicator: Replicator, transmitter: Transmitter, conductor: Conductor
+    ) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._transmitter = transmitter
+        self._conductor = conductor
+        self._round_count = 0
+        self._liveness_address = 0
+
+    def send_broadcast(self, now_us: int, end_us: int) -> tuple[Schedule, int]:
+        """Return the next round's schedule and start: `end_us`, unless the frame needs longer."""
+        state, radio, conductor = self._state, self._context.radio, self._conductor
+        self._round_count += 1
+        schedule = conductor.plan_round()
+        if conductor.successor is not None:
+            score, successor = conductor.successor
+            conductor.successor = None
+            state.router.follow_root(successor, score, now_us, now_us)
+        route = state.router.describe_route(now_us)
+        assert route is not None
+        header = Header(Role.BROADCAST, 0, route._replace(cost=0, parent=None), schedule)
+        overhead_us = PASS_GAP_US + 2 * GUARD_US + 2 * radio.turnaround_us
+        duration_us = min(
+            (end_us - now_us - overhead_us) // 2, int(schedule.period_us * state.duty.duty_cycle)
+        )
+        size_bytes = max(MIN_SIZE_BYTES, radio.get_max_size_bytes(duration_us))
+        packer = self._fill_frame(header, min(size_bytes, MAX_FRAME_SIZE_BYTES), now_us)
+        start_us = max(end_us, now_us + 2 * radio.airtime_us[packer.size_bytes] + overhead_us)
+        packer.sync_entries()
+        sync_us = SYNC_DURATION_US if self._context.effects.records else 0
+        offset_us = start_us - now_us - sync_us - radio.turnaround_us
+        packer.header = header._replace(schedule=schedule._replace(start_offset_us=offset_us))
+
+        def get_repeat_delay_us(task: Task) -> int:
+            return schedule.period_us // 2
+
+        self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
+        conductor.steer_report_delay(state.backlog.count_unsent_rows())
+        return schedule, start_us
+
+    def _fill_frame(self, header: Header, size_bytes: int, now_us: int) -> Packer:
+        state, publisher = self._state, self._state.publisher
+        packer = Packer(
+            state, state.backlog, header, MAX_FRAME_SIZE_BYTES - DIGEST_SIZE_BYTES, now_us
+        )
+        if publisher.get_due_us() <= now_us:
+            record = publisher.describe_own_row(now_us)
+            priority = Priority.URGENT if publisher.is_urgent else Priority.NORMAL
+            form = max(record.form, Form.BRIEF)
+            state.backlog.add_row(record.address, form, priority, now_us, now_us, 2)
+            assert header.schedule is not None
+            publisher.note_sent(record, now_us + 3 * header.schedule.period_us)
+
+        def is_new_message(task: Task) -> bool:
+            return task.priority is Priority.URGENT and not task.send_count
+
+        def is_urgent(task: Task) -> bool:
+            is_repeat = task.send_count < 3 or task.remaining_count > 3
+            return task.priority is Priority.URGENT and task.due_us <= now_us and is_repeat
+
+        packer.add_items(is_new_message)  # These may lengthen the round.
+        packer.add_rows(is_new_message)
+        size_bytes = max(size_bytes, packer.size_bytes + DIGEST_SIZE_BYTES)
+        packer.max_size_bytes = size_bytes - DIGEST_SIZE_BYTES
+        if not self._round_count % LIVENESS_INTERVAL_ROUNDS:
+            self._add_liveness(packer, now_us)
+        packer.add_items(is_urgent)
+        packer.add_rows(is_urgent)
+        packer.add_items(lambda task: task.priority is Priority.NORMAL and not task.send_count)
+        packer.max_size_bytes = int(REPAIR_SHARE * size_bytes)
+        self._add_request(packer, now_us)
+        packer.add_items(lambda task: task.due_us <= now_us)
+        packer.max_size_bytes = size_bytes - DIGEST_SIZE_BYTES
+        packer.add_rows(lambda task: not task.send_count)
+        packer.add_items(lambda task: task.due_us <= now_us)
+        packer.add_rows(lambda task: task.due_us <= now_us)
+        packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, size_bytes)
+        packer.add_digests([Topic.HEADS])
+        return packer
+
+    def _add_request(self, packer: Packer, now_us: int) -> None:
+        state, requester = self._state, self._replicator.requester
+        request = requester.build_mutual_request()
+        if request is None and requester.get_due_us() <= now_us and packer.header.schedule:
+            source, polls = requester.get_entry_source(), packer.header.schedule.polls
+            if source is None or not state.directory.is_repeater(source):
+                source = polls[0] if polls else None
+            request = None if source is None else requester.build_request(source, 8)
+        if request is not None and packer.add_fields(request=request):
+            interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
+            requester.note_request_sent(request, interval_us, now_us)
+
+    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+        heard_us, address = self._state.replica.heard_us, self._context.address
+        spans = []
+        for is_fresh, group in groupby(
+            range(self._liveness_address, MAX_NODE_COUNT),
+            lambda each: now_us - heard_us[each] <= LIVENESS_AGE_US or each == address,
+        ):
+            addresses = list(group)
+            if is_fresh:
+                spans.append(range(addresses[0], addresses[-1] + 1))
+        if packer.add_fields(liveness=Liveness(LIVENESS_AGE_US, tuple(spans[:MAX_SPAN_COUNT]))):
+            has_more = len(spans) > MAX_SPAN_COUNT
+            self._liveness_address = spans[MAX_SPAN_COUNT].start if has_more else 0

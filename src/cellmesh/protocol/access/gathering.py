@@ -1,0 +1,143 @@
+"""A repeater's frames in rounds: polls and forwards to the root, and passes of its broadcast."""
+
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.layout import PASS_GAP_US, Layout
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.uplink import Uplink
+from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.bits import count_bytes
+from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Header, Role
+
+FORWARD_SIZE_BYTES = 110
+# Idle carrier senses before a forward. The root waits for more than any forwarder.
+NAMED_SENSE_COUNTS = (2, 9)
+BACKUP_SENSE_COUNTS = (12, 19)
+ROOT_SENSE_COUNT = 22
+LATE_SENSE_COUNTS = (3, 9)  # After another forward.
+LATE_ROOT_SENSE_COUNT = 12
+FORWARD_WINDOW_S = 1.7
+ROW_RETRY_ROUNDS = 4
+HANDOVER_SCORE_MARGIN = 5
+NEW_ROOT_NOTICE_S = 60
+REQUEST_INTERVAL_S = 15
+
+
+class Gathering:
+    def __init__(
+        self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda, uplink: Uplink
+    ) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._transmitter = transmitter
+        self._agenda = agenda
+        self._uplink = uplink
+        self._period_us = 0
+        self._pass: tuple[Frame, int] | None = None  # With the start of the next round.
+        self.is_named = False  # A sender of this round chose this repeater as its forwarder.
+        self.should_request = False
+
+    def plan_poll(self, layout: Layout, index: int | None) -> None:
+        self._period_us, self.is_named = layout.end_us - layout.start_us, False
+        if index is not None:
+            self._agenda.plan_action(layout.start_us + index * layout.poll_us, self._send_poll)
+
+    def plan_pass(self, frame: Frame, arrival_us: int, next_round_us: int) -> None:
+        self._pass = (frame, next_round_us)
+        self._agenda.plan_action(arrival_us + PASS_GAP_US, self._send_pass)
+
+    def has_forward(self, now_us: int) -> bool:
+        publisher = self._state.publisher
+        return self._state.backlog.get_due_us(Priority.URGENT) <= now_us or (
+            publisher.is_urgent and publisher.get_due_us() <= now_us
+        )
+
+    def send_forward(self, now_us: int) -> None:
+        state = self._state
+        packer = Packer(state, state.backlog, Header(Role.GATHER), FORWARD_SIZE_BYTES, now_us)
+
+        def is_due(task: Task) -> bool:
+            return task.priority is Priority.URGENT and task.due_us <= now_us
+
+        packer.add_items(is_due)
+        if state.publisher.is_urgent:
+            packer.add_own_record()
+        packer.add_rows(is_due)
+        # Rows fill the last airtime step, and save a little of a later poll.
+        airtime_us = self._context.radio.airtime_us[packer.size_bytes]
+        packer.max_size_bytes = self._context.radio.get_max_size_bytes(airtime_us)
+        packer.add_rows(lambda task: task.due_us <= now_us)
+        self._send_frame(packer, now_us)
+
+    def _send_poll(self, now_us: int) -> None:
+        state, router, requester = self._state, self._state.router, self._replicator.requester
+        score = state.neighbours.compute_score()
+        is_new_root = now_us - router.root_since_us < self._context.scale_delay_us(
+            NEW_ROOT_NOTICE_S
+        )
+        header = Header(
+            Role.GATHER,
+            route=router.describe_route(now_us) if is_new_root else None,
+            backlog_count=2,  # It reserves the usual width of this field.
+            score=score if score > router.root_score + HANDOVER_SCORE_MARGIN else 0,
+        )
+        size_bytes = self._context.options.pollb
+        packer = Packer(state, state.backlog, header, size_bytes - 1, now_us)
+        packer.can_overflow = False
+
+        def is_due(task: Task) -> bool:
+            return task.due_us <= now_us
+
+        packer.add_items(lambda task: is_due(task) and task.priority is not Priority.REPAIR)
+        if state.publisher.get_due_us() <= now_us + 4 * self._period_us:
+            packer.add_own_record()
+        if self.should_request and router.root is not None and requester.get_due_us() <= now_us:
+            request = requester.build_request(router.root, 8)
+            if packer.add_fields(
+                request=request._replace(
+                    ranges=request.ranges[:2],
+                    addresses=() if request.summaries else request.addresses,
+                )
+            ):
+                interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
+                requester.note_request_sent(request, interval_us, now_us)
+                self.should_request = False
+        packer.add_rows(is_due)
+        packer.add_items(is_due)
+        waiting = [task for task in state.backlog.list_tasks() if is_due(task)]
+        sent_count = len(packer.content.items) + len({r.address for r in packer.content.records})
+        if waiting and not sent_count:  # Too large for a poll.
+            min(waiting, key=lambda task: task.since_us).priority = Priority.URGENT
+        packer.header = header._replace(backlog_count=min(len(waiting) - sent_count, 30))
+        self._send_frame(packer, now_us)
+
+    def _send_frame(self, packer: Packer, now_us: int) -> None:
+        period_us = self._period_us
+        if (record := packer.content.own_record) is not None:
+            self._state.publisher.note_sent(record, now_us + 2 * period_us)
+
+        def get_repeat_delay_us(task: Task) -> int:
+            is_urgent = task.priority is Priority.URGENT
+            return period_us // 2 if is_urgent else ROW_RETRY_ROUNDS * period_us
+
+        self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
+
+    def _send_pass(self, now_us: int) -> None:
+        state, radio = self._state, self._context.radio
+        assert self._pass is not None
+        frame, next_round_us = self._pass
+        schedule, route = frame.header.schedule, frame.header.route
+        assert schedule is not None and route is not None
+        offset_us = next_round_us - now_us - radio.turnaround_us
+        header = Header(
+            Role.PASS,
+            route=route._replace(root_age_us=now_us - state.router.root_heard_us, cost=2),
+            schedule=schedule._replace(start_offset_us=max(0, offset_us), relays=()),
+        )
+        body = state.envelope.encode_body(now_us, header, frame.content)
+        if OVERHEAD_SIZE_BYTES + count_bytes(body.size_bits) <= MAX_FRAME_SIZE_BYTES:
+            transmission = state.envelope.seal_frame(now_us, header, frame.content)
+            self._transmitter.transmit(transmission, now_us)

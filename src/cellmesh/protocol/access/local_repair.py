@@ -1,0 +1,126 @@
+"""Repair between near neighbours in rounds, at low power, while only distant nodes must listen.
+
+Radios exchange frames during the polls. A repeater replies during the uplink slots.
+"""
+
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import Header, Role, Topic
+
+NEAR_MARGIN_DB = 38  # A link this strong outshouts most polls.
+NEAR_MEMORY_S = 400
+RADIO_TARGET_MARGIN_DB = 42
+REPEATER_TARGET_MARGIN_DB = 18
+MAX_ROOT_MARGIN_DB = 8  # A radio's frame may be this strong at the root without harming a poll.
+NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
+REQUEST_INTERVAL_ROUNDS = 1.6
+CHILD_BEACON_ROUNDS = 3
+
+
+class LocalRepair:
+    def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._transmitter = transmitter
+        self._agenda = agenda
+        self._layout: Layout | None = None
+        self._server: Neighbour | None = None
+        self._sent_us = 0
+        self._offers_schedule = False
+
+    def offer_schedule(self) -> None:
+        self._offers_schedule = True
+
+    def plan_reply(self, layout: Layout, now_us: int) -> bool:
+        state = self._state
+        self._layout = layout
+        beacon_us = self._sent_us + CHILD_BEACON_ROUNDS * (layout.end_us - layout.start_us)
+        has_children = bool(state.router.children) and not state.can_collect
+        if (
+            not (
+                state.replies
+                or self._offers_schedule
+                or self._replicator.requester.mutual_request
+                or (has_children and now_us > beacon_us)
+            )
+            or state.duty.get_balance_us(now_us) < 0
+        ):
+            return False
+        is_in_uplink = state.can_collect or layout.uplink_us == layout.start_us
+        self._agenda.plan_action(layout.uplink_us if is_in_uplink else now_us, self._send_reply)
+        return True
+
+    def plan_request(self, layout: Layout, now_us: int) -> bool:
+        """Return whether a near radio is asked in this round."""
+        state, rng = self._state, self._context.rng
+        if self._replicator.requester.attempt_count % 4 >= NEAR_ATTEMPT_COUNT:
+            return False
+        since_us = now_us - self._context.scale_delay_us(NEAR_MEMORY_S)
+        candidates = [
+            each
+            for each in state.neighbours.table.values()
+            if not each.is_repeater
+            and each.heard_us > since_us
+            and each.margin_db - 8 * each.failure_count >= NEAR_MARGIN_DB
+        ]
+        poll_count = (layout.uplink_us - layout.start_us) // layout.poll_us
+        if not candidates or not poll_count:
+            return False
+        candidates.sort(key=lambda each: -each.margin_db)
+        self._server = rng.choice(candidates[:5])
+        time_us = max(now_us, layout.start_us + rng.randrange(poll_count) * layout.poll_us)
+        self._agenda.plan_action(time_us, self._send_request)
+        return True
+
+    def _get_power_reduction_db(self, target: Neighbour) -> int:
+        state, neighbours = self._state, self._state.neighbours
+        if state.can_collect and not target.is_repeater and self._server is None:
+            return neighbours.get_power_reduction_db(target, REPEATER_TARGET_MARGIN_DB)
+        reduction_db = neighbours.get_power_reduction_db(target, RADIO_TARGET_MARGIN_DB)
+        root = None if state.router.root is None else neighbours.table.get(state.router.root)
+        if root is None:
+            return reduction_db
+        return max(reduction_db, neighbours.get_power_reduction_db(root, MAX_ROOT_MARGIN_DB))
+
+    def _send_request(self, now_us: int) -> None:
+        state, requester, server = self._state, self._replicator.requester, self._server
+        assert server is not None and self._layout is not None
+        header = Header(Role.REPLY, self._get_power_reduction_db(server))
+        self._server = None
+        packer = Packer(state, state.replies, header, 0, now_us)
+        request = requester.build_request(server.address)
+        if packer.add_fields(can_overflow=True, request=request):
+            period_us = self._layout.end_us - self._layout.start_us
+            server.failure_count += 1
+            requester.note_request_sent(request, int(REQUEST_INTERVAL_ROUNDS * period_us), now_us)
+            self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
+
+    def _send_reply(self, now_us: int) -> None:
+        state, layout, requester = self._state, self._layout, self._replicator.requester
+        target, radio = self._replicator.reply_target, self._context.radio
+        assert layout is not None and state.schedule is not None
+        header = Header(Role.REPLY, self._get_power_reduction_db(target) if target else 0)
+        if self._offers_schedule or (state.router.children and not state.can_collect):
+            self._offers_schedule = False
+            state.router.choose_parent(now_us)
+            schedule = state.schedule._replace(
+                start_offset_us=layout.end_us - now_us - radio.turnaround_us, relays=()
+            )
+            header = Header(Role.REPLY, 0, state.router.describe_route(now_us), schedule)
+        end_us = layout.uplink_us if now_us + GUARD_US < layout.uplink_us else layout.forward_us
+        size_bytes = radio.get_max_size_bytes(end_us - now_us - GUARD_US)
+        packer = Packer(state, state.replies, header, size_bytes, now_us)
+        packer.add_items(lambda task: True)
+        if (request := requester.build_mutual_request()) is not None:
+            if packer.add_fields(request=request) or packer.is_empty:
+                requester.mutual_request = None
+        packer.add_rows(lambda task: True)
+        if header.route is not None:
+            packer.add_digests([Topic.HEADS])
+        self._sent_us = now_us
+        self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)

@@ -1,0 +1,148 @@
+"""A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
+
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import Header, Role
+from cellmesh.protocol.wire.header_codec import list_roster_repeaters
+
+REPEATER_MEMORY_S = 150
+MARGIN_DECAY_DB_PER_S = 0.05
+MIN_DIRECT_MARGIN_DB = 2
+REPORT_MARGIN_DB = 16
+OFFER_SIZE_BYTES = 66
+REQUEST_ADDRESS_COUNT = 14
+MESSAGE_REQUEST_INTERVAL_S = 20
+ROW_REQUEST_INTERVAL_S = 60
+POLL_CYCLE_PER_REPEATER_S = 1.1
+
+
+class Uplink:
+    def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._transmitter = transmitter
+        self._agenda = agenda
+        self._max_size_bytes = 0
+        self._period_us = 0
+        self._is_message = False
+        self.request_server: Neighbour | None = None  # Set to send a request in this round.
+        self.beacon_us = NEVER_US
+
+    def find_repeater(self, now_us: int, excluded: int | None = None) -> Neighbour | None:
+        """Return the roster repeater that most probably hears this node."""
+        neighbours = self._state.neighbours
+        since_us = now_us - self._context.scale_delay_us(REPEATER_MEMORY_S)
+        best, best_db = None, -float("inf")
+        for address in list_roster_repeaters(self._context.network):
+            each = neighbours.table.get(address)
+            if each is None or each.heard_us < since_us or address == excluded:
+                continue
+            margin_db = neighbours.get_two_way_margin_db(each)
+            if margin_db >= MIN_DIRECT_MARGIN_DB:
+                margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - each.heard_us) / SECOND_US
+                margin_db -= 4 * each.failure_count
+                if margin_db > best_db:
+                    best, best_db = each, margin_db
+        return best
+
+    def get_row_timeout_us(self, period_us: int) -> int:
+        """Return how long the echo of a report may take."""
+        publisher = self._state.publisher
+        if publisher.is_urgent:
+            return period_us * (1 + 2 * min(publisher.attempt_count, 8)) // 2
+        repeater_count = len(list_roster_repeaters(self._context.network))
+        cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
+        return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
+
+    def plan_frame(self, layout: Layout, now_us: int) -> None:
+        state, rng = self._state, self._context.rng
+        due_us = min(state.publisher.get_due_us(), self.beacon_us)
+        if state.backlog:
+            due_us = min(due_us, state.backlog.get_due_us())
+        if due_us > layout.uplink_us and self.request_server is None and due_us > now_us:
+            return
+        self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.end_us - layout.start_us
+        packer = self._fill_frame(now_us, max(now_us, layout.uplink_us))
+        airtime_us = self._context.radio.airtime_us[packer.size_bytes]
+        width = -(-(airtime_us + GUARD_US) // layout.slot_us)
+        first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
+        message_slot_count = self._context.options.mslots
+        last = layout.slot_count - width
+        if not self._is_message:
+            last -= message_slot_count
+        elif message_slot_count:
+            first = max(first, last)
+        if first > max(0, last):
+            return
+        self._max_size_bytes = self._context.radio.get_max_size_bytes(
+            width * layout.slot_us - GUARD_US
+        )
+        index = rng.randint(first, max(0, last))
+        self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
+
+    def _fill_frame(self, now_us: int, due_us: int) -> Packer:
+        state, publisher, router = self._state, self._state.publisher, self._state.router
+        backlog, repeater = state.backlog, self.find_repeater(now_us)
+        self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
+            publisher.is_urgent and publisher.get_due_us() <= due_us
+        )
+        reduction_db, forwarder, route = 0, None, None
+        if repeater is None or self.beacon_us <= due_us:
+            if repeater is None:
+                router.choose_parent(now_us)
+            route = router.describe_route(now_us)
+        elif self._is_message:
+            forwarder = repeater.address
+        elif publisher.attempt_count < 2:
+            reduction_db = min(
+                self._context.options.red,
+                state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB),
+            )
+        header = Header(Role.OFFER, reduction_db, route, forwarder=forwarder)
+        packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
+
+        def is_due(task: Task) -> bool:
+            return task.due_us <= due_us and (task.priority is Priority.URGENT) == self._is_message
+
+        if backlog.rows or len(backlog.items) > 2:
+            packer.max_size_bytes = max(self._max_size_bytes, 0)
+        packer.add_items(is_due)
+        if publisher.get_due_us() <= due_us and publisher.is_urgent == self._is_message:
+            packer.add_own_record()
+        packer.add_rows(is_due)
+        if self.request_server is not None and packer.is_empty:
+            requester, server = self._replicator.requester, self.request_server.address
+            request = requester.build_request(server, REQUEST_ADDRESS_COUNT)
+            packer.add_fields(can_overflow=True, request=request)
+        return packer
+
+    def _send_frame(self, now_us: int) -> None:
+        state, period_us = self._state, self._period_us
+        packer = self._fill_frame(now_us, now_us)
+        if packer.is_empty and packer.header.route is None:
+            return
+        if packer.header.route is not None:
+            self.beacon_us = NEVER_US
+        if (record := packer.content.own_record) is not None:
+            state.publisher.note_sent(record, now_us + self.get_row_timeout_us(period_us))
+        if (request := packer.content.request) is not None:
+            requester = self._replicator.requester
+            interval_s = (
+                MESSAGE_REQUEST_INTERVAL_S if requester.lacks_messages else ROW_REQUEST_INTERVAL_S
+            )
+            requester.note_request_sent(request, self._context.scale_delay_us(interval_s), now_us)
+
+        def get_repeat_delay_us(task: Task) -> int:
+            if task.priority is not Priority.URGENT:
+                return self.get_row_timeout_us(period_us) + 2 * period_us
+            backoff = min(max(0, task.send_count - 2), 6)
+            return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
+
+        self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

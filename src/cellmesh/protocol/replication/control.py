@@ -1,0 +1,136 @@
+"""Originates and answers control items: receipts, searches for lost entries, and corrections."""
+
+from dataclasses import replace
+
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.replication.relaying import Relaying
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
+
+MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
+MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
+MAX_QUERY_COUNT = 4  # In one review.
+REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
+CORRECTION_INTERVAL_S = 25
+STABLE_ROOT_US = 20 * SECOND_US
+VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio volunteers.
+
+
+class Control:
+    def __init__(self, state: NodeState, relaying: Relaying) -> None:
+        self._state = state
+        self._context = state.context
+        self._relaying = relaying
+        self._correction_us = 0
+
+    def send_replies(self, now_us: int) -> None:
+        """Queue the receipts and epoch floors that merging produced."""
+        state = self._state
+        while state.inbox.receipts:
+            due_us = now_us + self._context.draw_delay_us(1.5, 4)
+            self._relaying.originate_item(state.inbox.receipts.pop(), due_us, now_us)
+        while state.replica.epoch_floors:
+            self._volunteer_item(state.replica.epoch_floors.popitem()[1], now_us)
+
+    def review_state(self, now_us: int) -> None:
+        state = self._state
+        overdue = [
+            missing
+            for missing in state.inbox.missing_entries.values()
+            if missing.is_announcement_due(now_us, state.router.is_root)
+        ]
+        overdue.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
+        for missing in overdue[:MAX_ANNOUNCEMENT_COUNT]:
+            notice = Notice(NoticeKind.MISSING, missing.id)
+            if state.router.is_root and state.neighbours.table:
+                self.answer_notice(notice, now_us)
+            missing.announced_us = now_us
+            self._volunteer_item(notice, now_us, is_needed=missing.is_blocking)
+        entries = state.outbox.list_unconfirmed_entries(now_us)
+        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        for entry in entries[:MAX_QUERY_COUNT]:
+            state.outbox.note_query(entry.id, now_us)
+            self._relaying.originate_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+        if now_us >= self._correction_us:
+            self._send_corrections(now_us)
+
+    def answer_notice(self, notice: Notice, now_us: int) -> None:
+        state = self._state
+        if notice.kind is NoticeKind.QUERY:
+            state.inbox.repeat_receipt(notice.id)
+        elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
+            is_own = notice.id.sender == self._context.address
+            is_held = self._supply_entries(notice, is_own, now_us)
+            if is_held:  # The search ends at a holder.
+                state.backlog.items.pop(notice, None)
+            elif notice.kind is NoticeKind.MISSING and (
+                is_own or self._is_presumed_lost(notice.id, now_us)
+            ):
+                lost = Notice(NoticeKind.LOST, notice.id)
+                self._relaying.originate_item(lost, now_us, now_us)
+                notice = lost
+            if now_us - state.router.root_since_us < STABLE_ROOT_US:
+                state.inbox.forget_announcements()
+            state.inbox.note_announcement(notice, now_us)
+
+    def _send_corrections(self, now_us: int) -> None:
+        state = self._state
+        interval_s = CORRECTION_INTERVAL_S + len(self._context.network.roster) / 4
+        self._correction_us = now_us + self._context.draw_delay_us(interval_s, 1.5 * interval_s)
+        for record in state.replica.known_records:
+            if record.retained:
+                is_rewritten = record.row.tick < REWRITE_TICK_COUNT
+                for correction in state.replica.list_corrections(record.row.address):
+                    if not (is_rewritten and correction.kind in (POSITION, TELEMETRY)):
+                        self._volunteer_item(correction, now_us)
+
+    def _volunteer_item(self, item: Item, now_us: int, is_needed: bool = False) -> None:
+        """Queue an item that many nodes could send, so that few of them do."""
+        state, context = self._state, self._context
+        crowd_size = len(state.neighbours.table)
+        if state.router.is_root or (state.router.is_relay and state.schedule is None):
+            delay_us = context.draw_delay_us(0.1, 1)
+        elif state.schedule is None or state.can_collect or is_needed:
+            delay_us = context.draw_delay_us(1, 3 + min(crowd_size, 30))
+        elif context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2:
+            delay_us = context.draw_delay_us(20, 20 + crowd_size)
+        else:
+            return
+        self._relaying.originate_item(item, now_us + delay_us, now_us)
+
+    def _supply_entries(self, notice: Notice, is_own: bool, now_us: int) -> bool:
+        """Queue what a search asks for; return whether its first entry is held."""
+        stream = self._state.rings.get_stream(notice.id)
+        if stream is None:
+            return False
+        entries = []
+        for number in range(notice.id.number, notice.id.number + MAX_BACKFILL_COUNT):
+            entry = stream.get_entry_or_stub(number)
+            if entry is None:
+                break
+            if entry.body is None and (entry.recipient >= 0 or stream.last_evictable_number < 1):
+                break
+            entries.append(entry)
+        is_held = bool(entries)
+        if not is_held and notice.kind is NoticeKind.LOST:
+            # The reader is about to abandon its whole missing range, so show where that ends.
+            later_numbers = [
+                number
+                for number, entry in stream.entries.items()
+                if number > notice.id.number and entry.body is not None
+            ]
+            entries = [stream.entries[number] for number in sorted(later_numbers)[:1]]
+        for entry in entries:
+            is_needed = is_own or notice.kind is NoticeKind.LOST
+            self._volunteer_item(replace(entry, is_backfill=True), now_us, is_needed)
+        return is_held
+
+    def _is_presumed_lost(self, message_id: MessageId, now_us: int) -> bool:
+        """The root answers in place of a sender that is gone."""
+        state = self._state
+        missing = state.inbox.missing_entries.get(message_id)
+        is_gone = state.replica.get_state(message_id.sender, now_us) is OwnerState.GONE
+        return state.router.is_root and is_gone and (missing is None or missing.is_unanswered)

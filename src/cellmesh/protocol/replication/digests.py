@@ -1,0 +1,68 @@
+"""Hashes that show whether, and roughly where, two nodes' states differ."""
+
+import struct
+import zlib
+from functools import lru_cache
+
+from cellmesh.protocol.cells.owner import Owner
+from cellmesh.protocol.cells.replica import Replica
+from cellmesh.protocol.cells.rows import Row
+from cellmesh.protocol.mail.rings import Rings
+from cellmesh.protocol.wire.frames import BUCKET_HASH_BITS, DIGEST_BITS, Summary, Topic
+
+HEAD_FORMAT = struct.Struct(">HII")
+ROW_FORMAT = struct.Struct(">HI4q")
+HASH_BITS = 32
+MULTIPLIER = 0x9E3779B1
+
+
+def _shorten_hash(total: int, salt: int, size_bits: int) -> int:
+    multiplier = pow(MULTIPLIER, salt + 1, 1 << HASH_BITS)
+    return total * multiplier % (1 << HASH_BITS) >> HASH_BITS - size_bits
+
+
+@lru_cache(maxsize=2048)
+def _hash_versions(address: int, session_id: int, sequences: tuple[int, ...]) -> int:
+    return zlib.crc32(ROW_FORMAT.pack(address, session_id, *sequences))
+
+
+def _hash_row(row: Row) -> int:
+    return _hash_versions(row.address, row.session_id, row.order[2:])
+
+
+class Digests:
+    def __init__(self, owner: Owner, replica: Replica, rings: Rings) -> None:
+        self._owner = owner
+        self._replica = replica
+        self._rings = rings
+        self._head_hashes: dict[int, int] = {}
+        for sender in rings.streams:
+            self.update_heads(sender)
+
+    def update_heads(self, sender: int) -> None:
+        self._head_hashes[sender] = sum(
+            zlib.crc32(HEAD_FORMAT.pack(sender, *head)) for head in self._rings.list_heads(sender)
+        )
+
+    def list_hashes(self, topic: Topic) -> dict[int, int]:
+        """Return a hash for each sender's heads, or for each readable row's versions."""
+        if topic is Topic.HEADS:
+            return self._head_hashes
+        rows = [record.row for record in self._replica.known_records if record.is_shown]
+        if not self._owner.row.is_ended:
+            rows.append(self._owner.row)
+        return {row.address: _hash_row(row) for row in rows}
+
+    def compute_digest(self, topic: Topic) -> int:
+        return _shorten_hash(sum(self.list_hashes(topic).values()), 0, DIGEST_BITS)
+
+    def summarize(self, topic: Topic, salt: int, bucket_count: int) -> Summary:
+        totals = [0] * bucket_count
+        for address, value in self.list_hashes(topic).items():
+            totals[address % bucket_count] += value
+        hashes = tuple(_shorten_hash(total, salt, BUCKET_HASH_BITS) for total in totals)
+        return Summary(topic, salt, hashes)
+
+    def find_differing_buckets(self, summary: Summary) -> set[int]:
+        own = self.summarize(summary.topic, summary.salt, len(summary.hashes))
+        return {index for index, value in enumerate(own.hashes) if value != summary.hashes[index]}

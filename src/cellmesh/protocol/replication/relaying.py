@@ -1,0 +1,231 @@
+"""Decides what a node passes on or acknowledges, and drops what it overhears from others.
+
+Under carrier sense, a node with children repeats all that is new to it. In rounds, repeaters hold
+what they collect until the root has broadcast it.
+"""
+
+from dataclasses import replace
+
+from cellmesh.protocol.cells.records import Form, Record
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
+from cellmesh.protocol.replication.intake import RowNews
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import (
+    LOCAL_NOTICE_KINDS,
+    SERIAL_BITS,
+    Entry,
+    Item,
+    Notice,
+    NoticeKind,
+    Role,
+)
+
+# How often a relay or the root sends something. Repeats of rows only use spare airtime.
+ROW_SEND_COUNT = 4
+ENTRY_SEND_COUNT = 3
+SHUTDOWN_SEND_COUNT = 8
+CONTROL_SEND_COUNT = 2
+# How often a repeater offers something that the root does not broadcast.
+ROW_GATHER_COUNT = 2
+ENTRY_GATHER_COUNT = 5
+SERIAL_MEMORY_S = 150
+MIN_CONTROL_INTERVAL_S = 5
+# A node that started this recently catches up on old data, which others need not hear again.
+CATCH_UP_DURATION_US = 150 * SECOND_US
+
+
+class Relaying:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+        self._serials_us: dict[tuple[Item, int], int] = {}
+        self._control_us: dict[Item, int] = {}
+        for entry in state.outbox.list_pending_entries():
+            self.add_own_entry(entry, 0)
+
+    def add_own_entry(self, entry: Entry, now_us: int) -> None:
+        self._state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, UNTIL_ACKNOWLEDGED)
+
+    def release_acknowledged_entries(self) -> None:
+        state = self._state
+        for item, task in list(state.backlog.items.items()):
+            if (
+                task.remaining_count > ENTRY_GATHER_COUNT
+                and isinstance(item, Entry)
+                and not state.outbox.is_pending(item.id)
+            ):
+                is_needed = state.router.is_relay and (state.router.is_root or not state.schedule)
+                task.remaining_count = self._get_entry_send_count() * is_needed - task.send_count
+                if task.remaining_count <= 0:
+                    del state.backlog.items[item]
+
+    def originate_item(self, item: Item, due_us: int, now_us: int) -> None:
+        """Queue a control item that is to reach the whole mesh."""
+        if not isinstance(item, Entry) and item not in self._state.backlog.items:
+            item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
+        self._state.backlog.add_item(item, Priority.NORMAL, due_us, now_us, CONTROL_SEND_COUNT)
+
+    def expire_history(self, now_us: int) -> None:
+        since_us = now_us - self._context.scale_delay_us(SERIAL_MEMORY_S)
+        self._serials_us = {key: us for key, us in self._serials_us.items() if us > since_us}
+        self._control_us = {key: us for key, us in self._control_us.items() if us > since_us}
+
+    def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
+        state, content = self._state, frame.content
+        if state.backlog.rows or state.replies.rows:
+            self._drop_overheard_rows(frame)
+        if state.can_collect and frame.header.role.is_downlink:
+            for record in content.records:
+                state.announcements.note_record(record, now_us)
+        for backlog in self._list_backlogs(frame):
+            for record, is_urgent in news:
+                self._add_row(backlog, record, is_urgent, now_us)
+        record = content.own_record
+        if record is not None and self._must_acknowledge(frame):
+            held = state.replica.records[record.address]
+            is_held = held is not None and held.row.session_id == frame.session[1]
+            if held is not None and is_held and held.row.tick == record.tick:
+                due_us = now_us + self._draw_hold_us(Priority.NORMAL)
+                backlog = state.backlog
+                backlog.add_row(record.address, record.form, Priority.NORMAL, due_us, now_us, 1)
+
+    def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
+        """Return whether `item` is a control item that this node has not yet heard."""
+        self._drop_overheard_item(frame, item, now_us)
+        if isinstance(item, Entry):
+            self._note_entry(frame, item, is_new, now_us)
+            return False
+        if isinstance(item, Notice) and item.kind in LOCAL_NOTICE_KINDS:
+            if is_new and self._state.router.is_root and self._state.schedule is not None:
+                self._state.backlog.add_item(item, Priority.REPAIR, now_us, now_us, 1)
+            return False
+        if (item, item.serial) in self._serials_us:
+            return False
+        self._serials_us[item, item.serial] = now_us
+        interval_us = self._context.scale_delay_us(MIN_CONTROL_INTERVAL_S)
+        if now_us - self._control_us.get(item, DISTANT_PAST_US) < interval_us:
+            return False
+        self._control_us[item] = now_us
+        count = CONTROL_SEND_COUNT if self._state.schedule is None else 1
+        for backlog in self._list_backlogs(frame):
+            due_us = now_us + self._draw_hold_us(Priority.NORMAL)
+            backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
+        return True
+
+    def _list_backlogs(self, frame: Frame) -> list[Backlog]:
+        """Return the backlogs that take what is new in `frame`."""
+        state, router, role = self._state, self._state.router, frame.header.role
+        if state.schedule is None or router.is_root:
+            return [state.backlog] if router.is_relay else []
+        is_collected = state.can_collect and role is Role.OFFER
+        backlogs = [state.backlog] if is_collected or frame.sender in router.children else []
+        if router.children and not state.can_collect:
+            backlogs.append(state.replies)
+        return backlogs
+
+    def _must_acknowledge(self, frame: Frame) -> bool:
+        state, header, address = self._state, frame.header, self._context.address
+        if state.schedule is not None and state.can_collect:
+            is_for_root = state.router.is_root and header.role is Role.GATHER
+            return is_for_root or header.role is Role.OFFER
+        return header.route is not None and header.route.parent == address
+
+    def _get_entry_send_count(self) -> int:
+        return ENTRY_SEND_COUNT if self._state.schedule is None else self._context.options.sends
+
+    def _draw_hold_us(self, priority: Priority) -> int:
+        """Return how long new data waits, to batch it and to separate neighbouring relays."""
+        if self._state.schedule is not None:
+            return 0
+        if priority is Priority.URGENT:
+            return self._context.draw_delay_us(0.03, 0.35)
+        return self._context.draw_delay_us(0.3, 1.5)
+
+    def _add_row(self, backlog: Backlog, record: Record, is_urgent: bool, now_us: int) -> None:
+        state = self._state
+        priority = Priority.URGENT if is_urgent else Priority.NORMAL
+        if backlog is state.replies:
+            count = 1
+        elif state.schedule is not None and not state.router.is_root:
+            count = ENTRY_GATHER_COUNT if is_urgent else ROW_GATHER_COUNT
+        else:
+            count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
+        form = min(record.form, Form.BRIEF)
+        backlog.add_row(
+            record.address, form, priority, now_us + self._draw_hold_us(priority), now_us, count
+        )
+
+    def _note_entry(self, frame: Frame, entry: Entry, is_new: bool, now_us: int) -> None:
+        state, router = self._state, self._state.router
+        if entry.body is None:
+            return
+        priority = Priority.REPAIR if entry.is_backfill else Priority.URGENT
+        due_us = now_us + self._draw_hold_us(priority)
+        backlogs = self._list_backlogs(frame) if is_new else []
+        if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
+            backlogs = []
+        for backlog in backlogs:
+            if entry.is_backfill or backlog is state.replies:
+                count = 1 + (not entry.is_backfill or router.is_root and state.schedule is not None)
+            elif state.schedule is None or router.is_root:
+                count = self._get_entry_send_count()
+            else:
+                count = ENTRY_GATHER_COUNT
+            backlog.add_item(entry, priority, due_us, now_us, count)
+        if entry.is_backfill or not self._must_acknowledge(frame):
+            return
+        if state.schedule is None and entry.id.sender != frame.sender:
+            return
+        if entry in state.backlog.items:
+            state.backlog.add_item(entry, priority, due_us, now_us, 1)
+        elif (
+            state.schedule is None
+            or router.is_root
+            or frame.header.forwarder in (None, self._context.address)
+        ) and state.rings.sync_entry(entry.id):
+            state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
+
+    def _drop_overheard_rows(self, frame: Frame) -> None:
+        state, role = self._state, frame.header.role
+        is_taken = (
+            state.schedule is not None
+            and not state.router.is_root
+            and (role is Role.GATHER or role.is_downlink)
+        )
+        for record in frame.content.records:
+            held = state.replica.records[record.address]
+            for backlog in (state.backlog, state.replies):
+                task = backlog.rows.get(record.address)
+                if task is None or held is None or record.form < task.form:
+                    continue
+                row = held.row if task.form is Form.FIX else held.whole_row
+                if record.tick < row.tick or record.is_ended != row.is_ended:
+                    continue
+                if task.priority is Priority.REPAIR:
+                    if record.session == (row.epoch, row.session_id) and state.schedule is not None:
+                        del backlog.rows[record.address]
+                elif is_taken and backlog is state.backlog:
+                    del backlog.rows[record.address]
+
+    def _drop_overheard_item(self, frame: Frame, item: Item, now_us: int) -> None:
+        state, role = self._state, frame.header.role
+        if state.schedule is None or state.router.is_root:
+            task = state.backlog.items.get(item)
+            if task is not None and task.priority is not Priority.URGENT:
+                if not state.router.is_relay:
+                    del state.backlog.items[item]
+            return
+        if isinstance(item, Notice) and item.kind is NoticeKind.HELD and role.is_downlink:
+            item = state.rings.get_whole_entry(item.id) or item
+        task = state.replies.items.get(item)
+        if task is not None and task.priority is Priority.REPAIR:
+            del state.replies.items[item]
+        task = state.backlog.items.get(item)
+        if task is None or task.remaining_count > ENTRY_GATHER_COUNT:
+            return
+        if role.is_downlink or (role is Role.GATHER and task.priority is not Priority.URGENT):
+            del state.backlog.items[item]
+        elif role is Role.GATHER:  # It is forwarded again in the next round if the root missed it.
+            task.due_us = now_us + state.schedule.period_us // 2

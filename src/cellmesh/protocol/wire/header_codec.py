@@ -1,0 +1,143 @@
+"""Bit coding of a frame's header: the part of its body that describes the sender and the round."""
+
+from functools import lru_cache
+
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.provisioning import ADDRESS_BITS, Network, NodeKind
+from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.frames import (
+    MAX_COST,
+    MAX_SCORE,
+    POWER_STEP_DB,
+    Header,
+    Role,
+    Route,
+    Schedule,
+)
+from cellmesh.protocol.wire.value_codec import read_age, write_age
+
+POWER_BITS = 4
+SCORE_BITS = MAX_SCORE.bit_length()
+ROOT_AGE_UNIT_US = 2 * SECOND_US
+REPORT_DELAY_UNIT_US = 4 * SECOND_US
+OFFSET_BITS = 12  # In half symbols.
+PERIOD_BITS = 8
+PERIOD_UNIT_SYMBOLS = 8
+SLOT_COUNT_BITS = 4
+MAX_LIST_SIZE = 14
+MAX_BACKLOG_COUNT = 62
+
+
+@lru_cache(maxsize=4)
+def list_roster_repeaters(network: Network) -> tuple[int, ...]:
+    """Return the addresses that a schedule can name."""
+    members = network.roster.values()
+    return tuple(sorted(each.address for each in members if each.kind is NodeKind.REPEATER))
+
+
+def get_max_start_offset_us(network: Network) -> int:
+    return ((1 << OFFSET_BITS) - 1) * (network.radio.symbol_us // 2)
+
+
+def _write_repeater(writer: BitWriter, network: Network, address: int) -> None:
+    repeaters = list_roster_repeaters(network)
+    writer.write_bits(repeaters.index(address), (len(repeaters) - 1).bit_length())
+
+
+def _read_repeater(reader: BitReader, network: Network) -> int:
+    repeaters = list_roster_repeaters(network)
+    index = reader.read_bits((len(repeaters) - 1).bit_length())
+    if index >= len(repeaters):
+        raise MalformedFrameError(f"repeater index={index} exceeds count={len(repeaters)}")
+    return repeaters[index]
+
+
+def _write_route(writer: BitWriter, route: Route) -> None:
+    writer.write_bits(route.root, ADDRESS_BITS)
+    writer.write_bits(route.root_score, SCORE_BITS)
+    write_age(writer, route.root_age_us, ROOT_AGE_UNIT_US)
+    writer.write_unsigned(route.cost, 2)
+    writer.write_flag(route.parent is not None)
+    if route.parent is not None:
+        writer.write_bits(route.parent, ADDRESS_BITS)
+    writer.write_flag(route.is_relay)
+
+
+def _read_route(reader: BitReader) -> Route:
+    return Route(
+        reader.read_bits(ADDRESS_BITS),
+        reader.read_bits(SCORE_BITS),
+        read_age(reader, ROOT_AGE_UNIT_US),
+        reader.read_unsigned(2, MAX_COST),
+        reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None,
+        reader.read_flag(),
+    )
+
+
+def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> None:
+    symbol_us = network.radio.symbol_us
+    writer.write_bits(round(schedule.start_offset_us / (symbol_us // 2)), OFFSET_BITS)
+    writer.write_bits(schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us), PERIOD_BITS)
+    writer.write_bits(schedule.slot_count, SLOT_COUNT_BITS)
+    write_age(writer, schedule.report_delay_us, REPORT_DELAY_UNIT_US)
+    for addresses in (schedule.polls, schedule.relays):
+        writer.write_unsigned(len(addresses), 2)
+        for address in addresses:
+            _write_repeater(writer, network, address)
+
+
+def _read_schedule(reader: BitReader, network: Network) -> Schedule:
+    symbol_us = network.radio.symbol_us
+    start_offset_us = reader.read_bits(OFFSET_BITS) * (symbol_us // 2)
+    period_us = reader.read_bits(PERIOD_BITS) * PERIOD_UNIT_SYMBOLS * symbol_us
+    slot_count = reader.read_bits(SLOT_COUNT_BITS)
+    if not period_us or not slot_count:
+        raise MalformedFrameError(f"empty round: {period_us=}, {slot_count=}")
+    report_delay_us = read_age(reader, REPORT_DELAY_UNIT_US)
+    polls, relays = (
+        tuple(
+            _read_repeater(reader, network) for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
+        )
+        for _ in range(2)
+    )
+    return Schedule(start_offset_us, period_us, slot_count, report_delay_us, polls, relays)
+
+
+def encode_header(network: Network, header: Header) -> BitWriter:
+    writer = BitWriter()
+    writer.write_unsigned(header.role)
+    if writer.write_flag(header.power_reduction_db > 0):
+        writer.write_bits(header.power_reduction_db // POWER_STEP_DB, POWER_BITS)
+    writer.write_flag(header.route is not None)
+    if header.route is not None:
+        _write_route(writer, header.route)
+    if header.role is Role.OFFER:
+        writer.write_flag(header.forwarder is not None)
+        if header.forwarder is not None:
+            _write_repeater(writer, network, header.forwarder)
+    elif header.role is Role.GATHER:
+        writer.write_unsigned(min(header.backlog_count, MAX_BACKLOG_COUNT))
+        if writer.write_flag(header.score > 0):
+            writer.write_bits(header.score, SCORE_BITS)
+    else:
+        writer.write_flag(header.schedule is not None)
+        if header.schedule is not None:
+            _write_schedule(writer, network, header.schedule)
+    writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
+    return writer
+
+
+def read_header(reader: BitReader, network: Network) -> Header:
+    role = Role(reader.read_unsigned(0, len(Role) - 1))
+    reduction_db = reader.read_bits(POWER_BITS) * POWER_STEP_DB if reader.read_flag() else 0
+    route = _read_route(reader) if reader.read_flag() else None
+    if role is Role.OFFER:
+        forwarder = _read_repeater(reader, network) if reader.read_flag() else None
+        return Header(role, reduction_db, route, forwarder=forwarder)
+    if role is Role.GATHER:
+        backlog_count = reader.read_unsigned(0, MAX_BACKLOG_COUNT)
+        score = reader.read_bits(SCORE_BITS) if reader.read_flag() else 0
+        return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
+    schedule = _read_schedule(reader, network) if reader.read_flag() else None
+    return Header(role, reduction_db, route, schedule)

@@ -1,0 +1,212 @@
+"""Bit coding of records. Those of one frame share a base tick, and cluster in address and space."""
+
+from collections.abc import Sequence
+from statistics import median_low
+
+from cellmesh.protocol.cells.grid import GridPoint
+from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
+from cellmesh.protocol.cells.rows import (
+    CELL_KINDS,
+    MAX_COORDINATE,
+    MAX_TICK,
+    POSITION,
+    SUBTICK_BITS,
+    SUBTICK_MASK,
+    Cell,
+    Cells,
+)
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, Network
+from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.value_codec import (
+    MAX_WIRE_EPOCH,
+    SESSION_ID_BITS,
+    read_age,
+    read_member,
+    read_stamp,
+    read_value,
+    write_age,
+    write_member,
+    write_stamp,
+    write_value,
+)
+
+SHORT_AGE_UNIT_US = 16 * SECOND_US
+TICK_ORDER_BITS = 4
+NEAR_ORDER = 3
+NEAR_CELL_COUNT = 60  # A position this close to the previous record's is coded as a difference.
+OFFSET_ORDERS = (3, 0, 2, 3)  # By cell kind.
+FORM_PURPOSES = (Purpose.POSITIONS, Purpose.TELEMETRY, Purpose.SUMMARIES)
+
+
+def get_gap_order(network: Network, count: int) -> int:
+    """Return the Exp-Golomb order for the gaps between `count` addresses."""
+    return max(0, (len(network.roster) // count).bit_length() - 2)
+
+
+def read_address(reader: BitReader, previous: int, order: int) -> int:
+    return previous + reader.read_unsigned(order, MAX_NODE_COUNT - 1 - previous)
+
+
+def _write_position(writer: BitWriter, point: GridPoint, previous: GridPoint | None) -> None:
+    if previous is not None:
+        east, north = point[0] - previous[0], point[1] - previous[1]
+        if writer.write_flag(max(abs(east), abs(north)) < NEAR_CELL_COUNT):
+            writer.write_signed(east, NEAR_ORDER)
+            writer.write_signed(north, NEAR_ORDER)
+            return
+    write_value(writer, POSITION, point)
+
+
+def _read_position(reader: BitReader, previous: GridPoint | None) -> GridPoint:
+    if previous is None or not reader.read_flag():
+        point: GridPoint = read_value(reader, POSITION)
+        return point
+    point = (
+        previous[0] + reader.read_signed(NEAR_ORDER),
+        previous[1] + reader.read_signed(NEAR_ORDER),
+    )
+    if max(map(abs, point)) > MAX_COORDINATE:
+        raise MalformedFrameError(f"position={point} exceeds {MAX_COORDINATE}")
+    return point
+
+
+def _write_cells(
+    writer: BitWriter, network: Network, record: Record, previous: GridPoint | None
+) -> None:
+    is_plain = not record.is_ended and not any(
+        cell.origin or cell.sequence & SUBTICK_MASK for cell in record.cells if cell
+    )
+    if not writer.write_flag(is_plain) and record.form is not Form.FIX:
+        writer.write_flag(record.is_ended)
+    for kind in (POSITION,) if record.form is Form.FIX else CELL_KINDS:
+        cell = record.cells[kind]
+        if record.form is not Form.FIX:
+            writer.write_flag(cell is not None)
+        if cell is None:
+            continue
+        writer.write_unsigned(record.tick - (cell.sequence >> SUBTICK_BITS), OFFSET_ORDERS[kind])
+        if not is_plain:
+            writer.write_unsigned(cell.sequence & SUBTICK_MASK)
+            writer.write_flag(cell.origin is not None)
+            if cell.origin is not None:
+                write_stamp(writer, cell.origin)
+        if kind == POSITION:
+            _write_position(writer, cell.value, previous)
+        elif (
+            record.form is Form.COMPLETE
+            or kind not in TEXT_KINDS
+            or writer.write_flag(cell.value is not None)
+        ):
+            write_value(writer, kind, cell.value)
+    if record.form is Form.COMPLETE:
+        writer.write_flag(record.member is not None)
+        if record.member is not None:
+            write_member(writer, network, record.member)
+
+
+def _read_cells(
+    reader: BitReader,
+    network: Network,
+    address: int,
+    form: Form,
+    tick: int,
+    previous: GridPoint | None,
+) -> tuple[Cells, bool, Member | None]:
+    if not 0 <= tick <= MAX_TICK:
+        raise MalformedFrameError(f"tick={tick} is outside 0 to {MAX_TICK}")
+    is_plain = reader.read_flag()
+    is_ended = not is_plain and form is not Form.FIX and reader.read_flag()
+    cells: list[Cell | None] = [None] * len(CELL_KINDS)
+    for kind in (POSITION,) if form is Form.FIX else CELL_KINDS:
+        if form is not Form.FIX and not reader.read_flag():
+            continue
+        sequence = tick - reader.read_unsigned(OFFSET_ORDERS[kind], tick) << SUBTICK_BITS
+        origin = value = None
+        if not is_plain:
+            sequence |= reader.read_unsigned(0, SUBTICK_MASK)
+            origin = read_stamp(reader) if reader.read_flag() else None
+        if kind == POSITION:
+            value = _read_position(reader, previous)
+        elif form is Form.COMPLETE or kind not in TEXT_KINDS or reader.read_flag():
+            value = read_value(reader, kind)
+        cells[kind] = Cell(sequence, value, origin)
+    has_member = form is Form.COMPLETE and reader.read_flag()
+    return tuple(cells), is_ended, read_member(reader, network, address) if has_member else None
+
+
+def _write_form(writer: BitWriter, form: Form) -> None:
+    if writer.write_flag(form is not Form.FIX):
+        writer.write_flag(form is Form.COMPLETE)
+
+
+def _read_form(reader: BitReader) -> Form:
+    if not reader.read_flag():
+        return Form.FIX
+    return Form.COMPLETE if reader.read_flag() else Form.BRIEF
+
+
+def encode_own_record(network: Network, record: Record, frame_tick: int) -> BitWriter:
+    """The envelope supplies the address, the session and, through its counter, `frame_tick`."""
+    writer = BitWriter()
+    _write_form(writer, record.form)
+    writer.write_signed(record.tick - frame_tick)
+    _write_cells(writer, network, record, None)
+    writer.attribute_bits(FORM_PURPOSES[record.form], writer.size_bits)
+    return writer
+
+
+def read_own_record(reader: BitReader, network: Network, address: int, frame_tick: int) -> Record:
+    form, tick = _read_form(reader), frame_tick + reader.read_signed()
+    cells, is_ended, member = _read_cells(reader, network, address, form, tick, None)
+    return Record(address, form, tick, cells, is_ended=is_ended, member=member)
+
+
+def encode_records(network: Network, records: Sequence[Record]) -> BitWriter:
+    writer = BitWriter()
+    if not records:
+        return writer
+    base_tick = median_low(record.tick for record in records)
+    spread = median_low(abs(record.tick - base_tick) for record in records)
+    tick_order = min(spread.bit_length(), (1 << TICK_ORDER_BITS) - 1)
+    writer.write_unsigned(len(records) - 1, 2)
+    writer.write_unsigned(base_tick, 6)
+    writer.write_bits(tick_order, TICK_ORDER_BITS)
+    short_age_us = max((each.age_us for each in records if each.session is None), default=0)
+    write_age(writer, short_age_us, SHORT_AGE_UNIT_US)
+    gap_order, address, point = get_gap_order(network, len(records)), 0, None
+    for record in sorted(records, key=lambda record: record.address):
+        start_bits = writer.size_bits
+        writer.write_unsigned(record.address - address, gap_order)
+        _write_form(writer, record.form)
+        writer.write_signed(record.tick - base_tick, tick_order)
+        if record.session is not None:
+            writer.write_unsigned(record.session[0], 1)
+            writer.write_bits(record.session[1], SESSION_ID_BITS)
+            write_age(writer, record.age_us)
+        _write_cells(writer, network, record, point)
+        writer.attribute_bits(FORM_PURPOSES[record.form], writer.size_bits - start_bits)
+        address, position = record.address, record.cells[POSITION]
+        point = point if position is None else position.value
+    return writer
+
+
+def read_records(reader: BitReader, network: Network) -> tuple[Record, ...]:
+    count = reader.read_unsigned(2, MAX_NODE_COUNT) + 1
+    base_tick, tick_order = reader.read_unsigned(6, MAX_TICK), reader.read_bits(TICK_ORDER_BITS)
+    short_age_us = read_age(reader, SHORT_AGE_UNIT_US)
+    gap_order, address, point = get_gap_order(network, count), 0, None
+    records = []
+    for _ in range(count):
+        address = read_address(reader, address, gap_order)
+        form, tick = _read_form(reader), base_tick + reader.read_signed(tick_order)
+        session, age_us = None, short_age_us
+        if form is Form.COMPLETE:
+            session = reader.read_unsigned(1, MAX_WIRE_EPOCH), reader.read_bits(SESSION_ID_BITS)
+            age_us = read_age(reader)
+        cells, is_ended, member = _read_cells(reader, network, address, form, tick, point)
+        records.append(Record(address, form, tick, cells, age_us, session, is_ended, member))
+        position = cells[POSITION]
+        point = point if position is None else position.value
+    return tuple(records)
