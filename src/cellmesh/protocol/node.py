@@ -195,7 +195,7 @@ class CellNode:
         if self._shutdown_deadline_us == NEVER_US:
             return NEVER_US
         is_published = (
-            state.publisher.is_confirmed
+            state.publisher.is_settled
             and not state.router.is_relay
             and WriteState.PENDING not in state.outbox.states.values()
         )

@@ -24,7 +24,7 @@ from cellmesh.protocol.wire.frames import (
 LIVENESS_AGE_US = 420 * SECOND_US
 LIVENESS_INTERVAL_ROUNDS = 3
 MAX_SPAN_COUNT = 12
-MIN_SIZE_BYTES = 100
+MIN_SIZE_BYTES = 70
 DIGEST_SIZE_BYTES = 5
 REPAIR_SHARE = 0.6  # Repeats and repair fill a frame up to this share while new rows wait.
 REQUEST_INTERVAL_S = 20
@@ -56,7 +56,7 @@ class Broadcasting:
         header = Header(Role.BROADCAST, 0, route._replace(cost=0, parent=None), schedule)
         overhead_us = PASS_GAP_US + 2 * GUARD_US + 2 * radio.turnaround_us
         duration_us = min(
-            (end_us - now_us - overhead_us) // 2, int(schedule.period_us * state.duty.duty_cycle)
+            (end_us - now_us - overhead_us) // 2, int(schedule.period_us * state.duty.share)
         )
         size_bytes = max(MIN_SIZE_BYTES, radio.get_max_size_bytes(duration_us))
         packer = self._fill_frame(header, min(size_bytes, MAX_FRAME_SIZE_BYTES), now_us)

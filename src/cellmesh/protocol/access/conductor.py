@@ -13,6 +13,8 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Schedule
 from cellmesh.protocol.wire.header_codec import PERIOD_UNIT_SYMBOLS, list_roster_repeaters
 
+MIN_STAR_SIZE = 13  # Nodes that the root hears directly, which must be most of the mesh.
+MIN_STAR_SHARE = 0.85
 MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
@@ -55,7 +57,9 @@ class Conductor:
         self._poll_backlog_count = 0.0
         self._pressure = 0.0
         self.report_delay_us = context.scale_delay_us(
-            INITIAL_DELAY_PER_MEMBER_US * len(context.network.roster) / SECOND_US
+            INITIAL_DELAY_PER_MEMBER_US
+            * max(0, len(context.network.roster) - MIN_MEMBER_COUNT)
+            / SECOND_US
         )
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
@@ -64,17 +68,29 @@ class Conductor:
         state, context = self._state, self._context
         if context.options.access != "rounds" or not state.can_collect:
             return False
+        table, heard_us = state.neighbours.table, state.replica.heard_us
+        hysteresis = 1 if state.schedule is None else 0.5
+        if self._is_star(hysteresis):
+            return True
         if len(context.network.roster) < MIN_MEMBER_COUNT:
             return False
-        table, heard_us = state.neighbours.table, state.replica.heard_us
         audible_count = sum(
             each in table and table[each].margin_db > 2 for each in self._collectors
         )
         alive_count = sum(now_us - heard_us[each] < 400 * SECOND_US for each in self._collectors)
-        hysteresis = 1 if state.schedule is None else 0.5
         return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
             audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT
+        )
+
+    def _is_star(self, hysteresis: float) -> bool:
+        table = self._state.neighbours.table
+        if len(table) < MIN_STAR_SIZE * hysteresis:
+            return False
+        audible_count = sum(each.margin_db > 2 for each in table.values())
+        owner_count = sum(record.is_shown for record in self._state.replica.known_records)
+        return audible_count >= max(
+            MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
     def note_poll(self, frame: Frame) -> None:
@@ -96,13 +112,17 @@ class Conductor:
         context, options = self._context, self._context.options
         polls = self._choose_polls()
         repeater_count = len(self._collectors) + 1
-        slot_count = options.slots or min(8, max(4, round(22 / repeater_count**0.4)))
+        member_count = len(context.network.roster)
+        slot_count = options.slots or min(
+            4 + member_count // 30, 8, max(4, round(22 / repeater_count**0.4))
+        )
+        size_bytes = min(options.bb, 45 + member_count)
         slot_count += options.mslots
         period_us = (
             len(polls) * get_slot_us(context, options.pollb)
             + slot_count * get_slot_us(context)
             + context.scale_delay_us(FORWARD_ALLOWANCE_S)
-            + 2 * (context.radio.airtime_us[options.bb] + PASS_GAP_US)
+            + 2 * (context.radio.airtime_us[size_bytes] + PASS_GAP_US)
         )
         period_us -= period_us % (PERIOD_UNIT_SYMBOLS * context.radio.symbol_us)
         return Schedule(
@@ -127,7 +147,7 @@ class Conductor:
             collector.round_count += 1
             collector.answered_round_count += 1
         ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].expected_count)
-        polls = tuple(ranked[: self._context.options.polls])
+        polls = tuple(ranked[: min(self._context.options.polls, 1 + len(ranked) // 5)])
         for address in polls:
             self._collectors[address].round_count = 0
         self._polled = set(polls)

@@ -1,8 +1,9 @@
 """Carrier sense with backoff: the access method of small, deep and repeater-less meshes."""
 
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Entry, Header, Role, Topic
@@ -11,13 +12,19 @@ SENSE_COUNT = 3  # One carrier sense can miss a frame.
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
 REPEAT_SIZE_BYTES = 100  # Repeats of rows fill a frame only up to this size.
 CHANNEL_SHARE = 0.75  # What a relay and the relays within two hops of it use together, at most.
-REPEAT_SPACING_FACTOR = 2.5
+LEAF_CHANNEL_SHARE = 0.4  # What all leaves use together, at most.
+RELAY_BURST_S = 1.6
+LEAF_BURST_S = 2.5
 RELAY_BEACON_INTERVAL_S = 12
 REQUEST_INTERVAL_S = 5
-# Up to this many members, each position is reported at once.
-PROMPT_MEMBER_COUNT = 40
-REPORT_DELAY_PER_MEMBER_US = 1_200_000
+# While rows keep changing, differing digests mostly mean that an update is on its way.
+STABLE_ROWS_S = 3
+STABLE_ROWS_PER_MEMBER_S = 0.2
+PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
+REPORT_DELAY_PER_NODE_S = 1.2
 MAX_REPORT_DELAY_US = 360 * SECOND_US
+# Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
+BOOT_SILENCE_PER_MEMBER_S = 0.15
 
 
 class ContentionAccess:
@@ -28,22 +35,58 @@ class ContentionAccess:
         self._transmitter = transmitter
         self._idle_count = 0
         self._backoff_us = 0
-        self._rest_us = 0  # Frames that are not urgent wait until then.
-        self._repeat_rest_us = 0
+        self._ration = AirtimeBudget(LEAF_CHANNEL_SHARE, self._context.scale_delay_us(LEAF_BURST_S))
+        self._silence_us = 0
         self._beacon_us = NEVER_US
-        self._sent_us = DISTANT_PAST_US
+
         self._answer_us = NEVER_US  # When to show the route to a follower of a lesser root.
         self.is_sensing = False
 
     def start_access(self, now_us: int) -> None:
-        member_count = len(self._context.network.roster)
-        delay_us = REPORT_DELAY_PER_MEMBER_US * max(0, member_count - PROMPT_MEMBER_COUNT)
-        publisher = self._state.publisher
-        publisher.report_delay_us = min(
-            self._context.scale_delay_us(delay_us / SECOND_US), MAX_REPORT_DELAY_US
-        )
-        publisher.uses_fixes = False
+        context = self._context
+        self._state.publisher.uses_fixes = False
+        self.review_load(now_us)
         self._beacon_us = now_us + self._state.router.get_beacon_interval_us()
+        if not context.is_repeater:
+            member_count = max(0, len(context.network.roster) - PROMPT_CROWD_SIZE)
+            silence_s = BOOT_SILENCE_PER_MEMBER_S * member_count
+            self._silence_us = now_us + context.draw_delay_us(silence_s, 3 * silence_s)
+
+    def review_load(self, now_us: int) -> None:
+        """Share the channel by the number of nodes that may use it."""
+        state, context = self._state, self._context
+        neighbours = state.neighbours.table.values()
+        crowd_size = len(context.network.roster)
+        if now_us > self._silence_us > 0 and not any(each.is_repeater for each in neighbours):
+            crowd_size = sum(record.is_shown for record in state.replica.known_records)
+        crowd_size = max(crowd_size, len(neighbours)) + 1
+        delay_s = REPORT_DELAY_PER_NODE_S * max(0, crowd_size - PROMPT_CROWD_SIZE)
+        state.publisher.report_delay_us = min(context.scale_delay_us(delay_s), MAX_REPORT_DELAY_US)
+        share, burst_s = LEAF_CHANNEL_SHARE / crowd_size, LEAF_BURST_S
+        if state.router.is_relay or context.is_repeater:
+            share, burst_s = CHANNEL_SHARE / (2.5 + 1.5 * self._count_relays(now_us)), RELAY_BURST_S
+        elif crowd_size > PROMPT_CROWD_SIZE:
+            burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
+        if not state.duty.has_reserve(now_us):
+            share = min(share, state.duty.share)
+        self._ration.charge_airtime(0, now_us)
+        self._ration.share, self._ration.burst_us = share, context.scale_delay_us(burst_s)
+
+    @property
+    def _rest_us(self) -> int:
+        """Return the time until which frames wait unless they are urgent."""
+        return max(self._ration.get_refill_us(), self._silence_us)
+
+    @property
+    def _repeat_rest_us(self) -> int:
+        return self._ration.get_refill_us(self._ration.burst_us)
+
+    def _count_relays(self, now_us: int) -> int:
+        since_us = now_us - self._context.scale_delay_us(5 * RELAY_BEACON_INTERVAL_S)
+        return sum(
+            each.route is not None and each.route.is_relay and each.heard_us > since_us
+            for each in self._state.neighbours.table.values()
+        )
 
     def note_route(self, is_lesser: bool, now_us: int) -> None:
         """Take a neighbour's route, after the router has."""
@@ -100,8 +143,7 @@ class ContentionAccess:
     def _get_due_us(self) -> int:
         state, requester = self._state, self._replicator.requester
         due_us = self._get_urgent_due_us()
-        if state.duty.is_exhausted:
-            due_us = max(due_us, self._rest_us)
+        due_us = max(due_us, state.duty.get_refill_us())
         if state.router.root is None:
             return due_us
         background_us = min(self._beacon_us, self._answer_us, state.publisher.get_due_us())
@@ -161,7 +203,10 @@ class ContentionAccess:
             packer.max_size_bytes = limit_bytes
         if router.is_relay:
             packer.max_size_bytes = min(255, max(packer.max_size_bytes, packer.size_bytes) + 5)
-            packer.add_digests(Topic)
+            stable_s = STABLE_ROWS_S + STABLE_ROWS_PER_MEMBER_S * len(state.replica.known_records)
+            changed_us = self._replicator.intake.row_changed_us
+            is_stable = now_us - changed_us > self._context.scale_delay_us(stable_s)
+            packer.add_digests(Topic if is_stable and publisher.is_settled else [Topic.HEADS])
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         if (record := packer.content.own_record) is not None:
             publisher.note_sent(record, now_us + airtime_us + self._draw_row_timeout_us())
@@ -188,25 +233,17 @@ class ContentionAccess:
             packer.add_fields(can_overflow=True, request=request)
 
     def _rest_after_frame(self, airtime_us: int, now_us: int) -> None:
-        state, context, router = self._state, self._context, self._state.router
+        context, router = self._context, self._state.router
         end_us = now_us + airtime_us
-        relay_count = sum(
-            bool(each.route and each.route.is_relay)
-            and now_us - each.heard_us < context.scale_delay_us(60)
-            for each in state.neighbours.table.values()
-        )
-        share = CHANNEL_SHARE / (2 + 1.5 * relay_count)
-        if not state.duty.has_reserve(now_us):
-            share = min(share, state.duty.duty_cycle)
-        rest_us = int(airtime_us * (1 / share - 1) * context.rng.uniform(0.7, 1.3))
-        self._rest_us = max(self._rest_us, end_us) + rest_us
-        self._rest_us = min(self._rest_us, end_us + 2 * rest_us)
-        self._repeat_rest_us = end_us + int(REPEAT_SPACING_FACTOR * rest_us)
+        self.review_load(now_us)
+        self._ration.charge_airtime(int(airtime_us * context.rng.uniform(0.8, 1.2)), now_us)
         # The next hop forwards now, and its receivers may be hidden from this node.
         self._backoff_us = end_us + context.draw_delay_us(0.3, 0.7)
         interval_us = router.get_beacon_interval_us()
         if router.is_relay:
-            interval_us = context.scale_delay_us(RELAY_BEACON_INTERVAL_S + 2 * relay_count)
+            interval_us = context.scale_delay_us(
+                RELAY_BEACON_INTERVAL_S + 2 * self._count_relays(now_us)
+            )
         self._beacon_us = end_us + int(interval_us * context.rng.uniform(0.6, 1.1))
         self._answer_us = NEVER_US
 

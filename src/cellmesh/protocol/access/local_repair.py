@@ -82,10 +82,12 @@ class LocalRepair:
         if state.can_collect and not target.is_repeater and self._server is None:
             return neighbours.get_power_reduction_db(target, REPEATER_TARGET_MARGIN_DB)
         reduction_db = neighbours.get_power_reduction_db(target, RADIO_TARGET_MARGIN_DB)
-        root = None if state.router.root is None else neighbours.table.get(state.router.root)
-        if root is None:
-            return reduction_db
-        return max(reduction_db, neighbours.get_power_reduction_db(root, MAX_ROOT_MARGIN_DB))
+        return max(reduction_db, self._get_least_reduction_db())
+
+    def _get_least_reduction_db(self) -> int:
+        neighbours, address = self._state.neighbours, self._state.router.root
+        root = None if address is None else neighbours.table.get(address)
+        return 0 if root is None else neighbours.get_power_reduction_db(root, MAX_ROOT_MARGIN_DB)
 
     def _send_request(self, now_us: int) -> None:
         state, requester, server = self._state, self._replicator.requester, self._server
@@ -111,7 +113,12 @@ class LocalRepair:
             schedule = state.schedule._replace(
                 start_offset_us=layout.end_us - now_us - radio.turnaround_us, relays=()
             )
-            header = Header(Role.REPLY, 0, state.router.describe_route(now_us), schedule)
+            header = Header(
+                Role.REPLY,
+                self._get_least_reduction_db(),
+                state.router.describe_route(now_us),
+                schedule,
+            )
         end_us = layout.uplink_us if now_us + GUARD_US < layout.uplink_us else layout.forward_us
         size_bytes = radio.get_max_size_bytes(end_us - now_us - GUARD_US)
         packer = Packer(state, state.replies, header, size_bytes, now_us)

@@ -83,6 +83,7 @@ class RoundAccess:
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
+            self._plan_direct_forward(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
         if self._agenda.next_us <= min(now_us, self._next_round_us):
@@ -182,6 +183,18 @@ class RoundAccess:
             else:
                 router.parent = None
         self._uplink.plan_frame(layout, now_us)
+        if not state.can_collect:
+            self._plan_direct_forward(layout, now_us)
+
+    def _plan_direct_forward(self, layout: Layout, now_us: int) -> None:
+        if (
+            now_us < layout.forward_us
+            and self._gathering.has_forward(layout.forward_us)
+            and self._uplink.is_root_near(now_us)
+        ):
+            self._gathering.plan_poll(layout, None)
+            self._gathering.is_named = True
+            self._agenda.plan_action(layout.forward_us, self._begin_forwards)
 
     def _consider_takeover(self, now_us: int) -> None:
         state, router = self._state, self._state.router

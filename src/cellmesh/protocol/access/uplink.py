@@ -14,6 +14,9 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 REPEATER_MEMORY_S = 150
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
+ROOT_MEMORY_S = 25
+MIN_ROOT_MARGIN_DB = 7
+SMALL_MEMBER_COUNT = 64  # Up to it, there is airtime to send a message in both ways.
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -32,6 +35,7 @@ class Uplink:
         self._max_size_bytes = 0
         self._period_us = 0
         self._is_message = False
+        self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
         self.beacon_us = NEVER_US
 
@@ -52,6 +56,17 @@ class Uplink:
                     best, best_db = each, margin_db
         return best
 
+    def is_root_near(self, now_us: int) -> bool:
+        """Return whether this radio can send its messages to the root in the forward window."""
+        state = self._state
+        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
+        return (
+            root is not None
+            and now_us - root.heard_us < self._context.scale_delay_us(ROOT_MEMORY_S)
+            and state.neighbours.get_two_way_margin_db(root)
+            >= MIN_ROOT_MARGIN_DB + self._context.options.a
+        )
+
     def get_row_timeout_us(self, period_us: int) -> int:
         """Return how long the echo of a report may take."""
         publisher = self._state.publisher
@@ -59,6 +74,10 @@ class Uplink:
             return period_us * (1 + 2 * min(publisher.attempt_count, 8)) // 2
         repeater_count = len(list_roster_repeaters(self._context.network))
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
+        if self._is_small:
+            return period_us // 2 + period_us * self._context.rng.randint(
+                0, min(publisher.attempt_count, 4)
+            )
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
     def plan_frame(self, layout: Layout, now_us: int) -> None:
@@ -93,6 +112,13 @@ class Uplink:
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
             publisher.is_urgent and publisher.get_due_us() <= due_us
         )
+        if self._is_message and not self._is_small and self.is_root_near(now_us):
+            is_retry = publisher.is_urgent and publisher.attempt_count > 0
+            self._is_message = is_retry or any(
+                task.send_count % 2
+                for task in backlog.list_tasks()
+                if task.priority is Priority.URGENT
+            )
         reduction_db, forwarder, route = 0, None, None
         if repeater is None or self.beacon_us <= due_us:
             if repeater is None:
@@ -111,8 +137,6 @@ class Uplink:
         def is_due(task: Task) -> bool:
             return task.due_us <= due_us and (task.priority is Priority.URGENT) == self._is_message
 
-        if backlog.rows or len(backlog.items) > 2:
-            packer.max_size_bytes = max(self._max_size_bytes, 0)
         packer.add_items(is_due)
         if publisher.get_due_us() <= due_us and publisher.is_urgent == self._is_message:
             packer.add_own_record()
@@ -142,7 +166,9 @@ class Uplink:
         def get_repeat_delay_us(task: Task) -> int:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
-            backoff = min(max(0, task.send_count - 2), 6)
+            if self._is_small and task.send_count == 1:
+                return 0
+            backoff = min(max(0, task.send_count - 3), 6)
             return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

@@ -112,7 +112,8 @@ def restore_row(
             cells[kind] = held
         elif cell.value is None or (held is not None and held.sequence > cell.sequence):
             return None
-    return _build_row(network, record, session, tuple(cells), base and base.member, base)
+    member = None if base is None else base.member
+    return _build_row(network, record, session, tuple(cells), member, base)
 
 
 @lru_cache(maxsize=256)

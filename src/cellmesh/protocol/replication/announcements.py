@@ -91,4 +91,4 @@ class Announcements:
         if address == self._context.address:
             return self._owner.row
         held = self._replica.records[address]
-        return held and held.whole_row
+        return None if held is None else held.whole_row

@@ -30,6 +30,7 @@ class Intake:
         self.unresolved_us: dict[int, int] = {}  # Since when each owner's records lack a base.
         self.head_sources: dict[int, int] = {}  # The neighbour that last extended each ring.
         self.ring_changed_us: dict[int, int] = {}
+        self.row_changed_us = 0
         self.is_own_data_confirmed = False  # Set by an acknowledgement; the caller clears it.
 
     def merge_records(self, frame: Frame, sent_us: int, now_us: int) -> list[RowNews]:
@@ -124,7 +125,7 @@ class Intake:
         held = state.replica.records[address]
         if held is not None and held.row.session_id != session[1]:
             held = None
-        base = held and held.whole_row
+        base = None if held is None else held.whole_row
         if record.form is not Form.FIX:
             if base is not None and record.tick < base.tick:
                 return
@@ -133,6 +134,8 @@ class Intake:
                 if state.replica.merge_row(row, evidence_us, now_us):
                     is_urgent = row.is_ended if base is None else row.has_urgent_change(base)
                     news.append(RowNews(record, is_urgent))
+                    if base is None or base.order[1:] != row.order[1:]:
+                        self.row_changed_us = now_us
                     if row.member is not None:
                         state.directory.add_member(row.member)
                 return

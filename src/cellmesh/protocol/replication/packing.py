@@ -84,7 +84,7 @@ class Packer:
     def add_items(self, is_selected: TaskFilter) -> None:
         """Senders take turns, so that one sender's burst does not hold up the others."""
         turns: Counter[int] = Counter()
-        ranked = []
+        ranked: list[tuple[tuple[int, ...], Item]] = []
         for task in self._backlog.items.values():
             if is_selected(task) and task.item is not None and task.item not in self._items:
                 sender = task.item.id.sender if isinstance(task.item, Entry) else -1

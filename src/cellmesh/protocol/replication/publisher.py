@@ -43,8 +43,9 @@ class Publisher:
         return row if row and row.session_id == self._owner.row.session_id else None
 
     @property
-    def is_confirmed(self) -> bool:
-        return self._base_row is not None and self._base_row.order == self._owner.row.order
+    def is_settled(self) -> bool:
+        """Whether another node has confirmed all current cells."""
+        return self._base_row is not None and self._base_row.order[1:] == self._owner.row.order[1:]
 
     @property
     def is_urgent(self) -> bool:

@@ -82,14 +82,8 @@ class Relaying:
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
-        record = content.own_record
-        if record is not None and self._must_acknowledge(frame):
-            held = state.replica.records[record.address]
-            is_held = held is not None and held.row.session_id == frame.session[1]
-            if held is not None and is_held and held.row.tick == record.tick:
-                due_us = now_us + self._draw_hold_us(Priority.NORMAL)
-                backlog = state.backlog
-                backlog.add_row(record.address, record.form, Priority.NORMAL, due_us, now_us, 1)
+        if content.own_record is not None and self._must_acknowledge(frame):
+            self._echo_row(content.own_record, frame.session[1], now_us)
 
     def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         """Return whether `item` is a control item that this node has not yet heard."""
@@ -113,6 +107,14 @@ class Relaying:
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
         return True
+
+    def _echo_row(self, record: Record, session_id: int, now_us: int) -> None:
+        """An owner repeats its row until it hears it, although this node may already hold it."""
+        held = self._state.replica.records[record.address]
+        if held is not None and (held.row.session_id, held.row.tick) == (session_id, record.tick):
+            due_us = now_us + self._draw_hold_us(Priority.NORMAL)
+            form = min(record.form, Form.BRIEF)
+            self._state.backlog.add_row(record.address, form, Priority.NORMAL, due_us, now_us, 1)
 
     def _list_backlogs(self, frame: Frame) -> list[Backlog]:
         """Return the backlogs that take what is new in `frame`."""

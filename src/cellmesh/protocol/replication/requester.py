@@ -19,16 +19,12 @@ MAX_ADDRESS_COUNT = 40
 MAX_RANGE_COUNT = 10
 MAX_BUCKET_COUNTS = (32, 48)  # By topic.
 OWNERS_PER_BUCKET = (3, 1)
-# While rows keep changing, a difference is usually an update on its way.
-CHANGING_ROWS_GRACE_FACTOR = 8
 MAX_BACKOFF_FACTOR = 6
-FRESH_ROOT_S = 40
 
 
 @dataclass(slots=True)
 class Mismatch:
     since_us: int
-    digests: tuple[int, int]  # The neighbour's and this node's, when last compared.
     is_confirmed: bool = False  # It has outlasted the time that an update takes.
 
 
@@ -64,17 +60,11 @@ class Requester:
                 if not self._mismatches and not state.inbox.missing_entries:
                     self.attempt_count = 0
                 continue
-            mismatch = self._mismatches.setdefault(topic, Mismatch(now_us, pair))
-            grace_us = self._grace_us
-            if topic is Topic.ROWS and pair != mismatch.digests:
-                grace_us = CHANGING_ROWS_GRACE_FACTOR * grace_us + state.publisher.report_delay_us
-            is_merging = (
-                state.schedule is None
-                and now_us - state.router.root_since_us < self._context.scale_delay_us(FRESH_ROOT_S)
-                and state.router.is_relay
-            )
-            mismatch.digests = pair
-            mismatch.is_confirmed |= is_merging or now_us - mismatch.since_us >= grace_us
+            if topic is Topic.ROWS and not state.publisher.is_settled:
+                continue
+            mismatch = self._mismatches.setdefault(topic, Mismatch(now_us))
+            mismatch.is_confirmed |= now_us - mismatch.since_us >= self._grace_us
+            mismatch.is_confirmed |= state.schedule is None and state.router.is_relay
 
     def note_progress(self, now_us: int) -> None:
         """Take repair that brought something; more of it may follow."""

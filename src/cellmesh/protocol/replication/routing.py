@@ -80,7 +80,7 @@ class Router:
             return None
         if self.is_root:
             self.root_score, self.root_heard_us = self._neighbours.compute_score(), now_us
-        parent = self.parent and self.parent.address
+        parent = None if self.parent is None else self.parent.address
         age_us = now_us - self.root_heard_us
         return Route(self.root, self.root_score, age_us, self.cost, parent, self.is_relay)
 

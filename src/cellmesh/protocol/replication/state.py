@@ -10,7 +10,7 @@ from cellmesh.protocol.mail.rings import Rings
 from cellmesh.protocol.replication.announcements import Announcements
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.digests import Digests
-from cellmesh.protocol.replication.duty import DutyBudget
+from cellmesh.protocol.replication.duty import create_duty_budget
 from cellmesh.protocol.replication.neighbours import Neighbours
 from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.replication.routing import Router
@@ -32,7 +32,7 @@ class NodeState:
         self.router = Router(context, self.neighbours)
         self.publisher = Publisher(context, self.owner)
         self.announcements = Announcements(context, self.owner, self.replica)
-        self.duty = DutyBudget(context.is_repeater)
+        self.duty = create_duty_budget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica)
         self.schedule: Schedule | None = None  # Set while the node follows rounds.
         # In rounds, `backlog` goes toward the root, or from it, and `replies` to near neighbours.
