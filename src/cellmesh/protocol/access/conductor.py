@@ -1,11 +1,18 @@
 """The root's decisions in rounds: whom to poll, who relays, and how often owners report."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
 
-from cellmesh.protocol.access.layout import PASS_GAP_US, get_slot_us
+from cellmesh.protocol.access.layout import (
+    PASS_GAP_US,
+    SMALL_MEMBER_COUNT,
+    get_poll_size_bytes,
+    get_slot_us,
+)
 from cellmesh.protocol.access.relay_planning import RelayPlanner
+from cellmesh.protocol.access.turns import advance_turns, get_cycle_size
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
@@ -20,10 +27,15 @@ MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
 MIN_AUDIBLE_NODE_COUNT = 60
 FORWARD_ALLOWANCE_S = 0.8
-INITIAL_DELAY_PER_MEMBER_US = 200_000
-MAX_REPORT_DELAY_US = 400 * SECOND_US
+MAX_SLOT_COUNT = 10
+INITIAL_CYCLE_PER_MEMBER_S = 0.26
+MIN_CYCLE_S = 20
+MAX_CYCLE_US = 300 * SECOND_US
+MAX_REPAIR_LEVEL = 7
+REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
 INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
 MIN_RATE = 0.35
+MIN_RELAY_MARGIN_DB = 5
 RATE_SMOOTHING = 0.3
 FAILURE_DISCOUNT = 0.6
 MAX_FAILURE_COUNT = 4
@@ -56,11 +68,16 @@ class Conductor:
         self._polled: set[int] = set()
         self._poll_backlog_count = 0.0
         self._pressure = 0.0
-        self.report_delay_us = context.scale_delay_us(
-            INITIAL_DELAY_PER_MEMBER_US
-            * max(0, len(context.network.roster) - MIN_MEMBER_COUNT)
-            / SECOND_US
+        self.cycle_us = float(
+            context.scale_delay_us(
+                max(MIN_CYCLE_S, INITIAL_CYCLE_PER_MEMBER_S * len(context.network.roster))
+            )
         )
+        self._turn_credit = 0.0
+        self._min_repair_level = max(
+            0, math.log2(max(1, len(context.network.roster)) / 80) + context.options.b
+        )
+        self._repair_level = float(MAX_REPAIR_LEVEL if self._min_repair_level else 0)
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
     def is_mesh_suitable(self, now_us: int) -> bool:
@@ -113,36 +130,57 @@ class Conductor:
         polls = self._choose_polls()
         repeater_count = len(self._collectors) + 1
         member_count = len(context.network.roster)
-        slot_count = options.slots or min(
-            4 + member_count // 30, 8, max(4, round(22 / repeater_count**0.4))
+        is_small = member_count <= SMALL_MEMBER_COUNT
+        slot_count = options.slots or (
+            min(MAX_SLOT_COUNT, 2 + member_count // 4)
+            if is_small
+            else min(MAX_SLOT_COUNT, max(4, round(22 / repeater_count**0.4)))
         )
         size_bytes = min(options.bb, 45 + member_count)
-        slot_count += options.mslots
         period_us = (
-            len(polls) * get_slot_us(context, options.pollb)
+            len(polls) * get_slot_us(context, get_poll_size_bytes(context))
             + slot_count * get_slot_us(context)
             + context.scale_delay_us(FORWARD_ALLOWANCE_S)
             + 2 * (context.radio.airtime_us[size_bytes] + PASS_GAP_US)
         )
         period_us -= period_us % (PERIOD_UNIT_SYMBOLS * context.radio.symbol_us)
+        cycle_size, previous = get_cycle_size(context.network), self._state.schedule
+        self._turn_credit += cycle_size * period_us / self.cycle_us
+        turn_count = min(max(1, int(self._turn_credit)), cycle_size)
+        if is_small:  # One owner a slot; the rest of the slots are for retries.
+            turn_count = min(turn_count, slot_count - 2)
+        self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
+        first_turn = (
+            0 if previous is None else advance_turns(context.network, previous, 1).first_turn
+        )
         return Schedule(
-            0, period_us, slot_count, self.report_delay_us, polls, self._choose_relays()
+            0,
+            period_us,
+            slot_count,
+            first_turn,
+            turn_count,
+            round(self._repair_level),
+            polls,
+            self._choose_relays(),
         )
 
     def steer_report_delay(self, unsent_count: int) -> None:
         """Take the number of rows that a broadcast left behind."""
         load = max(unsent_count / 4, self._poll_backlog_count) / TARGET_BACKLOG_COUNT
         self._pressure += PRESSURE_SMOOTHING * (min(load, 3) - 1 - self._pressure)
-        offset_us = self._context.scale_delay_us(30)
-        delay_us = (self.report_delay_us + offset_us) * (1 + CONTROL_GAIN * self._pressure)
-        self.report_delay_us = min(max(0, int(delay_us) - offset_us), MAX_REPORT_DELAY_US)
+        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * self._pressure)
+        self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
     def _choose_polls(self) -> tuple[int, ...]:
+        level = self._repair_level - REPAIR_LEVEL_STEP
         for address in self._polled:
             collector = self._collectors[address]
+            if not collector.failure_count and self._has_margin(address):
+                level += 3 * REPAIR_LEVEL_STEP
             collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
             if collector.failure_count > 1:
                 collector.backlog_count = 0
+        self._repair_level = min(max(self._min_repair_level, level), MAX_REPAIR_LEVEL)
         for collector in self._collectors.values():
             collector.round_count += 1
             collector.answered_round_count += 1
@@ -153,13 +191,17 @@ class Conductor:
         self._polled = set(polls)
         return polls
 
+    def _has_margin(self, address: int) -> bool:
+        neighbour = self._state.neighbours.table.get(address)
+        return neighbour is not None and neighbour.margin_db > MIN_RELAY_MARGIN_DB
+
     def _choose_relays(self) -> tuple[int, ...]:
         state, context = self._state, self._context
-        table, own = state.neighbours.table, state.owner.row.cells[POSITION]
+        own = state.owner.row.cells[POSITION]
         audible = [
             address
             for address, collector in self._collectors.items()
-            if address in table and table[address].margin_db > 4 and collector.failure_count < 3
+            if self._has_margin(address) and collector.failure_count < 3
         ]
         points = {
             record.row.address: cell.value

@@ -1,7 +1,7 @@
 """A repeater's frames in rounds: polls and forwards to the root, and passes of its broadcast."""
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import PASS_GAP_US, Layout
+from cellmesh.protocol.access.layout import PASS_GAP_US, Layout, get_poll_size_bytes
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -84,7 +84,7 @@ class Gathering:
             backlog_count=2,  # It reserves the usual width of this field.
             score=score if score > router.root_score + HANDOVER_SCORE_MARGIN else 0,
         )
-        size_bytes = self._context.options.pollb
+        size_bytes = get_poll_size_bytes(self._context)
         packer = Packer(state, state.backlog, header, size_bytes - 1, now_us)
         packer.can_overflow = False
 

@@ -6,16 +6,17 @@ Radios exchange frames during the polls. A repeater replies during the uplink sl
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.turns import advance_turns
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Header, Role, Topic
 
-NEAR_MARGIN_DB = 38  # A link this strong outshouts most polls.
+NEAR_MARGIN_DB = 42  # A link this strong outshouts most polls.
 NEAR_MEMORY_S = 400
-RADIO_TARGET_MARGIN_DB = 42
+RADIO_TARGET_MARGIN_DB = 38
 REPEATER_TARGET_MARGIN_DB = 18
-MAX_ROOT_MARGIN_DB = 8  # A radio's frame may be this strong at the root without harming a poll.
+MAX_ROOT_MARGIN_DB = 2  # A radio's frame may be this strong at the root without harming a poll.
 NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 CHILD_BEACON_ROUNDS = 3
@@ -61,12 +62,15 @@ class LocalRepair:
         if self._replicator.requester.attempt_count % 4 >= NEAR_ATTEMPT_COUNT:
             return False
         since_us = now_us - self._context.scale_delay_us(NEAR_MEMORY_S)
+        least_margin_db = max(
+            NEAR_MARGIN_DB, RADIO_TARGET_MARGIN_DB + self._get_least_reduction_db()
+        )
         candidates = [
             each
             for each in state.neighbours.table.values()
             if not each.is_repeater
             and each.heard_us > since_us
-            and each.margin_db - 8 * each.failure_count >= NEAR_MARGIN_DB
+            and each.margin_db - 8 * each.failure_count >= least_margin_db
         ]
         poll_count = (layout.uplink_us - layout.start_us) // layout.poll_us
         if not candidates or not poll_count:
@@ -110,7 +114,7 @@ class LocalRepair:
         if self._offers_schedule or (state.router.children and not state.can_collect):
             self._offers_schedule = False
             state.router.choose_parent(now_us)
-            schedule = state.schedule._replace(
+            schedule = advance_turns(self._context.network, state.schedule, 1)._replace(
                 start_offset_us=layout.end_us - now_us - radio.turnaround_us, relays=()
             )
             header = Header(

@@ -12,6 +12,7 @@ from cellmesh.protocol.access.gathering import Gathering
 from cellmesh.protocol.access.layout import Layout, compute_layout
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.turns import advance_turns, get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.backlog import Backlog
@@ -20,6 +21,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import MAX_SCORE, Role, Schedule
 
 SCHEDULE_TIMEOUT_ROUNDS = 16
+MESSAGE_REPAIR_WEIGHT = 3
 TAKEOVER_ROUNDS = 3
 TAKEOVER_SCORE_PER_ROUND = 8  # A repeater waits one round more for each such deficit in score.
 MAX_TAKEOVER_ROUNDS = 12
@@ -70,7 +72,10 @@ class RoundAccess:
         if state.router.is_root and header.role is not Role.BROADCAST:
             return
         self._set_schedule(schedule, start_us + schedule.start_offset_us, arrival_us)
-        self.conductor.report_delay_us = schedule.report_delay_us
+        if state.can_collect:
+            self.conductor.cycle_us += 0.2 * (
+                get_cycle_us(self._context.network, schedule) - self.conductor.cycle_us
+            )
         if header.role is Role.BROADCAST and address in schedule.relays:
             self._gathering.plan_pass(frame, arrival_us, self._next_round_us)
 
@@ -124,7 +129,7 @@ class RoundAccess:
                 state.backlog.rows.clear()
                 state.router.children.clear()
         state.schedule, self._next_round_us, self._missed_count = schedule, start_us, 0
-        state.publisher.report_delay_us = schedule.report_delay_us
+        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
         state.publisher.uses_fixes = bool(self._context.options.fix)
 
     def _leave_rounds(self) -> None:
@@ -143,6 +148,9 @@ class RoundAccess:
         skipped_count = (now_us - self._next_round_us) // schedule.period_us
         start_us = self._next_round_us + skipped_count * schedule.period_us
         is_announced = not (self._missed_count or skipped_count)
+        if not is_announced:
+            round_count = skipped_count + bool(self._missed_count)
+            schedule = state.schedule = advance_turns(self._context.network, schedule, round_count)
         self._missed_count += 1 + skipped_count
         if self._missed_count > SCHEDULE_TIMEOUT_ROUNDS or (
             router.is_root and not self.conductor.is_mesh_suitable(now_us)
@@ -161,6 +169,8 @@ class RoundAccess:
         needs_server = (
             not is_repairing
             and self._replicator.requester.get_due_us() <= now_us
+            and self._context.rng.random() * 2**schedule.repair_level
+            < (MESSAGE_REPAIR_WEIGHT if self._replicator.requester.lacks_messages else 1)
             and not self._repair.plan_request(layout, now_us)
         )
         self._uplink.request_server = None
@@ -168,7 +178,7 @@ class RoundAccess:
             address = self._context.address
             is_polled = is_announced and address in schedule.polls
             self._gathering.plan_poll(layout, schedule.polls.index(address) if is_polled else None)
-            self._gathering.should_request = needs_server
+            self._gathering.should_request |= needs_server
             if is_polled and state.publisher.attempt_count < 3:
                 self._polled_us = now_us
             if now_us - self._polled_us < self._context.scale_delay_us(UNPOLLED_TIMEOUT_S):
@@ -182,6 +192,7 @@ class RoundAccess:
                 self._uplink.beacon_us = now_us + LEAF_BEACON_ROUNDS * schedule.period_us
             else:
                 router.parent = None
+        self._uplink.begin_round(schedule)
         self._uplink.plan_frame(layout, now_us)
         if not state.can_collect:
             self._plan_direct_forward(layout, now_us)

@@ -1,14 +1,15 @@
 """A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.layout import GUARD_US, SMALL_MEMBER_COUNT, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.turns import find_turn_slot
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Header, Role
+from cellmesh.protocol.wire.frames import Header, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 150
@@ -16,7 +17,6 @@ MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 ROOT_MEMORY_S = 25
 MIN_ROOT_MARGIN_DB = 7
-SMALL_MEMBER_COUNT = 64  # Up to it, there is airtime to send a message in both ways.
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -34,6 +34,8 @@ class Uplink:
         self._agenda = agenda
         self._max_size_bytes = 0
         self._period_us = 0
+        self._turn_slot: int | None = None
+        self._turn_count = 0
         self._is_message = False
         self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -75,14 +77,24 @@ class Uplink:
         repeater_count = len(list_roster_repeaters(self._context.network))
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
         if self._is_small:
-            return period_us // 2 + period_us * self._context.rng.randint(
-                0, min(publisher.attempt_count, 4)
+            return period_us // 8 + period_us * self._context.rng.randint(
+                0, min(publisher.attempt_count // 2, 4)
             )
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
+    def begin_round(self, schedule: Schedule) -> None:
+        self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
+        self._turn_count = schedule.turn_count
+
+    def _get_own_due_us(self) -> int:
+        publisher = self._state.publisher
+        if publisher.is_urgent or publisher.attempt_count:
+            return publisher.get_due_us()
+        return NEVER_US if self._turn_slot is None else publisher.get_turn_due_us()
+
     def plan_frame(self, layout: Layout, now_us: int) -> None:
         state, rng = self._state, self._context.rng
-        due_us = min(state.publisher.get_due_us(), self.beacon_us)
+        due_us = min(self._get_own_due_us(), self.beacon_us)
         if state.backlog:
             due_us = min(due_us, state.backlog.get_due_us())
         if due_us > layout.uplink_us and self.request_server is None and due_us > now_us:
@@ -92,12 +104,11 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
-        message_slot_count = self._context.options.mslots
         last = layout.slot_count - width
-        if not self._is_message:
-            last -= message_slot_count
-        elif message_slot_count:
-            first = max(first, last)
+        if self._turn_slot is not None and width == 1 and not self._is_message:
+            first, last = max(first, self._turn_slot), self._turn_slot
+        elif self._is_small:  # The last slots belong to nobody.
+            first = max(first, min(self._turn_count, last))
         if first > max(0, last):
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
@@ -126,7 +137,7 @@ class Uplink:
             route = router.describe_route(now_us)
         elif self._is_message:
             forwarder = repeater.address
-        elif publisher.attempt_count < 2:
+        elif not (self._is_small or publisher.attempt_count):
             reduction_db = min(
                 self._context.options.red,
                 state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB),
@@ -138,7 +149,7 @@ class Uplink:
             return task.due_us <= due_us and (task.priority is Priority.URGENT) == self._is_message
 
         packer.add_items(is_due)
-        if publisher.get_due_us() <= due_us and publisher.is_urgent == self._is_message:
+        if self._get_own_due_us() <= due_us and publisher.is_urgent == self._is_message:
             packer.add_own_record()
         packer.add_rows(is_due)
         if self.request_server is not None and packer.is_empty:
@@ -155,6 +166,7 @@ class Uplink:
         if packer.header.route is not None:
             self.beacon_us = NEVER_US
         if (record := packer.content.own_record) is not None:
+            self._turn_slot = None
             state.publisher.note_sent(record, now_us + self.get_row_timeout_us(period_us))
         if (request := packer.content.request) is not None:
             requester = self._replicator.requester

@@ -73,6 +73,16 @@ def is_record_of(record: Record, row: Row) -> bool:
     )
 
 
+def is_record_outdated(record: Record, row: Row) -> bool:
+    """Return whether `row`, a whole row of the record's session, is later than the record."""
+    if record.tick != row.tick:
+        return record.tick < row.tick
+    return any(
+        cell is not None and held is not None and cell.sequence < held.sequence
+        for cell, held in zip(record.cells, row.cells, strict=True)
+    )
+
+
 @lru_cache(maxsize=256)
 def _get_row_slot(*values: object) -> list[Row]:
     """Nodes in one process share equal rows, so that the caches keyed by identity hit."""

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.records import Form, Record, apply_fix, restore_row
+from cellmesh.protocol.cells.records import Form, Record, apply_fix, is_record_outdated, restore_row
 from cellmesh.protocol.cells.rows import MAX_TICK_US, MIN_TICK_US, TICK_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
@@ -127,7 +127,7 @@ class Intake:
             held = None
         base = None if held is None else held.whole_row
         if record.form is not Form.FIX:
-            if base is not None and record.tick < base.tick:
+            if base is not None and is_record_outdated(record, base):
                 return
             if (row := restore_row(network, record, session, base)) is not None:
                 self.unresolved_us.pop(address, None)

@@ -78,6 +78,10 @@ class Publisher:
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
+    def get_turn_due_us(self) -> int:
+        """Return from when a turn is worth using, if turns come once in each report delay."""
+        return min(self._first_writes_us[0], self.get_due_us() - self.report_delay_us // 2)
+
     def describe_own_row(self, now_us: int) -> Record:
         owner, base = self._owner, self._base_row
         owner.advance_tick(now_us)

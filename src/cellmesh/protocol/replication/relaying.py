@@ -76,7 +76,7 @@ class Relaying:
         state, content = self._state, frame.content
         if state.backlog.rows or state.replies.rows:
             self._drop_overheard_rows(frame)
-        if state.can_collect and frame.header.role.is_downlink:
+        if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
             for record in content.records:
                 state.announcements.note_record(record, now_us)
         for backlog in self._list_backlogs(frame):

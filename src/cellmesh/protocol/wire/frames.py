@@ -124,7 +124,9 @@ class Schedule(NamedTuple):
     start_offset_us: int  # From the first symbol of this frame.
     period_us: int
     slot_count: int
-    report_delay_us: int  # How long an owner lets a changed position wait.
+    first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
+    turn_count: int
+    repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     polls: tuple[int, ...]
     relays: tuple[int, ...]  # Those that repeat this broadcast.
 

@@ -20,7 +20,8 @@ from cellmesh.protocol.wire.value_codec import read_age, write_age
 POWER_BITS = 4
 SCORE_BITS = MAX_SCORE.bit_length()
 ROOT_AGE_UNIT_US = 2 * SECOND_US
-REPORT_DELAY_UNIT_US = 4 * SECOND_US
+TURN_BITS = 7
+REPAIR_LEVEL_BITS = 3
 OFFSET_BITS = 12  # In half symbols.
 PERIOD_BITS = 8
 PERIOD_UNIT_SYMBOLS = 8
@@ -80,7 +81,9 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(round(schedule.start_offset_us / (symbol_us // 2)), OFFSET_BITS)
     writer.write_bits(schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us), PERIOD_BITS)
     writer.write_bits(schedule.slot_count, SLOT_COUNT_BITS)
-    write_age(writer, schedule.report_delay_us, REPORT_DELAY_UNIT_US)
+    writer.write_bits(schedule.first_turn, TURN_BITS)
+    writer.write_unsigned(schedule.turn_count - 1, 3)
+    writer.write_bits(schedule.repair_level, REPAIR_LEVEL_BITS)
     for addresses in (schedule.polls, schedule.relays):
         writer.write_unsigned(len(addresses), 2)
         for address in addresses:
@@ -94,14 +97,20 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     slot_count = reader.read_bits(SLOT_COUNT_BITS)
     if not period_us or not slot_count:
         raise MalformedFrameError(f"empty round: {period_us=}, {slot_count=}")
-    report_delay_us = read_age(reader, REPORT_DELAY_UNIT_US)
+    first_turn, turn_count = (
+        reader.read_bits(TURN_BITS),
+        reader.read_unsigned(3, (1 << TURN_BITS) - 1) + 1,
+    )
+    repair_level = reader.read_bits(REPAIR_LEVEL_BITS)
     polls, relays = (
         tuple(
             _read_repeater(reader, network) for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
         )
         for _ in range(2)
     )
-    return Schedule(start_offset_us, period_us, slot_count, report_delay_us, polls, relays)
+    return Schedule(
+        start_offset_us, period_us, slot_count, first_turn, turn_count, repair_level, polls, relays
+    )
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:

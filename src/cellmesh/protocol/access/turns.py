@@ -1,0 +1,34 @@
+"""Owners report in turns by address, so that the members of a crew never share a slot.
+
+An address's turn is its remainder by the cycle size. Each round serves the next few turns, and
+the root sets the report rate by their number.
+"""
+
+from functools import lru_cache
+
+from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.wire.frames import Schedule
+
+MAX_CYCLE_SIZE = 90
+
+
+@lru_cache(maxsize=4)
+def get_cycle_size(network: Network) -> int:
+    """Return a size that divides the addresses into lanes of about equal length."""
+    address_count = max(network.roster, default=0) + 1
+    return -(-address_count // -(-address_count // MAX_CYCLE_SIZE))
+
+
+def get_cycle_us(network: Network, schedule: Schedule) -> int:
+    return schedule.period_us * get_cycle_size(network) // schedule.turn_count
+
+
+def find_turn_slot(network: Network, schedule: Schedule, address: int) -> int | None:
+    """Return the slot of `address` in this round, or None if it is not its turn."""
+    index = (address - schedule.first_turn) % get_cycle_size(network)
+    return index % schedule.slot_count if index < schedule.turn_count else None
+
+
+def advance_turns(network: Network, schedule: Schedule, round_count: int) -> Schedule:
+    first_turn = schedule.first_turn + round_count * schedule.turn_count
+    return schedule._replace(first_turn=first_turn % get_cycle_size(network))
