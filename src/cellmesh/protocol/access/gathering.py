@@ -92,7 +92,9 @@ class Gathering:
             return task.due_us <= now_us
 
         packer.add_items(lambda task: is_due(task) and task.priority is not Priority.REPAIR)
-        if state.publisher.get_due_us() <= now_us + 4 * self._period_us:
+        if state.publisher.get_due_us() <= now_us + 8 * self._period_us * (
+            not state.publisher.attempt_count
+        ):
             packer.add_own_record()
         if self.should_request and router.root is not None and requester.get_due_us() <= now_us:
             request = requester.build_request(router.root, 8)
@@ -117,7 +119,10 @@ class Gathering:
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         period_us = self._period_us
         if (record := packer.content.own_record) is not None:
-            self._state.publisher.note_sent(record, now_us + 2 * period_us)
+            self._state.publisher.note_sent(
+                record,
+                now_us + (1 if self._state.publisher.is_urgent else ROW_RETRY_ROUNDS) * period_us,
+            )
 
         def get_repeat_delay_us(task: Task) -> int:
             is_urgent = task.priority is Priority.URGENT

@@ -9,7 +9,7 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import Broadcasting
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.gathering import Gathering
-from cellmesh.protocol.access.layout import Layout, compute_layout
+from cellmesh.protocol.access.layout import SMALL_MEMBER_COUNT, Layout, compute_layout
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import advance_turns, get_cycle_us
@@ -26,7 +26,7 @@ TAKEOVER_ROUNDS = 3
 TAKEOVER_SCORE_PER_ROUND = 8  # A repeater waits one round more for each such deficit in score.
 MAX_TAKEOVER_ROUNDS = 12
 MAX_FORWARD_WAIT_S = 4
-UNPOLLED_TIMEOUT_S = 200  # After it, a repeater sends in the uplink slots like a radio.
+UNPOLLED_TIMEOUT_S = 420  # After it, a repeater sends in the uplink slots like a radio.
 LEAF_BEACON_ROUNDS = 12
 
 
@@ -130,7 +130,7 @@ class RoundAccess:
                 state.router.children.clear()
         state.schedule, self._next_round_us, self._missed_count = schedule, start_us, 0
         state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
-        state.publisher.uses_fixes = bool(self._context.options.fix)
+        state.publisher.uses_fixes = len(self._context.network.roster) > SMALL_MEMBER_COUNT
 
     def _leave_rounds(self) -> None:
         self._state.schedule = self._layout = None

@@ -9,7 +9,7 @@ from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Header, Role, Schedule
+from cellmesh.protocol.wire.frames import Header, Notice, NoticeKind, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 150
@@ -36,6 +36,7 @@ class Uplink:
         self._period_us = 0
         self._turn_slot: int | None = None
         self._turn_count = 0
+        self._is_repair_round = False
         self._is_message = False
         self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -85,10 +86,23 @@ class Uplink:
     def begin_round(self, schedule: Schedule) -> None:
         self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
         self._turn_count = schedule.turn_count
+        self._is_repair_round = (
+            bool(self._state.backlog) and self._context.rng.random() * 2**schedule.repair_level < 1
+        )
+
+    def _is_admitted(self, task: Task) -> bool:
+        """Return whether `task` may use this round. The uplink collapses under unlimited retries."""
+        is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
+        return bool(
+            task.priority is Priority.URGENT
+            or self._is_repair_round
+            or (is_receipt and not task.send_count)
+            or (task.item is None and self._state.router.children)
+        )
 
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
-        if publisher.is_urgent or publisher.attempt_count:
+        if publisher.is_urgent or (publisher.attempt_count and self._is_small):
             return publisher.get_due_us()
         return NEVER_US if self._turn_slot is None else publisher.get_turn_due_us()
 
@@ -96,7 +110,11 @@ class Uplink:
         state, rng = self._state, self._context.rng
         due_us = min(self._get_own_due_us(), self.beacon_us)
         if state.backlog:
-            due_us = min(due_us, state.backlog.get_due_us())
+            due_us = min(
+                due_us,
+                *(each.due_us for each in state.backlog.list_tasks() if self._is_admitted(each)),
+                NEVER_US,
+            )
         if due_us > layout.uplink_us and self.request_server is None and due_us > now_us:
             return
         self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.end_us - layout.start_us
@@ -137,7 +155,7 @@ class Uplink:
             route = router.describe_route(now_us)
         elif self._is_message:
             forwarder = repeater.address
-        elif not (self._is_small or publisher.attempt_count):
+        elif not self._is_small and publisher.attempt_count < 2:
             reduction_db = min(
                 self._context.options.red,
                 state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB),
@@ -146,7 +164,10 @@ class Uplink:
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 
         def is_due(task: Task) -> bool:
-            return task.due_us <= due_us and (task.priority is Priority.URGENT) == self._is_message
+            is_urgent = task.priority is Priority.URGENT
+            return (
+                task.due_us <= due_us and is_urgent == self._is_message and self._is_admitted(task)
+            )
 
         packer.add_items(is_due)
         if self._get_own_due_us() <= due_us and publisher.is_urgent == self._is_message:

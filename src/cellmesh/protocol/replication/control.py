@@ -16,7 +16,6 @@ MAX_QUERY_COUNT = 4  # In one review.
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
 STABLE_ROOT_US = 20 * SECOND_US
-VOLUNTEER_CROWD_SIZE = 12  # With up to this many neighbours, every radio volunteers.
 
 
 class Control:
@@ -48,7 +47,8 @@ class Control:
             if state.router.is_root and state.neighbours.table:
                 self.answer_notice(notice, now_us)
             missing.announced_us = now_us
-            self._volunteer_item(notice, now_us, is_needed=missing.is_blocking)
+            if state.schedule is None or state.router.is_root or missing.is_blocking:
+                self._volunteer_item(notice, now_us, is_needed=True)
         entries = state.outbox.list_unconfirmed_entries(now_us)
         entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
         for entry in entries[:MAX_QUERY_COUNT]:
@@ -85,7 +85,12 @@ class Control:
                 is_rewritten = record.row.tick < REWRITE_TICK_COUNT
                 for correction in state.replica.list_corrections(record.row.address):
                     if not (is_rewritten and correction.kind in (POSITION, TELEMETRY)):
-                        self._volunteer_item(correction, now_us)
+                        self._volunteer_item(
+                            correction,
+                            now_us,
+                            is_needed=state.schedule is not None
+                            and self._context.rng.random() * len(state.neighbours.table) < 1,
+                        )
 
     def _volunteer_item(self, item: Item, now_us: int, is_needed: bool = False) -> None:
         """Queue an item that many nodes could send, so that few of them do."""
@@ -95,8 +100,6 @@ class Control:
             delay_us = context.draw_delay_us(0.1, 1)
         elif state.schedule is None or state.can_collect or is_needed:
             delay_us = context.draw_delay_us(1, 3 + min(crowd_size, 30))
-        elif context.rng.random() * crowd_size**2 < VOLUNTEER_CROWD_SIZE**2:
-            delay_us = context.draw_delay_us(20, 20 + crowd_size)
         else:
             return
         self._relaying.originate_item(item, now_us + delay_us, now_us)

@@ -80,7 +80,10 @@ class Publisher:
 
     def get_turn_due_us(self) -> int:
         """Return from when a turn is worth using, if turns come once in each report delay."""
-        return min(self._first_writes_us[0], self.get_due_us() - self.report_delay_us // 2)
+        if self._base_row is None or self.attempt_count:
+            return 0
+        writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
+        return min(*writes_us, self.get_due_us() - self.report_delay_us * 3 // 4)
 
     def describe_own_row(self, now_us: int) -> Record:
         owner, base = self._owner, self._base_row
