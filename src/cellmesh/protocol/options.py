@@ -10,7 +10,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
     polls: int = 3
-    pollb: int = 60
+    pollb: int = 50
     slots: int = 0
     mslots: int = 0
     bb: int = 230

@@ -119,7 +119,7 @@ class Broadcasting:
         if request is None and requester.get_due_us() <= now_us and packer.header.schedule:
             source, polls = requester.get_entry_source(), packer.header.schedule.polls
             if source is None or not state.directory.is_repeater(source):
-                source = polls[0] if polls else None
+                source = polls[0].address if polls else None
             request = None if source is None else requester.build_request(source, 8)
         if request is not None and packer.add_fields(request=request):
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)

@@ -8,7 +8,7 @@ import numpy as np
 from cellmesh.protocol.access.layout import (
     PASS_GAP_US,
     SMALL_MEMBER_COUNT,
-    get_poll_size_bytes,
+    get_poll_step_us,
     get_slot_us,
 )
 from cellmesh.protocol.access.relay_planning import RelayPlanner
@@ -17,8 +17,13 @@ from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Schedule
-from cellmesh.protocol.wire.header_codec import PERIOD_UNIT_SYMBOLS, list_roster_repeaters
+from cellmesh.protocol.wire.frames import Poll, Schedule
+from cellmesh.protocol.wire.header_codec import (
+    MAX_POLL_STEP_COUNT,
+    MIN_POLL_STEP_COUNT,
+    PERIOD_UNIT_SYMBOLS,
+    list_roster_repeaters,
+)
 
 MIN_STAR_SIZE = 13  # Nodes that the root hears directly, which must be most of the mesh.
 MIN_STAR_SHARE = 0.85
@@ -34,7 +39,11 @@ MAX_CYCLE_US = 300 * SECOND_US
 MAX_REPAIR_LEVEL = 7
 REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
 INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
-MIN_RATE = 0.35
+SMALL_POLL_STEP_COUNT = 12
+EMPTY_POLL_STEP_COUNT = 8
+STEP_SIZE_BYTES = 5.5
+RECORD_SIZES_BYTES = (4.5, 7, 14)  # Typical, by form.
+MIN_RATE = 0.25
 MIN_RELAY_MARGIN_DB = 5
 RATE_SMOOTHING = 0.3
 FAILURE_DISCOUNT = 0.6
@@ -74,8 +83,9 @@ class Conductor:
             )
         )
         self._turn_credit = 0.0
+        self._row_size_bytes = 12.0  # The recent mean.
         self._min_repair_level = max(
-            0, math.log2(max(1, len(context.network.roster)) / 80) + context.options.b
+            0, math.log2(max(1, len(context.network.roster)) / 160) + context.options.b
         )
         self._repair_level = float(MAX_REPAIR_LEVEL if self._min_repair_level else 0)
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
@@ -121,6 +131,8 @@ class Conductor:
         rate = max(0, count - collector.backlog_count) / max(1, collector.answered_round_count)
         collector.rate += RATE_SMOOTHING * (rate - collector.rate)
         collector.backlog_count = backlog_count
+        for record in frame.content.records:
+            self._row_size_bytes += 0.02 * (RECORD_SIZES_BYTES[record.form] - self._row_size_bytes)
         collector.answered_round_count = collector.failure_count = 0
         self._poll_backlog_count += 0.2 * (backlog_count - self._poll_backlog_count)
 
@@ -138,7 +150,7 @@ class Conductor:
         )
         size_bytes = min(options.bb, 45 + member_count)
         period_us = (
-            len(polls) * get_slot_us(context, get_poll_size_bytes(context))
+            sum(poll.step_count for poll in polls) * get_poll_step_us(context)
             + slot_count * get_slot_us(context)
             + context.scale_delay_us(FORWARD_ALLOWANCE_S)
             + 2 * (context.radio.airtime_us[size_bytes] + PASS_GAP_US)
@@ -171,7 +183,7 @@ class Conductor:
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * self._pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
-    def _choose_polls(self) -> tuple[int, ...]:
+    def _choose_polls(self) -> tuple[Poll, ...]:
         level = self._repair_level - REPAIR_LEVEL_STEP
         for address in self._polled:
             collector = self._collectors[address]
@@ -185,11 +197,26 @@ class Conductor:
             collector.round_count += 1
             collector.answered_round_count += 1
         ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].expected_count)
-        polls = tuple(ranked[: min(self._context.options.polls, 1 + len(ranked) // 5)])
-        for address in polls:
-            self._collectors[address].round_count = 0
-        self._polled = set(polls)
-        return polls
+        is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
+        free_count = (
+            SMALL_POLL_STEP_COUNT
+            if is_small
+            else min(self._context.options.pollb, 12 + 3 * len(ranked))
+        )
+        polls: list[Poll] = []
+        for address in ranked:
+            collector = self._collectors[address]
+            row_step_count = self._row_size_bytes / STEP_SIZE_BYTES
+            step_count = EMPTY_POLL_STEP_COUNT + round(collector.expected_count * row_step_count)
+            step_count = max(step_count, MIN_POLL_STEP_COUNT + 2)
+            if free_count - step_count < MIN_POLL_STEP_COUNT + 2 or address == ranked[-1]:
+                step_count = free_count
+            polls.append(Poll(address, min(step_count, MAX_POLL_STEP_COUNT)))
+            collector.round_count = 0
+            if not (free_count := free_count - step_count):
+                break
+        self._polled = {poll.address for poll in polls}
+        return tuple(polls)
 
     def _has_margin(self, address: int) -> bool:
         neighbour = self._state.neighbours.table.get(address)

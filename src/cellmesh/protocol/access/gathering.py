@@ -1,7 +1,7 @@
 """A repeater's frames in rounds: polls and forwards to the root, and passes of its broadcast."""
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import PASS_GAP_US, Layout, get_poll_size_bytes
+from cellmesh.protocol.access.layout import GUARD_US, PASS_GAP_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -18,9 +18,11 @@ BACKUP_SENSE_COUNTS = (12, 19)
 ROOT_SENSE_COUNT = 22
 LATE_SENSE_COUNTS = (3, 9)  # After another forward.
 LATE_ROOT_SENSE_COUNT = 12
+BACKUP_PROBABILITY = 0.6
 FORWARD_WINDOW_S = 1.7
 ROW_RETRY_ROUNDS = 4
-HANDOVER_SCORE_MARGIN = 5
+OVERSIZE_COUNT = 14
+HANDOVER_SCORE_MARGIN = 3
 NEW_ROOT_NOTICE_S = 60
 REQUEST_INTERVAL_S = 15
 
@@ -36,6 +38,7 @@ class Gathering:
         self._agenda = agenda
         self._uplink = uplink
         self._period_us = 0
+        self._poll_size_bytes = 0
         self._pass: tuple[Frame, int] | None = None  # With the start of the next round.
         self.is_named = False  # A sender of this round chose this repeater as its forwarder.
         self.should_request = False
@@ -43,7 +46,9 @@ class Gathering:
     def plan_poll(self, layout: Layout, index: int | None) -> None:
         self._period_us, self.is_named = layout.end_us - layout.start_us, False
         if index is not None:
-            self._agenda.plan_action(layout.start_us + index * layout.poll_us, self._send_poll)
+            self._agenda.plan_action(layout.polls_us[index], self._send_poll)
+            duration_us = (*layout.polls_us, layout.uplink_us)[index + 1] - layout.polls_us[index]
+            self._poll_size_bytes = self._context.radio.get_max_size_bytes(duration_us - GUARD_US)
 
     def plan_pass(self, frame: Frame, arrival_us: int, next_round_us: int) -> None:
         self._pass = (frame, next_round_us)
@@ -81,11 +86,11 @@ class Gathering:
         header = Header(
             Role.GATHER,
             route=router.describe_route(now_us) if is_new_root else None,
-            backlog_count=2,  # It reserves the usual width of this field.
+            backlog_count=30,  # It reserves the width of this field.
             score=score if score > router.root_score + HANDOVER_SCORE_MARGIN else 0,
         )
-        size_bytes = get_poll_size_bytes(self._context)
-        packer = Packer(state, state.backlog, header, size_bytes - 1, now_us)
+        size_bytes = self._poll_size_bytes
+        packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.can_overflow = False
 
         def is_due(task: Task) -> bool:
@@ -111,9 +116,11 @@ class Gathering:
         packer.add_items(is_due)
         waiting = [task for task in state.backlog.list_tasks() if is_due(task)]
         sent_count = len(packer.content.items) + len({r.address for r in packer.content.records})
-        if waiting and not sent_count:  # Too large for a poll.
-            min(waiting, key=lambda task: task.since_us).priority = Priority.URGENT
-        packer.header = header._replace(backlog_count=min(len(waiting) - sent_count, 30))
+        # A first record that did not fit is large, so it counts as several.
+        backlog_count = (
+            len(waiting) - sent_count + OVERSIZE_COUNT * (bool(waiting) and not sent_count)
+        )
+        packer.header = header._replace(backlog_count=min(backlog_count, 30))
         self._send_frame(packer, now_us)
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:

@@ -4,20 +4,22 @@
 """
 
 from dataclasses import dataclass
+from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 SMALL_MEMBER_COUNT = 64  # Up to it, each owner has a slot of its own.
-SMALL_POLL_SIZE_BYTES = 38
+
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
 
 
-def get_poll_size_bytes(context: NodeContext) -> int:
-    is_small = len(context.network.roster) <= SMALL_MEMBER_COUNT
-    return SMALL_POLL_SIZE_BYTES if is_small else context.options.pollb
+def get_poll_step_us(context: NodeContext) -> int:
+    """Polls are measured in steps of about 5.5 bytes."""
+    airtime_us = context.radio.airtime_us
+    return (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40
 
 
 def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
@@ -28,7 +30,7 @@ def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> in
 @dataclass(frozen=True, slots=True)
 class Layout:
     start_us: int
-    poll_us: int
+    polls_us: tuple[int, ...]  # The start of each poll.
     uplink_us: int
     slot_us: int
     slot_count: int
@@ -43,7 +45,11 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    poll_us = get_slot_us(context, get_poll_size_bytes(context))
-    uplink_us = start_us + len(schedule.polls) * poll_us
+    step_us = get_poll_step_us(context)
+    *polls_us, uplink_us = accumulate(
+        (poll.step_count * step_us for poll in schedule.polls), initial=start_us
+    )
     end_us = start_us + schedule.period_us
-    return Layout(start_us, poll_us, uplink_us, get_slot_us(context), schedule.slot_count, end_us)
+    return Layout(
+        start_us, tuple(polls_us), uplink_us, get_slot_us(context), schedule.slot_count, end_us
+    )

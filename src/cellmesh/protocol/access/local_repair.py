@@ -10,7 +10,7 @@ from cellmesh.protocol.access.turns import advance_turns
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Header, Role, Topic
+from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
 
 NEAR_MARGIN_DB = 42  # A link this strong outshouts most polls.
 NEAR_MEMORY_S = 400
@@ -20,6 +20,10 @@ MAX_ROOT_MARGIN_DB = 2  # A radio's frame may be this strong at the root without
 NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 CHILD_BEACON_ROUNDS = 3
+REQUESTS_PER_ROUND = 8
+MAX_TOKEN_COUNT = 4  # The last token is kept for messages.
+MESSAGE_WEIGHT = 4
+CONGESTED_LEVEL = 4  # Below it, a request that brought something is free.
 
 
 class LocalRepair:
@@ -32,6 +36,9 @@ class LocalRepair:
         self._layout: Layout | None = None
         self._server: Neighbour | None = None
         self._sent_us = 0
+        self._token_count = 1 + self._context.rng.random()
+        self._progress_count = 0
+        self._has_asked = False
         self._offers_schedule = False
 
     def offer_schedule(self) -> None:
@@ -56,6 +63,26 @@ class LocalRepair:
         self._agenda.plan_action(layout.uplink_us if is_in_uplink else now_us, self._send_reply)
         return True
 
+    def admit_request(self, schedule: Schedule, now_us: int) -> bool:
+        """Return whether to ask in this round. All nodes together get a few requests a round."""
+        requester = self._replicator.requester
+        is_rewarded = requester.progress_count > self._progress_count
+        self._progress_count = requester.progress_count
+        member_count = len(self._context.network.roster)
+        refill = REQUESTS_PER_ROUND / member_count + (
+            is_rewarded and self._has_asked and schedule.repair_level < CONGESTED_LEVEL
+        )
+        self._has_asked &= not is_rewarded
+        self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
+        if self._token_count < 1 or requester.get_due_us() > now_us:
+            return False
+        weight = MESSAGE_WEIGHT if requester.lacks_messages else self._token_count >= 2
+        if self._context.rng.random() * 2**schedule.repair_level >= weight:
+            return False
+        self._token_count -= 1
+        self._has_asked = True
+        return True
+
     def plan_request(self, layout: Layout, now_us: int) -> bool:
         """Return whether a near radio is asked in this round."""
         state, rng = self._state, self._context.rng
@@ -72,12 +99,11 @@ class LocalRepair:
             and each.heard_us > since_us
             and each.margin_db - 8 * each.failure_count >= least_margin_db
         ]
-        poll_count = (layout.uplink_us - layout.start_us) // layout.poll_us
-        if not candidates or not poll_count:
+        if not candidates or not layout.polls_us:
             return False
         candidates.sort(key=lambda each: -each.margin_db)
         self._server = rng.choice(candidates[:5])
-        time_us = max(now_us, layout.start_us + rng.randrange(poll_count) * layout.poll_us)
+        time_us = max(now_us, rng.choice(layout.polls_us))
         self._agenda.plan_action(time_us, self._send_request)
         return True
 

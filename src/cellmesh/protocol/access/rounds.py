@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import MAX_SCORE, Role, Schedule
 
 SCHEDULE_TIMEOUT_ROUNDS = 16
-MESSAGE_REPAIR_WEIGHT = 3
+
 TAKEOVER_ROUNDS = 3
 TAKEOVER_SCORE_PER_ROUND = 8  # A repeater waits one round more for each such deficit in score.
 MAX_TAKEOVER_ROUNDS = 12
@@ -46,6 +46,7 @@ class RoundAccess:
         self._missed_count = 0  # Rounds since the last schedule.
         self._polled_us = 0
         self._sense_count = 0  # Idle carrier senses still to wait for in the forward window.
+        self._is_backup = False
         self.is_sensing = False
 
     def get_deadline_us(self) -> int:
@@ -108,6 +109,8 @@ class RoundAccess:
         ):
             return
         self._sense_count -= 1
+        if is_busy and self._is_backup and not (is_root or state.is_central):
+            return
         if is_busy:
             self._sense_count = (
                 gathering.LATE_ROOT_SENSE_COUNT
@@ -168,16 +171,15 @@ class RoundAccess:
         is_repairing = self._repair.plan_reply(layout, now_us)
         needs_server = (
             not is_repairing
-            and self._replicator.requester.get_due_us() <= now_us
-            and self._context.rng.random() * 2**schedule.repair_level
-            < (MESSAGE_REPAIR_WEIGHT if self._replicator.requester.lacks_messages else 1)
+            and self._repair.admit_request(schedule, now_us)
             and not self._repair.plan_request(layout, now_us)
         )
         self._uplink.request_server = None
         if state.can_collect:
             address = self._context.address
-            is_polled = is_announced and address in schedule.polls
-            self._gathering.plan_poll(layout, schedule.polls.index(address) if is_polled else None)
+            addresses = [poll.address for poll in schedule.polls]
+            is_polled = is_announced and address in addresses
+            self._gathering.plan_poll(layout, addresses.index(address) if is_polled else None)
             self._gathering.should_request |= needs_server
             if is_polled and state.publisher.attempt_count < 3:
                 self._polled_us = now_us
@@ -224,6 +226,9 @@ class RoundAccess:
             return
         elif self._gathering.is_named:
             self._sense_count = rng.randint(*gathering.NAMED_SENSE_COUNTS)
-        else:
+        elif self._state.is_central or rng.random() < gathering.BACKUP_PROBABILITY:
             self._sense_count = rng.randint(*gathering.BACKUP_SENSE_COUNTS)
+        else:
+            return
+        self._is_backup = not self._gathering.is_named
         self._context.effects.sense_carrier = self.is_sensing = True

@@ -26,7 +26,9 @@ def get_cycle_us(network: Network, schedule: Schedule) -> int:
 def find_turn_slot(network: Network, schedule: Schedule, address: int) -> int | None:
     """Return the slot of `address` in this round, or None if it is not its turn."""
     index = (address - schedule.first_turn) % get_cycle_size(network)
-    return index % schedule.slot_count if index < schedule.turn_count else None
+    lane = address // get_cycle_size(network)
+    slot = (index + lane * schedule.turn_count) % schedule.slot_count
+    return slot if index < schedule.turn_count else None
 
 
 def advance_turns(network: Network, schedule: Schedule, round_count: int) -> Schedule:

@@ -17,6 +17,7 @@ MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 ROOT_MEMORY_S = 25
 MIN_ROOT_MARGIN_DB = 7
+STATUS_RETRY_ROUNDS = 10
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -74,7 +75,8 @@ class Uplink:
         """Return how long the echo of a report may take."""
         publisher = self._state.publisher
         if publisher.is_urgent:
-            return period_us * (1 + 2 * min(publisher.attempt_count, 8)) // 2
+            count = 1 if self._is_small or self._state.owner.row.is_ended else STATUS_RETRY_ROUNDS
+            return period_us * count * (1 + 2 * min(publisher.attempt_count, 4)) // 2
         repeater_count = len(list_roster_repeaters(self._context.network))
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
         if self._is_small:

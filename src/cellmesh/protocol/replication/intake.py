@@ -60,13 +60,11 @@ class Intake:
 
     def merge_liveness(self, liveness: Liveness, sent_us: int, now_us: int) -> None:
         replica, evidence_us = self._state.replica, sent_us - liveness.age_us
-        heard_us, records = replica.heard_us, replica.records
+        heard_us = replica.heard_us
         for span in liveness.spans:
             for address in span:
                 if heard_us[address] < evidence_us and address != self._context.address:
                     replica.note_evidence(address, evidence_us, now_us)
-                    if records[address] is None:
-                        self.unresolved_us.setdefault(address, now_us)
 
     def merge_item(self, item: Item, source: int, now_us: int) -> bool:
         """Apply what an item means for this node itself; return whether it extended a ring."""

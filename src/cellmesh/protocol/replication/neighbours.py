@@ -13,7 +13,7 @@ STALE_SMOOTHING = 0.8
 REPEATER_POWER_ADVANTAGE_DB = 5
 MAX_RADIO_SCORE = 31
 REPEATER_BASE_SCORE = 64
-MAX_SCORED_MARGIN_DB = 20
+MAX_SCORED_MARGIN_DB = 28
 
 
 @dataclass(slots=True, eq=False)
@@ -71,7 +71,7 @@ class Neighbours:
         if not self._context.is_repeater:
             return min(MAX_RADIO_SCORE, 1 + int(3 * len(self.table) ** 0.5))
         margins_db = sum(
-            min(each.margin_db, MAX_SCORED_MARGIN_DB) if each.is_repeater else 0.3
+            min(each.margin_db, MAX_SCORED_MARGIN_DB) if each.is_repeater else 0.5
             for each in self.table.values()
         )
-        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(5 * max(margins_db, 0) ** 0.5))
+        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(4.6 * max(margins_db, 0) ** 0.5))

@@ -147,6 +147,8 @@ class Relaying:
 
     def _add_row(self, backlog: Backlog, record: Record, is_urgent: bool, now_us: int) -> None:
         state = self._state
+        if state.schedule is not None and not state.router.is_root:
+            is_urgent = record.is_ended  # A status waits for a poll.
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1
@@ -166,6 +168,9 @@ class Relaying:
         priority = Priority.REPAIR if entry.is_backfill else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
+        if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_central:
+            # It takes over in the next round if the root missed the forward.
+            backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
         if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
@@ -185,7 +190,8 @@ class Relaying:
         elif (
             state.schedule is None
             or router.is_root
-            or frame.header.forwarder in (None, self._context.address)
+            or frame.header.forwarder == self._context.address
+            or not state.can_collect
         ) and state.rings.sync_entry(entry.id):
             state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
 

@@ -37,6 +37,7 @@ class Requester:
         self._next_request_us = 0
         self._jitter = state.context.rng.random()
         self.attempt_count = 0  # Requests since the last one that brought anything.
+        self.progress_count = 0
         self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
@@ -69,6 +70,7 @@ class Requester:
     def note_progress(self, now_us: int) -> None:
         """Take repair that brought something; more of it may follow."""
         self.attempt_count = 0
+        self.progress_count += 1
         schedule = self._state.schedule
         delay_us = self._grace_us // 2 if schedule is None else schedule.period_us
         self._next_request_us = now_us + delay_us

@@ -17,6 +17,8 @@ from cellmesh.protocol.replication.routing import Router
 from cellmesh.protocol.wire.envelope import Envelope
 from cellmesh.protocol.wire.frames import Schedule
 
+CENTRAL_MARGIN_DB = 26
+
 
 class NodeState:
     def __init__(self, context: NodeContext) -> None:
@@ -39,3 +41,9 @@ class NodeState:
         self.backlog = Backlog()
         self.replies = Backlog()
         self.can_collect = context.is_repeater and context.address in context.network.roster
+
+    @property
+    def is_central(self) -> bool:
+        """Whether this is a repeater near the root. Such repeaters also hear one another."""
+        root = None if self.router.root is None else self.neighbours.table.get(self.router.root)
+        return self.can_collect and root is not None and root.margin_db >= CENTRAL_MARGIN_DB

@@ -118,6 +118,11 @@ class Route(NamedTuple):
     is_relay: bool
 
 
+class Poll(NamedTuple):
+    address: int
+    step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
+
+
 class Schedule(NamedTuple):
     """The next round. See `cellmesh.protocol.access.layout`."""
 
@@ -127,7 +132,7 @@ class Schedule(NamedTuple):
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
     turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
-    polls: tuple[int, ...]
+    polls: tuple[Poll, ...]
     relays: tuple[int, ...]  # Those that repeat this broadcast.
 
 
@@ -137,7 +142,7 @@ class Header(NamedTuple):
     route: Route | None = None
     schedule: Schedule | None = None
     forwarder: int | None = None  # In an offer: the repeater that forwards its messages first.
-    backlog_count: int = 0  # In a gather frame: the rows that did not fit.
+    backlog_count: int = 0  # In a gather frame: the rows and items that did not fit.
     score: int = 0  # In a gather frame: the sender's merit as root, if it exceeds the root's.
 
 

@@ -11,6 +11,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_SCORE,
     POWER_STEP_DB,
     Header,
+    Poll,
     Role,
     Route,
     Schedule,
@@ -27,6 +28,8 @@ PERIOD_BITS = 8
 PERIOD_UNIT_SYMBOLS = 8
 SLOT_COUNT_BITS = 4
 MAX_LIST_SIZE = 14
+MIN_POLL_STEP_COUNT = 10
+MAX_POLL_STEP_COUNT = 60
 MAX_BACKLOG_COUNT = 62
 
 
@@ -84,10 +87,13 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(schedule.first_turn, TURN_BITS)
     writer.write_unsigned(schedule.turn_count - 1, 3)
     writer.write_bits(schedule.repair_level, REPAIR_LEVEL_BITS)
-    for addresses in (schedule.polls, schedule.relays):
-        writer.write_unsigned(len(addresses), 2)
-        for address in addresses:
-            _write_repeater(writer, network, address)
+    writer.write_unsigned(len(schedule.polls), 2)
+    for poll in schedule.polls:
+        _write_repeater(writer, network, poll.address)
+        writer.write_unsigned(poll.step_count - MIN_POLL_STEP_COUNT, 3)
+    writer.write_unsigned(len(schedule.relays), 2)
+    for address in schedule.relays:
+        _write_repeater(writer, network, address)
 
 
 def _read_schedule(reader: BitReader, network: Network) -> Schedule:
@@ -102,12 +108,16 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         reader.read_unsigned(3, (1 << TURN_BITS) - 1) + 1,
     )
     repair_level = reader.read_bits(REPAIR_LEVEL_BITS)
-    polls, relays = (
-        tuple(
-            _read_repeater(reader, network) for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
+    polls = tuple(
+        Poll(
+            _read_repeater(reader, network),
+            MIN_POLL_STEP_COUNT
+            + reader.read_unsigned(3, MAX_POLL_STEP_COUNT - MIN_POLL_STEP_COUNT),
         )
-        for _ in range(2)
+        for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
+    relay_count = reader.read_unsigned(2, MAX_LIST_SIZE)
+    relays = tuple(_read_repeater(reader, network) for _ in range(relay_count))
     return Schedule(
         start_offset_us, period_us, slot_count, first_turn, turn_count, repair_level, polls, relays
     )
