@@ -10,11 +10,11 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
     polls: int = 3
-    pollb: int = 50
+    pollb: int = 42
     slots: int = 0
-    mslots: int = 0
-    bb: int = 230
-    red: int = 12
+    mslots: int = 2
+    bb: int = 255
+    red: int = 0
     sends: int = 2
     fix: int = 1
     a: float = 0

@@ -8,6 +8,7 @@ import numpy as np
 from cellmesh.protocol.access.layout import (
     PASS_GAP_US,
     SMALL_MEMBER_COUNT,
+    get_message_slot_count,
     get_poll_step_us,
     get_slot_us,
 )
@@ -31,7 +32,7 @@ MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
 MIN_AUDIBLE_NODE_COUNT = 60
-FORWARD_ALLOWANCE_S = 0.8
+FORWARD_ALLOWANCE_S = 0.7
 MAX_SLOT_COUNT = 10
 INITIAL_CYCLE_PER_MEMBER_S = 0.45
 MIN_CYCLE_S = 20
@@ -40,6 +41,7 @@ MAX_REPAIR_LEVEL = 7
 REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
 INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
 SMALL_POLL_STEP_COUNT = 12
+MAX_SHARED_STEP_COUNT = 24
 EMPTY_POLL_STEP_COUNT = 8
 STEP_SIZE_BYTES = 5.5
 RECORD_SIZES_BYTES = (4.5, 7, 14)  # Typical, by form.
@@ -146,8 +148,9 @@ class Conductor:
         slot_count = options.slots or (
             min(MAX_SLOT_COUNT, 2 + member_count // 4)
             if is_small
-            else min(MAX_SLOT_COUNT, max(4, round(22 / repeater_count**0.4)))
+            else min(MAX_SLOT_COUNT, max(3, round(24 / repeater_count**0.5)))
         )
+        slot_count += get_message_slot_count(context)
         size_bytes = min(options.bb, 45 + member_count)
         period_us = (
             sum(poll.step_count for poll in polls) * get_poll_step_us(context)
@@ -208,7 +211,7 @@ class Conductor:
             collector = self._collectors[address]
             row_step_count = self._row_size_bytes / STEP_SIZE_BYTES
             step_count = EMPTY_POLL_STEP_COUNT + round(collector.expected_count * row_step_count)
-            step_count = max(step_count, MIN_POLL_STEP_COUNT + 2)
+            step_count = min(max(step_count, MIN_POLL_STEP_COUNT + 2), MAX_SHARED_STEP_COUNT)
             if free_count - step_count < MIN_POLL_STEP_COUNT + 2 or address == ranked[-1]:
                 step_count = free_count
             polls.append(Poll(address, min(step_count, MAX_POLL_STEP_COUNT)))

@@ -13,13 +13,12 @@ from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Header, Role
 
 FORWARD_SIZE_BYTES = 110
 # Idle carrier senses before a forward. The root waits for more than any forwarder.
-NAMED_SENSE_COUNTS = (2, 9)
-BACKUP_SENSE_COUNTS = (12, 19)
-ROOT_SENSE_COUNT = 22
-LATE_SENSE_COUNTS = (3, 9)  # After another forward.
-LATE_ROOT_SENSE_COUNT = 12
+NAMED_SENSE_COUNTS = (1, 16)
+BACKUP_SENSE_COUNTS = (18, 27)
+ROOT_SENSE_COUNT = 29
+MIN_IDLE_COUNT = 2
 BACKUP_PROBABILITY = 0.6
-FORWARD_WINDOW_S = 1.7
+FORWARD_WINDOW_S = 2.2
 ROW_RETRY_ROUNDS = 4
 OVERSIZE_COUNT = 14
 HANDOVER_SCORE_MARGIN = 3

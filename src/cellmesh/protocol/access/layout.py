@@ -22,6 +22,11 @@ def get_poll_step_us(context: NodeContext) -> int:
     return (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40
 
 
+def get_message_slot_count(context: NodeContext) -> int:
+    """Return how many of the last uplink slots are reserved for messages."""
+    return context.options.mslots * (len(context.network.roster) > SMALL_MEMBER_COUNT)
+
+
 def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
     radio = context.radio
     return radio.airtime_us[size_bytes] + GUARD_US + radio.symbol_us // 2

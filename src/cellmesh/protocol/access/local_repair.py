@@ -7,6 +7,7 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import advance_turns
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -20,10 +21,10 @@ MAX_ROOT_MARGIN_DB = 2  # A radio's frame may be this strong at the root without
 NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 CHILD_BEACON_ROUNDS = 3
-REQUESTS_PER_ROUND = 8
+REQUESTS_PER_ROUND = 4
 MAX_TOKEN_COUNT = 4  # The last token is kept for messages.
 MESSAGE_WEIGHT = 4
-CONGESTED_LEVEL = 4  # Below it, a request that brought something is free.
+LATE_START_US = 180 * SECOND_US
 
 
 class LocalRepair:
@@ -70,7 +71,7 @@ class LocalRepair:
         self._progress_count = requester.progress_count
         member_count = len(self._context.network.roster)
         refill = REQUESTS_PER_ROUND / member_count + (
-            is_rewarded and self._has_asked and schedule.repair_level < CONGESTED_LEVEL
+            is_rewarded and self._has_asked and self._is_late_joiner(now_us)
         )
         self._has_asked &= not is_rewarded
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
@@ -82,6 +83,12 @@ class LocalRepair:
         self._token_count -= 1
         self._has_asked = True
         return True
+
+    def _is_late_joiner(self, now_us: int) -> bool:
+        """Such a node lacks much that its neighbours hold, and few nodes are in that state."""
+        state = self._state
+        root = None if state.router.root is None else state.replica.records[state.router.root]
+        return root is not None and root.started_by_us < -LATE_START_US
 
     def plan_request(self, layout: Layout, now_us: int) -> bool:
         """Return whether a near radio is asked in this round."""

@@ -23,10 +23,12 @@ from cellmesh.protocol.wire.frames import MAX_SCORE, Role, Schedule
 SCHEDULE_TIMEOUT_ROUNDS = 16
 
 TAKEOVER_ROUNDS = 3
-TAKEOVER_SCORE_PER_ROUND = 8  # A repeater waits one round more for each such deficit in score.
+TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
+PERIPHERAL_TAKEOVER_ROUNDS = 3
 MAX_TAKEOVER_ROUNDS = 12
 MAX_FORWARD_WAIT_S = 4
-UNPOLLED_TIMEOUT_S = 420  # After it, a repeater sends in the uplink slots like a radio.
+MIN_ROOT_MARGIN_DB = 2
+UNPOLLED_TIMEOUT_S = 100  # After this long without a link to the root, a repeater sends in the uplink slots like a radio.
 LEAF_BEACON_ROUNDS = 12
 
 
@@ -44,8 +46,9 @@ class RoundAccess:
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._missed_count = 0  # Rounds since the last schedule.
-        self._polled_us = 0
+        self._linked_us = 0
         self._sense_count = 0  # Idle carrier senses still to wait for in the forward window.
+        self._idle_count = 0
         self._is_backup = False
         self.is_sensing = False
 
@@ -108,15 +111,11 @@ class RoundAccess:
             and self._gathering.has_forward(now_us)
         ):
             return
-        self._sense_count -= 1
+        self._idle_count = 0 if is_busy else self._idle_count + 1
         if is_busy and self._is_backup and not (is_root or state.is_central):
             return
-        if is_busy:
-            self._sense_count = (
-                gathering.LATE_ROOT_SENSE_COUNT
-                if is_root
-                else context.rng.randint(*gathering.LATE_SENSE_COUNTS)
-            )
+        # The countdown freezes during a frame, which one carrier sense can miss.
+        self._sense_count -= self._idle_count >= gathering.MIN_IDLE_COUNT
         if self._sense_count > 0 and waited_us < context.scale_delay_us(MAX_FORWARD_WAIT_S):
             context.effects.sense_carrier = self.is_sensing = True
         elif is_root:
@@ -127,7 +126,7 @@ class RoundAccess:
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
         if self._next_round_us == NEVER_US:
-            self._polled_us = now_us
+            self._linked_us = now_us
             if not state.router.is_root:  # What it queued as a relay would now go to the root.
                 state.backlog.rows.clear()
                 state.router.children.clear()
@@ -181,9 +180,9 @@ class RoundAccess:
             is_polled = is_announced and address in addresses
             self._gathering.plan_poll(layout, addresses.index(address) if is_polled else None)
             self._gathering.should_request |= needs_server
-            if is_polled and state.publisher.attempt_count < 3:
-                self._polled_us = now_us
-            if now_us - self._polled_us < self._context.scale_delay_us(UNPOLLED_TIMEOUT_S):
+            if router.root is not None and self._has_root_link(router.root):
+                self._linked_us = now_us
+            if now_us - self._linked_us < self._context.scale_delay_us(UNPOLLED_TIMEOUT_S):
                 return
         elif needs_server:
             self._uplink.request_server = (
@@ -209,12 +208,17 @@ class RoundAccess:
             self._gathering.is_named = True
             self._agenda.plan_action(layout.forward_us, self._begin_forwards)
 
+    def _has_root_link(self, root: int) -> bool:
+        neighbour = self._state.neighbours.table.get(root)
+        return neighbour is not None and neighbour.margin_db > MIN_ROOT_MARGIN_DB
+
     def _consider_takeover(self, now_us: int) -> None:
         state, router = self._state, self._state.router
         if router.is_root or self._missed_count <= TAKEOVER_ROUNDS:
             return
         deficit = min(router.root_score, MAX_SCORE) - state.neighbours.compute_score()
         round_count = TAKEOVER_ROUNDS + max(0, deficit) / TAKEOVER_SCORE_PER_ROUND
+        round_count += PERIPHERAL_TAKEOVER_ROUNDS * (not state.is_central)
         if self._missed_count > min(round_count + self._context.rng.random(), MAX_TAKEOVER_ROUNDS):
             router.become_root(now_us)
 
@@ -230,5 +234,5 @@ class RoundAccess:
             self._sense_count = rng.randint(*gathering.BACKUP_SENSE_COUNTS)
         else:
             return
-        self._is_backup = not self._gathering.is_named
+        self._is_backup, self._idle_count = not self._gathering.is_named, 1
         self._context.effects.sense_carrier = self.is_sensing = True

@@ -1,7 +1,12 @@
 """A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, SMALL_MEMBER_COUNT, Layout
+from cellmesh.protocol.access.layout import (
+    GUARD_US,
+    SMALL_MEMBER_COUNT,
+    Layout,
+    get_message_slot_count,
+)
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import find_turn_slot
 from cellmesh.protocol.context import NEVER_US, SECOND_US
@@ -18,6 +23,7 @@ MIN_DIRECT_MARGIN_DB = 2
 ROOT_MEMORY_S = 25
 MIN_ROOT_MARGIN_DB = 7
 STATUS_RETRY_ROUNDS = 10
+REPEATER_REDUCTION_DB = 12  # At full power, a repeater would drown every radio in its slot.
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -37,6 +43,7 @@ class Uplink:
         self._period_us = 0
         self._turn_slot: int | None = None
         self._turn_count = 0
+        self._message_slot_count = get_message_slot_count(self._context)
         self._is_repair_round = False
         self._is_message = False
         self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
@@ -86,7 +93,11 @@ class Uplink:
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
     def begin_round(self, schedule: Schedule) -> None:
-        self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
+        self._turn_slot = find_turn_slot(
+            self._context.network,
+            schedule._replace(slot_count=max(1, schedule.slot_count - self._message_slot_count)),
+            self._context.address,
+        )
         self._turn_count = schedule.turn_count
         self._is_repair_round = (
             bool(self._state.backlog) and self._context.rng.random() * 2**schedule.repair_level < 1
@@ -124,9 +135,11 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
-        last = layout.slot_count - width
+        last = layout.slot_count - width - self._message_slot_count * (not self._is_message)
         if self._turn_slot is not None and width == 1 and not self._is_message:
             first, last = max(first, self._turn_slot), self._turn_slot
+        elif self._is_message and self._message_slot_count:
+            first = max(first, last)
         elif self._is_small:  # The last slots belong to nobody.
             first = max(first, min(self._turn_count, last))
         if first > max(0, last):
@@ -162,6 +175,8 @@ class Uplink:
                 self._context.options.red,
                 state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB),
             )
+        if self._context.is_repeater:
+            reduction_db = REPEATER_REDUCTION_DB
         header = Header(Role.OFFER, reduction_db, route, forwarder=forwarder)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 

@@ -7,6 +7,7 @@ from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.wire.frames import MAX_POWER_REDUCTION_DB, MAX_SCORE, POWER_STEP_DB, Route
 
 NEIGHBOUR_TIMEOUT_S = 480
+CROWD_SIZE = 40  # In a larger mesh, a repeater is polled seldom and so is remembered for longer.
 RECENT_S = 40
 RECENT_SMOOTHING = 0.35
 STALE_SMOOTHING = 0.8
@@ -49,8 +50,13 @@ class Neighbours:
         return neighbour
 
     def expire_neighbours(self, now_us: int) -> None:
-        since_us = now_us - self._context.scale_delay_us(NEIGHBOUR_TIMEOUT_S)
-        self.table = {key: each for key, each in self.table.items() if each.heard_us > since_us}
+        timeout_us = self._context.scale_delay_us(NEIGHBOUR_TIMEOUT_S)
+        is_fixed = self._context.is_repeater and len(self.table) > CROWD_SIZE
+        self.table = {
+            address: each
+            for address, each in self.table.items()
+            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else 1)
+        }
         for neighbour in self.table.values():
             neighbour.failure_count //= 2
 
@@ -71,7 +77,7 @@ class Neighbours:
         if not self._context.is_repeater:
             return min(MAX_RADIO_SCORE, 1 + int(3 * len(self.table) ** 0.5))
         margins_db = sum(
-            min(each.margin_db, MAX_SCORED_MARGIN_DB) if each.is_repeater else 0.5
+            min(each.margin_db, MAX_SCORED_MARGIN_DB) if each.is_repeater else 1
             for each in self.table.values()
         )
-        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(4.6 * max(margins_db, 0) ** 0.5))
+        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(4.3 * max(margins_db, 0) ** 0.5))

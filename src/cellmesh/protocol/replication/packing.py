@@ -5,7 +5,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Any
 
-from cellmesh.protocol.cells.records import Form, Record
+from cellmesh.protocol.cells.records import Record
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.backlog import Backlog, Priority, Task
 from cellmesh.protocol.replication.state import NodeState
@@ -24,7 +25,7 @@ from cellmesh.protocol.wire.frames import (
 MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
 MAX_RECORD_COUNT = 80
 BROADCAST_COMPLETE_COUNT = 2  # A session's first records carry its id.
-MESSAGE_REPEAT_COUNT = 2
+FIRST_ROW_BONUS_US = 120 * SECOND_US  # An owner that readers lack goes ahead of updates.
 
 TaskFilter = Callable[[Task], bool]
 
@@ -99,9 +100,14 @@ class Packer:
                 return
 
     def add_rows(self, is_selected: TaskFilter) -> None:
+        announced = self._state.announcements.table
         tasks = sorted(
             (task.send_count and task.priority is not Priority.URGENT, task.send_count)
-            + (task.priority is not Priority.URGENT, task.since_us, address)
+            + (
+                task.priority is not Priority.URGENT,
+                task.since_us - FIRST_ROW_BONUS_US * (address not in announced),
+                address,
+            )
             for address, task in self._backlog.rows.items()
             if is_selected(task) and address not in self._addresses
         )
@@ -149,10 +155,10 @@ class Packer:
 
     def _describe_owner(self, address: int) -> list[Record]:
         task, is_gather = self._backlog.rows[address], self.header.role is Role.GATHER
-        form = Form.COMPLETE if is_gather and task.send_count else task.form
+
         return self._state.announcements.describe_owner(
             address,
-            form,
+            task.form,
             1 if is_gather else BROADCAST_COMPLETE_COUNT,
             task.priority is Priority.URGENT,
             self._now_us,

@@ -17,7 +17,7 @@ from cellmesh.protocol.replication.routing import Router
 from cellmesh.protocol.wire.envelope import Envelope
 from cellmesh.protocol.wire.frames import Schedule
 
-CENTRAL_MARGIN_DB = 26
+CENTRAL_MARGIN_DB = 25
 
 
 class NodeState:
