@@ -82,7 +82,7 @@ class CellNode:
         start_us = arrival_us - airtime_us[len(payload)]
         sent_us = built_us = start_us - SEND_LATENCY_US
         if frame.header.role is Role.PASS:
-            built_us -= airtime_us[-1] + 2 * SEND_LATENCY_US
+            built_us -= 2 * (airtime_us[-1] + SEND_LATENCY_US)
         sender = state.neighbours.note_frame(
             frame.sender, rssi_dbm + frame.header.power_reduction_db, now_us
         )

@@ -1,11 +1,12 @@
 """The root's frame of each round: new messages and rows, liveness, and the next schedule."""
 
+from dataclasses import replace
 from itertools import groupby
 
 from cellmesh.protocol.access.conductor import Conductor
-from cellmesh.protocol.access.layout import GUARD_US, PASS_GAP_US
+from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.cells.records import TEXT_KINDS, Form
 from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -13,6 +14,7 @@ from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    Content,
     Header,
     Liveness,
     Role,
@@ -24,10 +26,24 @@ from cellmesh.protocol.wire.frames import (
 LIVENESS_AGE_US = 420 * SECOND_US
 LIVENESS_INTERVAL_ROUNDS = 3
 MAX_SPAN_COUNT = 12
-MIN_SIZE_BYTES = 70
+REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
+ROW_ROOM_BYTES = 190
+TYPICAL_ROW_SIZE_BYTES = 7
+MAX_OFFSET_FRAME_COUNT = 4
 DIGEST_SIZE_BYTES = 5
 REPAIR_SHARE = 0.6  # Repeats and repair fill a frame up to this share while new rows wait.
 REQUEST_INTERVAL_S = 20
+
+
+def select_lasting_content(content: Content) -> Content:
+    """Return what the second pass carries: all that no later update would replace."""
+    records = tuple(
+        record
+        for record in content.records
+        if record.form is Form.COMPLETE
+        or any((cell := record.cells[kind]) and cell.value is not None for kind in TEXT_KINDS)
+    )
+    return replace(content, records=records)
 
 
 class Broadcasting:
@@ -42,11 +58,13 @@ class Broadcasting:
         self._round_count = 0
         self._liveness_address = 0
 
-    def send_broadcast(self, now_us: int, end_us: int) -> tuple[Schedule, int]:
-        """Return the next round's schedule and start: `end_us`, unless the frame needs longer."""
+    def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
+        """Return the next round's schedule and start."""
         state, radio, conductor = self._state, self._context.radio, self._conductor
         self._round_count += 1
-        schedule = conductor.plan_round()
+        waiting_bytes = TYPICAL_ROW_SIZE_BYTES * state.backlog.count_unsent_rows()
+        room_bytes = min(ROW_ROOM_BYTES, 2 * ROW_ROOM_BYTES - waiting_bytes)
+        schedule = conductor.plan_round(room_bytes, now_us)
         if conductor.successor is not None:
             score, successor = conductor.successor
             conductor.successor = None
@@ -54,13 +72,15 @@ class Broadcasting:
         route = state.router.describe_route(now_us)
         assert route is not None
         header = Header(Role.BROADCAST, 0, route._replace(cost=0, parent=None), schedule)
-        overhead_us = PASS_GAP_US + 2 * GUARD_US + 2 * radio.turnaround_us
-        duration_us = min(
-            (end_us - now_us - overhead_us) // 2, int(schedule.period_us * state.duty.share)
-        )
-        size_bytes = max(MIN_SIZE_BYTES, radio.get_max_size_bytes(duration_us))
-        packer = self._fill_frame(header, min(size_bytes, MAX_FRAME_SIZE_BYTES), now_us)
-        start_us = max(end_us, now_us + 2 * radio.airtime_us[packer.size_bytes] + overhead_us)
+        packer = self._fill_frame(header, now_us)
+        durations_us = [radio.airtime_us[packer.size_bytes]] * min(1 + len(schedule.passes), 2)
+        if len(schedule.passes) > 1:
+            lasting = select_lasting_content(packer.content)
+            durations_us.append(radio.airtime_us[packer.measure_content(lasting)])
+        start_us = now_us + sum(durations_us) + len(durations_us) * PASS_PITCH_US + GUARD_US
+        if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
+            start_us += max(0, int(durations_us[0] / state.duty.share) - schedule.period_us)
+        start_us = min(start_us, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
         packer.sync_entries()
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         offset_us = start_us - now_us - sync_us - radio.turnaround_us
@@ -73,7 +93,7 @@ class Broadcasting:
         conductor.steer_report_delay(state.backlog.count_unsent_rows())
         return schedule, start_us
 
-    def _fill_frame(self, header: Header, size_bytes: int, now_us: int) -> Packer:
+    def _fill_frame(self, header: Header, now_us: int) -> Packer:
         state, publisher = self._state, self._state.publisher
         packer = Packer(
             state, state.backlog, header, MAX_FRAME_SIZE_BYTES - DIGEST_SIZE_BYTES, now_us
@@ -93,10 +113,9 @@ class Broadcasting:
             is_repeat = task.send_count < 3 or task.remaining_count > 3
             return task.priority is Priority.URGENT and task.due_us <= now_us and is_repeat
 
-        packer.add_items(is_new_message)  # These may lengthen the round.
+        packer.add_items(is_new_message)
         packer.add_rows(is_new_message)
-        size_bytes = max(size_bytes, packer.size_bytes + DIGEST_SIZE_BYTES)
-        packer.max_size_bytes = size_bytes - DIGEST_SIZE_BYTES
+        size_bytes = self._context.options.bb
         if not self._round_count % LIVENESS_INTERVAL_ROUNDS:
             self._add_liveness(packer, now_us)
         packer.add_items(is_urgent)
@@ -108,8 +127,12 @@ class Broadcasting:
         packer.max_size_bytes = size_bytes - DIGEST_SIZE_BYTES
         packer.add_rows(lambda task: not task.send_count)
         packer.add_items(lambda task: task.due_us <= now_us)
+        packer.max_size_bytes = min(
+            size_bytes - DIGEST_SIZE_BYTES,
+            REPEAT_SIZE_BYTES + len(self._context.network.roster) // 3,
+        )
         packer.add_rows(lambda task: task.due_us <= now_us)
-        packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, size_bytes)
+        packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
         packer.add_digests([Topic.HEADS])
         return packer
 

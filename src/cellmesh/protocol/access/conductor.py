@@ -6,23 +6,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from cellmesh.protocol.access.layout import (
-    PASS_GAP_US,
     SMALL_MEMBER_COUNT,
     get_message_slot_count,
-    get_poll_step_us,
-    get_slot_us,
 )
 from cellmesh.protocol.access.relay_planning import RelayPlanner
-from cellmesh.protocol.access.turns import advance_turns, get_cycle_size
+from cellmesh.protocol.access.turns import get_cycle_size
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Poll, Schedule
 from cellmesh.protocol.wire.header_codec import (
-    MAX_POLL_STEP_COUNT,
     MIN_POLL_STEP_COUNT,
-    PERIOD_UNIT_SYMBOLS,
     list_roster_repeaters,
 )
 
@@ -32,7 +27,9 @@ MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
 MIN_AUDIBLE_NODE_COUNT = 60
-FORWARD_ALLOWANCE_S = 0.7
+ACTIVE_SHARE = 0.7  # Of the owners, use their turn.
+INITIAL_PERIOD_S = 7
+PERIOD_SMOOTHING = 0.1
 MAX_SLOT_COUNT = 10
 INITIAL_CYCLE_PER_MEMBER_S = 0.45
 MIN_CYCLE_S = 20
@@ -40,8 +37,8 @@ MAX_CYCLE_US = 300 * SECOND_US
 MAX_REPAIR_LEVEL = 7
 REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
 INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
-SMALL_POLL_STEP_COUNT = 12
-MAX_SHARED_STEP_COUNT = 24
+MIN_POLL_ROW_COUNT = 3
+MAX_SHARED_STEP_COUNT = 34
 EMPTY_POLL_STEP_COUNT = 8
 STEP_SIZE_BYTES = 5.5
 RECORD_SIZES_BYTES = (4.5, 7, 14)  # Typical, by form.
@@ -85,6 +82,8 @@ class Conductor:
             )
         )
         self._turn_credit = 0.0
+        self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
+        self._planned_us = 0
         self._row_size_bytes = 12.0  # The recent mean.
         self._min_repair_level = max(
             0, math.log2(max(1, len(context.network.roster)) / 160) + context.options.b
@@ -138,44 +137,32 @@ class Conductor:
         collector.answered_round_count = collector.failure_count = 0
         self._poll_backlog_count += 0.2 * (backlog_count - self._poll_backlog_count)
 
-    def plan_round(self) -> Schedule:
-        """Return the next round's schedule, without its start."""
-        context, options = self._context, self._context.options
-        polls = self._choose_polls()
-        repeater_count = len(self._collectors) + 1
-        member_count = len(context.network.roster)
-        is_small = member_count <= SMALL_MEMBER_COUNT
-        slot_count = options.slots or (
-            min(MAX_SLOT_COUNT, 2 + member_count // 4)
-            if is_small
-            else min(MAX_SLOT_COUNT, max(3, round(24 / repeater_count**0.5)))
-        )
-        slot_count += get_message_slot_count(context)
-        size_bytes = min(options.bb, 45 + member_count)
-        period_us = (
-            sum(poll.step_count for poll in polls) * get_poll_step_us(context)
-            + slot_count * get_slot_us(context)
-            + context.scale_delay_us(FORWARD_ALLOWANCE_S)
-            + 2 * (context.radio.airtime_us[size_bytes] + PASS_GAP_US)
-        )
-        period_us -= period_us % (PERIOD_UNIT_SYMBOLS * context.radio.symbol_us)
-        cycle_size, previous = get_cycle_size(context.network), self._state.schedule
-        self._turn_credit += cycle_size * period_us / self.cycle_us
+    def plan_round(self, room_bytes: int, now_us: int) -> Schedule:
+        """Return the next round, without its start. Its polls bring about `room_bytes`."""
+        context, previous = self._context, self._state.schedule
+        if previous is not None and now_us - self._planned_us < 3 * self._period_us:
+            self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
+        self._planned_us = now_us
+        member_count, cycle_size = len(context.network.roster), get_cycle_size(context.network)
+        self._turn_credit += cycle_size * self._period_us / self.cycle_us
         turn_count = min(max(1, int(self._turn_credit)), cycle_size)
-        if is_small:  # One owner a slot; the rest of the slots are for retries.
-            turn_count = min(turn_count, slot_count - 2)
+        if member_count <= SMALL_MEMBER_COUNT:  # One owner a slot, and two slots for retries.
+            turn_count = min(turn_count, MAX_SLOT_COUNT - 2)
+            slot_count = turn_count + 2
+        else:
+            report_count = ACTIVE_SHARE * turn_count * member_count / cycle_size
+            capture_count = (1 + context.options.c) * math.sqrt(len(self._collectors) + 1)
+            slot_count = min(max(2, math.ceil(report_count / capture_count)), MAX_SLOT_COUNT)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
-        first_turn = (
-            0 if previous is None else advance_turns(context.network, previous, 1).first_turn
-        )
+        first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         return Schedule(
             0,
-            period_us,
-            slot_count,
-            first_turn,
+            int(self._period_us),
+            slot_count + get_message_slot_count(context),
+            first_turn % cycle_size,
             turn_count,
             round(self._repair_level),
-            polls,
+            self._choose_polls(room_bytes),
             self._choose_relays(),
         )
 
@@ -186,7 +173,7 @@ class Conductor:
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * self._pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
-    def _choose_polls(self) -> tuple[Poll, ...]:
+    def _choose_polls(self, room_bytes: int) -> tuple[Poll, ...]:
         level = self._repair_level - REPAIR_LEVEL_STEP
         for address in self._polled:
             collector = self._collectors[address]
@@ -200,24 +187,21 @@ class Conductor:
             collector.round_count += 1
             collector.answered_round_count += 1
         ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].expected_count)
-        is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
-        free_count = (
-            SMALL_POLL_STEP_COUNT
-            if is_small
-            else min(self._context.options.pollb, 12 + 3 * len(ranked))
-        )
+        free_count = self._context.options.pollb
         polls: list[Poll] = []
         for address in ranked:
             collector = self._collectors[address]
-            row_step_count = self._row_size_bytes / STEP_SIZE_BYTES
-            step_count = EMPTY_POLL_STEP_COUNT + round(collector.expected_count * row_step_count)
-            step_count = min(max(step_count, MIN_POLL_STEP_COUNT + 2), MAX_SHARED_STEP_COUNT)
-            if free_count - step_count < MIN_POLL_STEP_COUNT + 2 or address == ranked[-1]:
-                step_count = free_count
-            polls.append(Poll(address, min(step_count, MAX_POLL_STEP_COUNT)))
-            collector.round_count = 0
-            if not (free_count := free_count - step_count):
+            if polls and (room_bytes <= 0 or collector.expected_count < MIN_POLL_ROW_COUNT):
                 break
+            size_bytes = collector.expected_count * self._row_size_bytes
+            step_count = EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES)
+            step_count = min(max(step_count, MIN_POLL_STEP_COUNT + 1), MAX_SHARED_STEP_COUNT)
+            if step_count > free_count + EMPTY_POLL_STEP_COUNT:
+                break
+            polls.append(Poll(address, step_count))
+            collector.round_count = 0
+            free_count -= step_count
+            room_bytes -= int(size_bytes)
         self._polled = {poll.address for poll in polls}
         return tuple(polls)
 
@@ -225,7 +209,7 @@ class Conductor:
         neighbour = self._state.neighbours.table.get(address)
         return neighbour is not None and neighbour.margin_db > MIN_RELAY_MARGIN_DB
 
-    def _choose_relays(self) -> tuple[int, ...]:
+    def _choose_relays(self) -> tuple[tuple[int, ...], ...]:
         state, context = self._state, self._context
         own = state.owner.row.cells[POSITION]
         audible = [
@@ -240,7 +224,7 @@ class Conductor:
         }
         candidates = [address for address in audible if address in points]
         if own is None or not candidates:
-            return tuple(context.rng.sample(audible, min(2, len(audible))))
+            return tuple((each,) for each in context.rng.sample(audible, min(2, len(audible))))
         if self._planner is None:
             self._planner = RelayPlanner()
         cell_size_m = context.network.position_tolerance_m

@@ -1,6 +1,6 @@
 """The parts of a round, as times on this node's clock.
 
-| polls | uplink slots | forwards | broadcast | pass |
+| polls | uplink slots | forwards | broadcast | pass 1 | pass 2 |
 """
 
 from dataclasses import dataclass
@@ -13,6 +13,7 @@ GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 SMALL_MEMBER_COUNT = 64  # Up to it, each owner has a slot of its own.
 
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
+PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
 
 
@@ -39,7 +40,7 @@ class Layout:
     uplink_us: int
     slot_us: int
     slot_count: int
-    end_us: int
+    period_us: int
 
     @property
     def forward_us(self) -> int:
@@ -54,7 +55,12 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
     *polls_us, uplink_us = accumulate(
         (poll.step_count * step_us for poll in schedule.polls), initial=start_us
     )
-    end_us = start_us + schedule.period_us
+
     return Layout(
-        start_us, tuple(polls_us), uplink_us, get_slot_us(context), schedule.slot_count, end_us
+        start_us,
+        tuple(polls_us),
+        uplink_us,
+        get_slot_us(context),
+        schedule.slot_count,
+        schedule.period_us,
     )

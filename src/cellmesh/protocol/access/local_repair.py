@@ -6,7 +6,6 @@ Radios exchange frames during the polls. A repeater replies during the uplink sl
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import advance_turns
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
@@ -20,7 +19,7 @@ REPEATER_TARGET_MARGIN_DB = 18
 MAX_ROOT_MARGIN_DB = 2  # A radio's frame may be this strong at the root without harming a poll.
 NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
-CHILD_BEACON_ROUNDS = 3
+
 REQUESTS_PER_ROUND = 4
 MAX_TOKEN_COUNT = 4  # The last token is kept for messages.
 MESSAGE_WEIGHT = 4
@@ -36,7 +35,7 @@ class LocalRepair:
         self._agenda = agenda
         self._layout: Layout | None = None
         self._server: Neighbour | None = None
-        self._sent_us = 0
+
         self._token_count = 1 + self._context.rng.random()
         self._progress_count = 0
         self._has_asked = False
@@ -48,20 +47,23 @@ class LocalRepair:
     def plan_reply(self, layout: Layout, now_us: int) -> bool:
         state = self._state
         self._layout = layout
-        beacon_us = self._sent_us + CHILD_BEACON_ROUNDS * (layout.end_us - layout.start_us)
+
         has_children = bool(state.router.children) and not state.can_collect
         if (
             not (
                 state.replies
                 or self._offers_schedule
                 or self._replicator.requester.mutual_request
-                or (has_children and now_us > beacon_us)
+                or has_children
             )
             or state.duty.get_balance_us(now_us) < 0
         ):
             return False
         is_in_uplink = state.can_collect or layout.uplink_us == layout.start_us
-        self._agenda.plan_action(layout.uplink_us if is_in_uplink else now_us, self._send_reply)
+        time_us = next(
+            (each for each in layout.polls_us if each + GUARD_US >= now_us), layout.uplink_us
+        )
+        self._agenda.plan_action(layout.uplink_us if is_in_uplink else time_us, self._send_reply)
         return True
 
     def admit_request(self, schedule: Schedule, now_us: int) -> bool:
@@ -110,7 +112,7 @@ class LocalRepair:
             return False
         candidates.sort(key=lambda each: -each.margin_db)
         self._server = rng.choice(candidates[:5])
-        time_us = max(now_us, rng.choice(layout.polls_us))
+        time_us = rng.choice(layout.polls_us)
         self._agenda.plan_action(time_us, self._send_request)
         return True
 
@@ -134,7 +136,7 @@ class LocalRepair:
         packer = Packer(state, state.replies, header, 0, now_us)
         request = requester.build_request(server.address)
         if packer.add_fields(can_overflow=True, request=request):
-            period_us = self._layout.end_us - self._layout.start_us
+            period_us = self._layout.period_us
             server.failure_count += 1
             requester.note_request_sent(request, int(REQUEST_INTERVAL_ROUNDS * period_us), now_us)
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
@@ -147,8 +149,8 @@ class LocalRepair:
         if self._offers_schedule or (state.router.children and not state.can_collect):
             self._offers_schedule = False
             state.router.choose_parent(now_us)
-            schedule = advance_turns(self._context.network, state.schedule, 1)._replace(
-                start_offset_us=layout.end_us - now_us - radio.turnaround_us, relays=()
+            schedule = state.schedule._replace(
+                start_offset_us=now_us + radio.turnaround_us - layout.start_us, passes=()
             )
             header = Header(
                 Role.REPLY,
@@ -166,5 +168,5 @@ class LocalRepair:
         packer.add_rows(lambda task: True)
         if header.route is not None:
             packer.add_digests([Topic.HEADS])
-        self._sent_us = now_us
+
         self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)

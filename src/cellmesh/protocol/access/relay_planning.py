@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.wire.header_codec import MAX_PASS_COUNT
 
 NOMINAL_RANGE_M = 7_500  # Where a repeater's mean power meets a radio's sensitivity.
 ROOT_GAIN = 2.0  # The root is elected for its reach.
@@ -20,8 +21,8 @@ FIRST_CHOICE_COUNT = 6
 MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
 DEFICIT_SMOOTHING = 0.35
-DEFICIT_WEIGHT = 12
-REST_ROUND_COUNT = 2
+DEFICIT_WEIGHT = 20
+
 
 Powers = NDArray[np.float64]  # Mean power over sensitivity, by transmitter and reader.
 
@@ -67,7 +68,7 @@ class RelayPlanner:
 
     def __init__(self) -> None:
         self._deficits = np.zeros(MAX_NODE_COUNT)
-        self._recent_passes: list[tuple[int, ...]] = []
+        self._resting: set[int] = set()
 
     def choose_relays(
         self,
@@ -75,20 +76,22 @@ class RelayPlanner:
         candidates: list[int],
         readers: list[int],
         readers_m: NDArray[np.float64],
-    ) -> tuple[int, ...]:
-        """`candidates` are among `readers`, whose positions are the rows of `readers_m`."""
+    ) -> tuple[tuple[int, ...], ...]:
+        """Return the relays of two passes. `candidates` are among `readers`, whose positions are the rows of `readers_m`."""
         sources_m = np.vstack([readers_m[[readers.index(each) for each in candidates]], root_m])
         squares_m2 = ((sources_m[:, None] - readers_m) ** 2).sum(axis=2)
         powers = (NOMINAL_RANGE_M**2 / np.maximum(squares_m2, 50**2)) ** 2
         root_powers, powers = ROOT_GAIN * powers[-1], powers[:-1]
         missing = 1 - _predict_reception(root_powers, root_powers)
-        rest_count = min(REST_ROUND_COUNT, len(candidates) // (2 * MAX_RELAY_COUNT))
-        resting = {each for relays in self._recent_passes[:rest_count] for each in relays}
-        is_free = np.array([each not in resting for each in candidates])
-        weights = missing * (1 + DEFICIT_WEIGHT * self._deficits[readers])
-        indexes = _choose_pass(powers, weights, is_free) or [int(is_free.argmax())]
-        missing *= 1 - _predict_reception(powers[indexes].max(axis=0), powers[indexes].sum(axis=0))
+        is_free = np.array([each not in self._resting for each in candidates])
+        passes = []
+        while len(passes) < MAX_PASS_COUNT and is_free.any():
+            weights = missing * (1 + DEFICIT_WEIGHT * self._deficits[readers])
+            indexes = _choose_pass(powers, weights, is_free) or [int(is_free.argmax())]
+            chosen = powers[indexes]
+            missing *= 1 - _predict_reception(chosen.max(axis=0), chosen.sum(axis=0))
+            is_free[indexes] = False
+            passes.append(tuple(candidates[index] for index in indexes))
         self._deficits[readers] += DEFICIT_SMOOTHING * (missing - self._deficits[readers])
-        relays = tuple(candidates[index] for index in indexes)
-        self._recent_passes = [relays, *self._recent_passes[: REST_ROUND_COUNT - 1]]
-        return relays
+        self._resting = set(passes[-1]) if len(candidates) > 2 * MAX_RELAY_COUNT else set()
+        return tuple(passes)

@@ -1,7 +1,7 @@
 """Rounds: every frame starts on a slot boundary that the root's schedule fixes.
 
 A receiver decodes the strongest of several frames that start together, but a weak frame that
-starts first blocks it. A node that misses a schedule keeps the last one's period and slots.
+starts first blocks it. Rounds vary in length, so a node that misses a schedule skips that round.
 """
 
 from cellmesh.protocol.access import gathering
@@ -9,20 +9,28 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import Broadcasting
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.gathering import Gathering
-from cellmesh.protocol.access.layout import SMALL_MEMBER_COUNT, Layout, compute_layout
+from cellmesh.protocol.access.layout import (
+    PASS_GAP_US,
+    PASS_PITCH_US,
+    SMALL_MEMBER_COUNT,
+    Layout,
+    compute_layout,
+)
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import advance_turns, get_cycle_us
+from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import MAX_SCORE, Role, Schedule
+from cellmesh.protocol.wire.frames import Role, Schedule
 
 SCHEDULE_TIMEOUT_ROUNDS = 16
 
-TAKEOVER_ROUNDS = 3
+SAME_ROUND_US = 100_000
+CYCLE_SMOOTHING = 0.2
+TAKEOVER_ROUNDS = 2.5
 TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
 PERIPHERAL_TAKEOVER_ROUNDS = 3
 MAX_TAKEOVER_ROUNDS = 12
@@ -37,6 +45,7 @@ class RoundAccess:
         self._replicator = replicator
         self._state = replicator.state
         self._context = replicator.state.context
+        self._transmitter = transmitter
         self._agenda = Agenda(transmitter)
         self.conductor = Conductor(self._state)
         self._uplink = Uplink(replicator, transmitter, self._agenda)
@@ -45,7 +54,8 @@ class RoundAccess:
         self._broadcasting = Broadcasting(replicator, transmitter, self.conductor)
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
-        self._missed_count = 0  # Rounds since the last schedule.
+        self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
+        self._timeout_us = NEVER_US  # When to give up on the root.
         self._linked_us = 0
         self._sense_count = 0  # Idle carrier senses still to wait for in the forward window.
         self._idle_count = 0
@@ -53,11 +63,10 @@ class RoundAccess:
         self.is_sensing = False
 
     def get_deadline_us(self) -> int:
-        return min(self._next_round_us, self._agenda.next_us)
+        return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
 
     def start_as_root(self, now_us: int) -> None:
-        self._state.schedule = self.conductor.plan_round()
-        self._send_broadcast(now_us, now_us)
+        self._send_broadcast(now_us)
 
     def note_frame(self, frame: Frame, start_us: int, arrival_us: int) -> None:
         """`start_us` is the time of the frame's first symbol."""
@@ -71,17 +80,20 @@ class RoundAccess:
             return
         if self._context.options.access != "rounds":
             return
-        if header.role is Role.REPLY and state.schedule is not None and self._missed_count <= 1:
-            return
         if state.router.is_root and header.role is not Role.BROADCAST:
             return
-        self._set_schedule(schedule, start_us + schedule.start_offset_us, arrival_us)
-        if state.can_collect:
-            self.conductor.cycle_us += 0.2 * (
-                get_cycle_us(self._context.network, schedule) - self.conductor.cycle_us
-            )
-        if header.role is Role.BROADCAST and address in schedule.relays:
-            self._gathering.plan_pass(frame, arrival_us, self._next_round_us)
+        offset_us = schedule.start_offset_us
+        round_us = start_us + (-offset_us if header.role is Role.REPLY else offset_us)
+        if abs(round_us - self._start_us) > SAME_ROUND_US or state.schedule is None:
+            self._set_schedule(schedule, round_us, arrival_us)
+        if header.role is not Role.BROADCAST or not state.can_collect:
+            return
+        cycle_us = get_cycle_us(self._context.network, schedule)
+        self.conductor.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.conductor.cycle_us)
+        for index, relays in enumerate(schedule.passes):
+            if address in relays:
+                time_us = arrival_us + PASS_GAP_US + index * (arrival_us - start_us + PASS_PITCH_US)
+                self._gathering.plan_pass(frame, index, time_us, round_us)
 
     def note_lesser_root(self, now_us: int) -> None:
         """A neighbour does not hear the rounds. Few of those that hear it need to answer."""
@@ -99,6 +111,8 @@ class RoundAccess:
             self._agenda.run_next_action(now_us)
         elif self._next_round_us <= now_us:
             self._begin_round(now_us)
+        elif self._timeout_us <= now_us:
+            self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
         state, layout, context = self._state, self._layout, self._context
@@ -112,58 +126,50 @@ class RoundAccess:
         ):
             return
         self._idle_count = 0 if is_busy else self._idle_count + 1
-        if is_busy and self._is_backup and not (is_root or state.is_central):
+        if is_busy and self._is_backup and not is_root:
             return
         # The countdown freezes during a frame, which one carrier sense can miss.
         self._sense_count -= self._idle_count >= gathering.MIN_IDLE_COUNT
         if self._sense_count > 0 and waited_us < context.scale_delay_us(MAX_FORWARD_WAIT_S):
             context.effects.sense_carrier = self.is_sensing = True
         elif is_root:
-            self._send_broadcast(now_us, layout.end_us)
+            self._send_broadcast(now_us)
         else:
             self._gathering.send_forward(now_us)
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
-        if self._next_round_us == NEVER_US:
+        if state.schedule is None:
             self._linked_us = now_us
             if not state.router.is_root:  # What it queued as a relay would now go to the root.
                 state.backlog.rows.clear()
                 state.router.children.clear()
-        state.schedule, self._next_round_us, self._missed_count = schedule, start_us, 0
+        state.schedule, self._layout = schedule, None
+        self._next_round_us = self._start_us = start_us
+        self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
         state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
         state.publisher.uses_fixes = len(self._context.network.roster) > SMALL_MEMBER_COUNT
 
     def _leave_rounds(self) -> None:
         self._state.schedule = self._layout = None
         self._state.replies = Backlog()
-        self._next_round_us = NEVER_US
+        self._next_round_us = self._timeout_us = NEVER_US
         self._agenda.clear_actions()
 
-    def _send_broadcast(self, now_us: int, end_us: int) -> None:
-        schedule, start_us = self._broadcasting.send_broadcast(now_us, end_us)
+    def _send_broadcast(self, now_us: int) -> None:
+        schedule, start_us = self._broadcasting.send_broadcast(now_us)
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
         state, schedule, router = self._state, self._state.schedule, self._state.router
         assert schedule is not None
-        skipped_count = (now_us - self._next_round_us) // schedule.period_us
-        start_us = self._next_round_us + skipped_count * schedule.period_us
-        is_announced = not (self._missed_count or skipped_count)
-        if not is_announced:
-            round_count = skipped_count + bool(self._missed_count)
-            schedule = state.schedule = advance_turns(self._context.network, schedule, round_count)
-        self._missed_count += 1 + skipped_count
-        if self._missed_count > SCHEDULE_TIMEOUT_ROUNDS or (
-            router.is_root and not self.conductor.is_mesh_suitable(now_us)
-        ):
+        if router.is_root and not self.conductor.is_mesh_suitable(now_us):
             self._leave_rounds()
             return
-        layout = self._layout = compute_layout(self._context, schedule, start_us)
-        self._next_round_us = layout.end_us
+        layout = self._layout = compute_layout(self._context, schedule, self._start_us)
+        self._next_round_us = NEVER_US
         self._agenda.clear_actions()
         if state.can_collect:
-            self._consider_takeover(now_us)
             self._agenda.plan_action(layout.forward_us, self._begin_forwards)
         if router.is_root:
             return
@@ -177,10 +183,10 @@ class RoundAccess:
         if state.can_collect:
             address = self._context.address
             addresses = [poll.address for poll in schedule.polls]
-            is_polled = is_announced and address in addresses
+            is_polled = address in addresses
             self._gathering.plan_poll(layout, addresses.index(address) if is_polled else None)
             self._gathering.should_request |= needs_server
-            if router.root is not None and self._has_root_link(router.root):
+            if state.get_root_margin_db() > MIN_ROOT_MARGIN_DB:
                 self._linked_us = now_us
             if now_us - self._linked_us < self._context.scale_delay_us(UNPOLLED_TIMEOUT_S):
                 return
@@ -208,19 +214,29 @@ class RoundAccess:
             self._gathering.is_named = True
             self._agenda.plan_action(layout.forward_us, self._begin_forwards)
 
-    def _has_root_link(self, root: int) -> bool:
-        neighbour = self._state.neighbours.table.get(root)
-        return neighbour is not None and neighbour.margin_db > MIN_ROOT_MARGIN_DB
+    def _count_timeout_rounds(self) -> float:
+        """The repeaters that would make the best roots take over first."""
+        state = self._state
+        if not state.can_collect:
+            return SCHEDULE_TIMEOUT_ROUNDS
+        if state.router.is_root:
+            return TAKEOVER_ROUNDS
+        deficit = max(0, state.router.root_score - state.neighbours.compute_score())
+        count = TAKEOVER_ROUNDS + deficit / TAKEOVER_SCORE_PER_ROUND
+        count += PERIPHERAL_TAKEOVER_ROUNDS * (not state.is_central)
+        return min(count, MAX_TAKEOVER_ROUNDS) + 1 + self._context.rng.random()
 
-    def _consider_takeover(self, now_us: int) -> None:
-        state, router = self._state, self._state.router
-        if router.is_root or self._missed_count <= TAKEOVER_ROUNDS:
-            return
-        deficit = min(router.root_score, MAX_SCORE) - state.neighbours.compute_score()
-        round_count = TAKEOVER_ROUNDS + max(0, deficit) / TAKEOVER_SCORE_PER_ROUND
-        round_count += PERIPHERAL_TAKEOVER_ROUNDS * (not state.is_central)
-        if self._missed_count > min(round_count + self._context.rng.random(), MAX_TAKEOVER_ROUNDS):
-            router.become_root(now_us)
+    def _handle_timeout(self, now_us: int) -> None:
+        state = self._state
+        if state.can_collect:
+            state.router.become_root(now_us)
+        if state.can_collect and self.conductor.is_mesh_suitable(now_us):
+            if now_us >= self._transmitter.idle_us:
+                self._send_broadcast(now_us)
+            else:
+                self._timeout_us = self._transmitter.idle_us
+        else:
+            self._leave_rounds()
 
     def _begin_forwards(self, now_us: int) -> None:
         rng = self._context.rng
@@ -228,11 +244,12 @@ class RoundAccess:
             self._sense_count = gathering.ROOT_SENSE_COUNT
         elif not self._gathering.has_forward(now_us):
             return
-        elif self._gathering.is_named:
+        elif self._gathering.is_named or self._gathering.has_retry(now_us):
             self._sense_count = rng.randint(*gathering.NAMED_SENSE_COUNTS)
-        elif self._state.is_central or rng.random() < gathering.BACKUP_PROBABILITY:
+        elif rng.random() < gathering.BACKUP_PROBABILITY:
             self._sense_count = rng.randint(*gathering.BACKUP_SENSE_COUNTS)
         else:
             return
-        self._is_backup, self._idle_count = not self._gathering.is_named, 1
+        self._is_backup = self._sense_count >= gathering.BACKUP_SENSE_COUNTS[0]
+        self._idle_count = 1
         self._context.effects.sense_carrier = self.is_sensing = True

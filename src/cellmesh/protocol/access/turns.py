@@ -29,8 +29,3 @@ def find_turn_slot(network: Network, schedule: Schedule, address: int) -> int | 
     lane = address // get_cycle_size(network)
     slot = (index + lane * schedule.turn_count) % schedule.slot_count
     return slot if index < schedule.turn_count else None
-
-
-def advance_turns(network: Network, schedule: Schedule, round_count: int) -> Schedule:
-    first_turn = schedule.first_turn + round_count * schedule.turn_count
-    return schedule._replace(first_turn=first_turn % get_cycle_size(network))

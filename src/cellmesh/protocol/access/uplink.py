@@ -24,6 +24,7 @@ ROOT_MEMORY_S = 25
 MIN_ROOT_MARGIN_DB = 7
 STATUS_RETRY_ROUNDS = 10
 REPEATER_REDUCTION_DB = 12  # At full power, a repeater would drown every radio in its slot.
+UNLINKED_PENALTY_DB = 12
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -62,7 +63,7 @@ class Uplink:
             margin_db = neighbours.get_two_way_margin_db(each)
             if margin_db >= MIN_DIRECT_MARGIN_DB:
                 margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - each.heard_us) / SECOND_US
-                margin_db -= 4 * each.failure_count
+                margin_db -= 4 * each.failure_count + UNLINKED_PENALTY_DB * (not each.has_root_link)
                 if margin_db > best_db:
                     best, best_db = each, margin_db
         return best
@@ -72,10 +73,10 @@ class Uplink:
         state = self._state
         root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
         return (
-            root is not None
+            self._is_small
+            and root is not None
             and now_us - root.heard_us < self._context.scale_delay_us(ROOT_MEMORY_S)
-            and state.neighbours.get_two_way_margin_db(root)
-            >= MIN_ROOT_MARGIN_DB + self._context.options.a
+            and state.neighbours.get_two_way_margin_db(root) >= MIN_ROOT_MARGIN_DB
         )
 
     def get_row_timeout_us(self, period_us: int) -> int:
@@ -130,7 +131,7 @@ class Uplink:
             )
         if due_us > layout.uplink_us and self.request_server is None and due_us > now_us:
             return
-        self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.end_us - layout.start_us
+        self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.period_us
         packer = self._fill_frame(now_us, max(now_us, layout.uplink_us))
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
@@ -156,13 +157,6 @@ class Uplink:
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
             publisher.is_urgent and publisher.get_due_us() <= due_us
         )
-        if self._is_message and not self._is_small and self.is_root_near(now_us):
-            is_retry = publisher.is_urgent and publisher.attempt_count > 0
-            self._is_message = is_retry or any(
-                task.send_count % 2
-                for task in backlog.list_tasks()
-                if task.priority is Priority.URGENT
-            )
         reduction_db, forwarder, route = 0, None, None
         if repeater is None or self.beacon_us <= due_us:
             if repeater is None:

@@ -43,7 +43,7 @@ class Packer:
         self.content = Content()
         self.max_size_bytes = size_bytes
         self.can_overflow = True  # The first record or item may exceed `max_size_bytes`.
-        self.size_bytes = self._measure_content(self.content)
+        self.size_bytes = self.measure_content(self.content)
 
     @property
     def is_empty(self) -> bool:
@@ -53,7 +53,7 @@ class Packer:
     def add_fields(self, can_overflow: bool = False, **fields: Any) -> bool:
         """Set fields of the content; return whether they fit."""
         content = replace(self.content, **fields)
-        size_bytes = self._measure_content(content)
+        size_bytes = self.measure_content(content)
         can_overflow &= self.can_overflow and self.is_empty
         if size_bytes > (MAX_FRAME_SIZE_BYTES if can_overflow else self.max_size_bytes):
             return False
@@ -154,16 +154,16 @@ class Packer:
         return task.remaining_count <= 0
 
     def _describe_owner(self, address: int) -> list[Record]:
-        task, is_gather = self._backlog.rows[address], self.header.role is Role.GATHER
+        task = self._backlog.rows[address]
 
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            1 if is_gather else BROADCAST_COMPLETE_COUNT,
+            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
             task.priority is Priority.URGENT,
             self._now_us,
         )
 
-    def _measure_content(self, content: Content) -> int:
+    def measure_content(self, content: Content) -> int:
         body = self._state.envelope.encode_body(self._now_us, self.header, content)
         return OVERHEAD_SIZE_BYTES + count_bytes(body.size_bits)

@@ -135,7 +135,9 @@ class Relaying:
         return header.route is not None and header.route.parent == address
 
     def _get_entry_send_count(self) -> int:
-        return ENTRY_SEND_COUNT if self._state.schedule is None else self._context.options.sends
+        if self._state.schedule is None or len(self._context.network.roster) <= 200:
+            return ENTRY_SEND_COUNT
+        return self._context.options.sends
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
@@ -175,7 +177,7 @@ class Relaying:
             backlogs = []
         for backlog in backlogs:
             if entry.is_backfill or backlog is state.replies:
-                count = 1 + (not entry.is_backfill or router.is_root and state.schedule is not None)
+                count = 1 if entry.is_backfill else 2
             elif state.schedule is None or router.is_root:
                 count = self._get_entry_send_count()
             else:

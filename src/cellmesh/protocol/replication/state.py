@@ -1,5 +1,7 @@
 """The components of one node's replicated state, and the queries that span several of them."""
 
+import math
+
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.context import NodeContext
@@ -42,8 +44,11 @@ class NodeState:
         self.replies = Backlog()
         self.can_collect = context.is_repeater and context.address in context.network.roster
 
+    def get_root_margin_db(self) -> float:
+        root = None if self.router.root is None else self.neighbours.table.get(self.router.root)
+        return -math.inf if root is None else root.margin_db
+
     @property
     def is_central(self) -> bool:
         """Whether this is a repeater near the root. Such repeaters also hear one another."""
-        root = None if self.router.root is None else self.neighbours.table.get(self.router.root)
-        return self.can_collect and root is not None and root.margin_db >= CENTRAL_MARGIN_DB
+        return self.can_collect and self.get_root_margin_db() >= CENTRAL_MARGIN_DB

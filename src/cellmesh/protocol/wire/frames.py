@@ -126,14 +126,14 @@ class Poll(NamedTuple):
 class Schedule(NamedTuple):
     """The next round. See `cellmesh.protocol.access.layout`."""
 
-    start_offset_us: int  # From the first symbol of this frame.
-    period_us: int
+    start_offset_us: int  # After the first symbol of this frame; in a reply, before it.
+    period_us: int  # The recent mean length of a round.
     slot_count: int
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
     turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     polls: tuple[Poll, ...]
-    relays: tuple[int, ...]  # Those that repeat this broadcast.
+    passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
 
 
 class Header(NamedTuple):
@@ -143,6 +143,7 @@ class Header(NamedTuple):
     schedule: Schedule | None = None
     forwarder: int | None = None  # In an offer: the repeater that forwards its messages first.
     backlog_count: int = 0  # In a gather frame: the rows and items that did not fit.
+    has_root_link: bool = False  # In a gather frame: the root hears the sender well.
     score: int = 0  # In a gather frame: the sender's merit as root, if it exceeds the root's.
 
 

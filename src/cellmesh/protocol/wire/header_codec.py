@@ -24,10 +24,11 @@ ROOT_AGE_UNIT_US = 2 * SECOND_US
 TURN_BITS = 7
 REPAIR_LEVEL_BITS = 3
 OFFSET_BITS = 12  # In half symbols.
-PERIOD_BITS = 8
-PERIOD_UNIT_SYMBOLS = 8
+PERIOD_BITS = 6
+PERIOD_UNIT_SYMBOLS = 32
 SLOT_COUNT_BITS = 4
 MAX_LIST_SIZE = 14
+MAX_PASS_COUNT = 2
 MIN_POLL_STEP_COUNT = 10
 MAX_POLL_STEP_COUNT = 60
 MAX_BACKLOG_COUNT = 62
@@ -38,10 +39,6 @@ def list_roster_repeaters(network: Network) -> tuple[int, ...]:
     """Return the addresses that a schedule can name."""
     members = network.roster.values()
     return tuple(sorted(each.address for each in members if each.kind is NodeKind.REPEATER))
-
-
-def get_max_start_offset_us(network: Network) -> int:
-    return ((1 << OFFSET_BITS) - 1) * (network.radio.symbol_us // 2)
 
 
 def _write_repeater(writer: BitWriter, network: Network, address: int) -> None:
@@ -82,7 +79,8 @@ def _read_route(reader: BitReader) -> Route:
 def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> None:
     symbol_us = network.radio.symbol_us
     writer.write_bits(round(schedule.start_offset_us / (symbol_us // 2)), OFFSET_BITS)
-    writer.write_bits(schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us), PERIOD_BITS)
+    period = schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us)
+    writer.write_bits(min(max(1, period), (1 << PERIOD_BITS) - 1), PERIOD_BITS)
     writer.write_bits(schedule.slot_count, SLOT_COUNT_BITS)
     writer.write_bits(schedule.first_turn, TURN_BITS)
     writer.write_unsigned(schedule.turn_count - 1, 3)
@@ -91,9 +89,11 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
         writer.write_unsigned(poll.step_count - MIN_POLL_STEP_COUNT, 3)
-    writer.write_unsigned(len(schedule.relays), 2)
-    for address in schedule.relays:
-        _write_repeater(writer, network, address)
+    writer.write_unsigned(len(schedule.passes))
+    for relays in schedule.passes:
+        writer.write_unsigned(len(relays) - 1, 1)
+        for address in relays:
+            _write_repeater(writer, network, address)
 
 
 def _read_schedule(reader: BitReader, network: Network) -> Schedule:
@@ -116,10 +116,15 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         )
         for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
-    relay_count = reader.read_unsigned(2, MAX_LIST_SIZE)
-    relays = tuple(_read_repeater(reader, network) for _ in range(relay_count))
+    passes = tuple(
+        tuple(
+            _read_repeater(reader, network)
+            for _ in range(reader.read_unsigned(1, MAX_LIST_SIZE) + 1)
+        )
+        for _ in range(reader.read_unsigned(0, MAX_PASS_COUNT))
+    )
     return Schedule(
-        start_offset_us, period_us, slot_count, first_turn, turn_count, repair_level, polls, relays
+        start_offset_us, period_us, slot_count, first_turn, turn_count, repair_level, polls, passes
     )
 
 
@@ -137,6 +142,7 @@ def encode_header(network: Network, header: Header) -> BitWriter:
             _write_repeater(writer, network, header.forwarder)
     elif header.role is Role.GATHER:
         writer.write_unsigned(min(header.backlog_count, MAX_BACKLOG_COUNT))
+        writer.write_flag(header.has_root_link)
         if writer.write_flag(header.score > 0):
             writer.write_bits(header.score, SCORE_BITS)
     else:
@@ -156,7 +162,15 @@ def read_header(reader: BitReader, network: Network) -> Header:
         return Header(role, reduction_db, route, forwarder=forwarder)
     if role is Role.GATHER:
         backlog_count = reader.read_unsigned(0, MAX_BACKLOG_COUNT)
+        has_root_link = reader.read_flag()
         score = reader.read_bits(SCORE_BITS) if reader.read_flag() else 0
-        return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
+        return Header(
+            role,
+            reduction_db,
+            route,
+            backlog_count=backlog_count,
+            has_root_link=has_root_link,
+            score=score,
+        )
     schedule = _read_schedule(reader, network) if reader.read_flag() else None
     return Header(role, reduction_db, route, schedule)
