@@ -10,14 +10,14 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
     polls: int = 3
-    pollb: int = 64
+    pollb: int = 80
     slots: int = 0
     mslots: int = 2
     bb: int = 255
     red: int = 0
     sends: int = 1
     fix: int = 1
-    a: float = 0
+    a: float = 600
     b: float = 0
     c: float = 0
 

@@ -63,7 +63,7 @@ class Broadcasting:
         state, radio, conductor = self._state, self._context.radio, self._conductor
         self._round_count += 1
         waiting_bytes = TYPICAL_ROW_SIZE_BYTES * state.backlog.count_unsent_rows()
-        room_bytes = min(ROW_ROOM_BYTES, 2 * ROW_ROOM_BYTES - waiting_bytes)
+        room_bytes = int(self._context.options.a) - waiting_bytes
         schedule = conductor.plan_round(room_bytes, now_us)
         if conductor.successor is not None:
             score, successor = conductor.successor

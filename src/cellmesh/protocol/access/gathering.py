@@ -126,7 +126,7 @@ class Gathering:
             return task.due_us <= now_us
 
         packer.add_items(lambda task: is_due(task) and task.priority is not Priority.REPAIR)
-        if state.publisher.get_due_us() <= now_us + 8 * self._period_us * (
+        if state.publisher.get_due_us() <= now_us + 4 * self._period_us * (
             not state.publisher.attempt_count
         ):
             packer.add_own_record()

@@ -84,7 +84,7 @@ class RelayPlanner:
         root_powers, powers = ROOT_GAIN * powers[-1], powers[:-1]
         missing = 1 - _predict_reception(root_powers, root_powers)
         is_free = np.array([each not in self._resting for each in candidates])
-        passes = []
+        passes: list[tuple[int, ...]] = []
         while len(passes) < MAX_PASS_COUNT and is_free.any():
             weights = missing * (1 + DEFICIT_WEIGHT * self._deficits[readers])
             indexes = _choose_pass(powers, weights, is_free) or [int(is_free.argmax())]
