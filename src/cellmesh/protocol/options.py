@@ -17,8 +17,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     red: int = 0
     sends: int = 1
     fix: int = 1
-    a: float = 600
-    b: float = 0
+    a: float = 400
+    b: float = 4
     c: float = 0
 
 

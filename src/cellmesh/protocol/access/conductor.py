@@ -8,10 +8,11 @@ import numpy as np
 from cellmesh.protocol.access.layout import (
     SMALL_MEMBER_COUNT,
     get_message_slot_count,
+    get_retry_slot_count,
 )
 from cellmesh.protocol.access.relay_planning import RelayPlanner
 from cellmesh.protocol.access.turns import get_cycle_size
-from cellmesh.protocol.cells.rows import POSITION
+from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
@@ -33,18 +34,18 @@ PERIOD_SMOOTHING = 0.1
 MAX_SLOT_COUNT = 10
 INITIAL_CYCLE_PER_MEMBER_S = 0.45
 MIN_CYCLE_S = 20
-MAX_CYCLE_US = 300 * SECOND_US
+MAX_CYCLE_US = 280 * SECOND_US
 MAX_REPAIR_LEVEL = 7
 REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
-INITIAL_RATE = 1.0  # Rows that a repeater collects in one round.
 MIN_POLL_ROW_COUNT = 3
 MAX_SHARED_STEP_COUNT = 30
 EMPTY_POLL_STEP_COUNT = 8
 STEP_SIZE_BYTES = 5.5
-RECORD_SIZES_BYTES = (4.5, 7, 14)  # Typical, by form.
-MIN_RATE = 0.25
+RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
+MIN_RATE = 0.1  # Rows that any repeater is assumed to collect in one round.
+PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
+MOVING_TICK_COUNT = 4
 MIN_RELAY_MARGIN_DB = 5
-RATE_SMOOTHING = 0.3
 FAILURE_DISCOUNT = 0.6
 MAX_FAILURE_COUNT = 4
 TARGET_BACKLOG_COUNT = 3
@@ -54,16 +55,12 @@ PRESSURE_SMOOTHING = 0.15
 
 @dataclass(slots=True)
 class Collector:
-    rate: float = INITIAL_RATE
-    backlog_count: int = 0
-    round_count: int = 0  # Since it was last polled.
-    answered_round_count: int = 0  # Since it last answered.
+    expected_count: float = 0  # Rows that it probably holds for the root.
     failure_count: int = 0
 
     @property
-    def expected_count(self) -> float:
-        count = self.backlog_count + max(self.rate, MIN_RATE) * self.round_count
-        return count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
+    def merit(self) -> float:
+        return self.expected_count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
 
 
 class Conductor:
@@ -73,7 +70,9 @@ class Conductor:
         repeaters = list_roster_repeaters(context.network)
         self._collectors = {each: Collector() for each in repeaters if each != context.address}
         self._planner: RelayPlanner | None = None
-        self._polled: set[int] = set()
+        self._polled: dict[int, Collector] = {}
+        self._sources: dict[int, Collector] = {}  # By owner.
+        self._awaited: dict[int, tuple[Collector, float]] = {}  # With its share of the count.
         self._poll_backlog_count = 0.0
         self._pressure = 0.0
         self.cycle_us = float(
@@ -85,9 +84,7 @@ class Conductor:
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
         self._row_size_bytes = 12.0  # The recent mean.
-        self._min_repair_level = max(
-            0, math.log2(max(1, len(context.network.roster)) / 160) + context.options.b
-        )
+        self._min_repair_level = max(0, math.log2(max(1, len(context.network.roster)) / 160))
         self._repair_level = float(MAX_REPAIR_LEVEL if self._min_repair_level else 0)
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
@@ -124,18 +121,45 @@ class Conductor:
     def note_poll(self, frame: Frame) -> None:
         if frame.header.score and self.successor is None:
             self.successor = (frame.header.score, frame.sender)
-        if frame.sender not in self._polled:
+        collector = self._collectors.get(frame.sender)
+        if collector is None:
             return
-        self._polled.remove(frame.sender)
-        collector, backlog_count = self._collectors[frame.sender], frame.header.backlog_count
-        count = len(frame.content.records) + len(frame.content.items) + backlog_count
-        rate = max(0, count - collector.backlog_count) / max(1, collector.answered_round_count)
-        collector.rate += RATE_SMOOTHING * (rate - collector.rate)
-        collector.backlog_count = backlog_count
         for record in frame.content.records:
             self._row_size_bytes += 0.02 * (RECORD_SIZES_BYTES[record.form] - self._row_size_bytes)
-        collector.answered_round_count = collector.failure_count = 0
-        self._poll_backlog_count += 0.2 * (backlog_count - self._poll_backlog_count)
+            self._sources[record.address] = collector
+            source = self._awaited.pop(record.address, None)
+            if source is not None:
+                source[0].expected_count = max(0, source[0].expected_count - source[1])
+        if frame.sender in self._polled:
+            del self._polled[frame.sender]
+            collector.expected_count, collector.failure_count = frame.header.backlog_count, 0
+            self._awaited = {
+                key: each for key, each in self._awaited.items() if each[0] is not collector
+            }
+            self._poll_backlog_count += 0.2 * (
+                frame.header.backlog_count - self._poll_backlog_count
+            )
+
+    def _await_reports(self, schedule: Schedule) -> None:
+        """Expect each owner whose turn has passed at the repeater that last delivered its row."""
+        network, records = self._context.network, self._state.replica.records
+        cycle_size, unplaced_count = get_cycle_size(network), 0.0
+        for turn in range(schedule.first_turn, schedule.first_turn + schedule.turn_count):
+            for address in range(turn % cycle_size, len(network.roster), cycle_size):
+                record, collector = records[address], self._sources.get(address)
+                if record is None or collector is None:
+                    unplaced_count += 1
+                    continue
+                cell = record.row.cells[POSITION]
+                is_moving = (
+                    cell and record.row.tick - (cell.sequence >> SUBTICK_BITS) < MOVING_TICK_COUNT
+                )
+                count = 1 if is_moving else min(1, self.cycle_us / MAX_CYCLE_US)
+                collector.expected_count += PLACED_SHARE * count
+                unplaced_count += (1 - PLACED_SHARE) * count
+                self._awaited[address] = (collector, PLACED_SHARE * count)
+        for collector in self._collectors.values():
+            collector.expected_count += MIN_RATE + unplaced_count / len(self._collectors)
 
     def plan_round(self, room_bytes: int, now_us: int) -> Schedule:
         """Return the next round, without its start. Its polls bring about `room_bytes`."""
@@ -158,7 +182,7 @@ class Conductor:
         return Schedule(
             0,
             int(self._period_us),
-            slot_count + get_message_slot_count(context),
+            slot_count + get_message_slot_count(context) + get_retry_slot_count(context),
             first_turn % cycle_size,
             turn_count,
             round(self._repair_level),
@@ -181,17 +205,19 @@ class Conductor:
                 level += 3 * REPAIR_LEVEL_STEP
             collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
             if collector.failure_count > 1:
-                collector.backlog_count = 0
+                collector.expected_count = 0
         self._repair_level = min(max(self._min_repair_level, level), MAX_REPAIR_LEVEL)
-        for collector in self._collectors.values():
-            collector.round_count += 1
-            collector.answered_round_count += 1
-        ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].expected_count)
+        if self._state.schedule is not None:
+            self._await_reports(self._state.schedule)
+        ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].merit)
         free_count = self._context.options.pollb
         polls: list[Poll] = []
         for address in ranked:
             collector = self._collectors[address]
-            if polls and (room_bytes <= 0 or collector.expected_count < MIN_POLL_ROW_COUNT):
+            if polls and (
+                room_bytes <= 0
+                or collector.merit < min(self._context.options.b, 1 + len(ranked) / 6)
+            ):
                 break
             size_bytes = collector.expected_count * self._row_size_bytes
             step_count = EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES)
@@ -199,10 +225,10 @@ class Conductor:
             if step_count > free_count + EMPTY_POLL_STEP_COUNT:
                 break
             polls.append(Poll(address, step_count))
-            collector.round_count = 0
+
             free_count -= step_count
             room_bytes -= int(size_bytes)
-        self._polled = {poll.address for poll in polls}
+        self._polled = {poll.address: self._collectors[poll.address] for poll in polls}
         return tuple(polls)
 
     def _has_margin(self, address: int) -> bool:

@@ -28,6 +28,11 @@ def get_message_slot_count(context: NodeContext) -> int:
     return context.options.mslots * (len(context.network.roster) > SMALL_MEMBER_COUNT)
 
 
+def get_retry_slot_count(context: NodeContext) -> int:
+    """Return how many slots before those for messages are for retries, receipts and requests."""
+    return int(len(context.network.roster) > SMALL_MEMBER_COUNT)
+
+
 def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
     radio = context.radio
     return radio.airtime_us[size_bytes] + GUARD_US + radio.symbol_us // 2

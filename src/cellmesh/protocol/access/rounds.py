@@ -199,7 +199,7 @@ class RoundAccess:
                 self._uplink.beacon_us = now_us + LEAF_BEACON_ROUNDS * schedule.period_us
             else:
                 router.parent = None
-        self._uplink.begin_round(schedule)
+        self._uplink.begin_round(schedule, now_us)
         self._uplink.plan_frame(layout, now_us)
         if not state.can_collect:
             self._plan_direct_forward(layout, now_us)

@@ -6,6 +6,7 @@ from cellmesh.protocol.access.layout import (
     SMALL_MEMBER_COUNT,
     Layout,
     get_message_slot_count,
+    get_retry_slot_count,
 )
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import find_turn_slot
@@ -25,12 +26,13 @@ MIN_ROOT_MARGIN_DB = 7
 STATUS_RETRY_ROUNDS = 10
 REPEATER_REDUCTION_DB = 12  # At full power, a repeater would drown every radio in its slot.
 UNLINKED_PENALTY_DB = 12
+RETRY_PROBABILITY = 0.4
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
 MESSAGE_REQUEST_INTERVAL_S = 20
 ROW_REQUEST_INTERVAL_S = 60
-POLL_CYCLE_PER_REPEATER_S = 1.1
+POLL_CYCLE_PER_REPEATER_S = 1.8
 
 
 class Uplink:
@@ -45,7 +47,7 @@ class Uplink:
         self._turn_slot: int | None = None
         self._turn_count = 0
         self._message_slot_count = get_message_slot_count(self._context)
-        self._is_repair_round = False
+        self._is_repair_round = self._is_retry_round = self._is_expiring = False
         self._is_message = False
         self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -93,13 +95,25 @@ class Uplink:
             )
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
-    def begin_round(self, schedule: Schedule) -> None:
+    def begin_round(self, schedule: Schedule, now_us: int) -> None:
         self._turn_slot = find_turn_slot(
             self._context.network,
-            schedule._replace(slot_count=max(1, schedule.slot_count - self._message_slot_count)),
+            schedule._replace(
+                slot_count=max(
+                    1,
+                    schedule.slot_count
+                    - self._message_slot_count
+                    - get_retry_slot_count(self._context),
+                )
+            ),
             self._context.address,
         )
         self._turn_count = schedule.turn_count
+        publisher = self._state.publisher
+        self._is_retry_round = self._is_small or (
+            publisher.attempt_count > 0 and self._context.rng.random() < RETRY_PROBABILITY
+        )
+        self._is_expiring = self._is_retry_round and publisher.is_expiring(now_us)
         self._is_repair_round = (
             bool(self._state.backlog) and self._context.rng.random() * 2**schedule.repair_level < 1
         )
@@ -114,9 +128,15 @@ class Uplink:
             or (task.item is None and self._state.router.children)
         )
 
+    @property
+    def _is_own_urgent(self) -> bool:
+        return self._is_expiring or self._state.publisher.is_urgent
+
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
-        if publisher.is_urgent or (publisher.attempt_count and self._is_small):
+        if self._is_own_urgent or (
+            publisher.attempt_count and self._is_retry_round and self._turn_slot is None
+        ):
             return publisher.get_due_us()
         return NEVER_US if self._turn_slot is None else publisher.get_turn_due_us()
 
@@ -139,7 +159,7 @@ class Uplink:
         last = layout.slot_count - width - self._message_slot_count * (not self._is_message)
         if self._turn_slot is not None and width == 1 and not self._is_message:
             first, last = max(first, self._turn_slot), self._turn_slot
-        elif self._is_message and self._message_slot_count:
+        elif not self._is_small:
             first = max(first, last)
         elif self._is_small:  # The last slots belong to nobody.
             first = max(first, min(self._turn_count, last))
@@ -155,7 +175,7 @@ class Uplink:
         state, publisher, router = self._state, self._state.publisher, self._state.router
         backlog, repeater = state.backlog, self.find_repeater(now_us)
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
-            publisher.is_urgent and publisher.get_due_us() <= due_us
+            self._is_own_urgent and publisher.get_due_us() <= due_us
         )
         reduction_db, forwarder, route = 0, None, None
         if repeater is None or self.beacon_us <= due_us:
@@ -181,7 +201,7 @@ class Uplink:
             )
 
         packer.add_items(is_due)
-        if self._get_own_due_us() <= due_us and publisher.is_urgent == self._is_message:
+        if self._get_own_due_us() <= due_us and self._is_own_urgent == self._is_message:
             packer.add_own_record()
         packer.add_rows(is_due)
         if self.request_server is not None and packer.is_empty:

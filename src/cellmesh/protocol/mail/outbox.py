@@ -104,7 +104,8 @@ class Outbox:
                 continue
             entry = self._rings.get_whole_entry(message_id)
             if entry is not None and is_direct(entry.recipient):
-                first_query = (now_us + FIRST_QUERY_DELAY_US, FIRST_QUERY_DELAY_US)
+                delay_us = FIRST_QUERY_DELAY_US + len(self._context.network.roster) * SECOND_US // 2
+                first_query = (now_us + delay_us, delay_us)
                 if self._query_times_us.setdefault(message_id, first_query)[0] <= now_us:
                     entries.append(entry)
         return sorted(entries, key=lambda entry: self._query_times_us[entry.id])

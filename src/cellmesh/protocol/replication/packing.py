@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from cellmesh.protocol.cells.records import Record
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.backlog import Backlog, Priority, Task
 from cellmesh.protocol.replication.state import NodeState
@@ -25,7 +25,6 @@ from cellmesh.protocol.wire.frames import (
 MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
 MAX_RECORD_COUNT = 80
 BROADCAST_COMPLETE_COUNT = 2  # A session's first records carry its id.
-FIRST_ROW_BONUS_US = 120 * SECOND_US  # An owner that readers lack goes ahead of updates.
 
 TaskFilter = Callable[[Task], bool]
 
@@ -100,12 +99,12 @@ class Packer:
                 return
 
     def add_rows(self, is_selected: TaskFilter) -> None:
-        announced = self._state.announcements.table
+
         tasks = sorted(
             (task.send_count and task.priority is not Priority.URGENT, task.send_count)
             + (
                 task.priority is not Priority.URGENT,
-                task.since_us - FIRST_ROW_BONUS_US * (address not in announced),
+                self._get_rank_us(address, task),
                 address,
             )
             for address, task in self._backlog.rows.items()
@@ -152,6 +151,11 @@ class Packer:
         task.remaining_count -= 1
         task.due_us = self._now_us + get_repeat_delay_us(task)
         return task.remaining_count <= 0
+
+    def _get_rank_us(self, address: int, task: Task) -> int:
+        """Rows go in order of their wait and of the time since their owner was last broadcast."""
+        announcement = self._state.announcements.table.get(address)
+        return task.since_us + (DISTANT_PAST_US if announcement is None else announcement.sent_us)
 
     def _describe_owner(self, address: int) -> list[Record]:
         task = self._backlog.rows[address]

@@ -10,9 +10,10 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 MIN_HEARTBEAT_INTERVAL_US = 60 * SECOND_US
 HEARTBEAT_INTERVAL_PER_MEMBER_US = 3 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 300 * SECOND_US
-MAX_WHOLE_INTERVAL_US = 420 * SECOND_US  # A restarted reader needs a whole row of each owner.
+MAX_WHOLE_INTERVAL_US = 560 * SECOND_US  # A restarted reader needs a whole row of each owner.
+EXPIRING_AGE_US = 540 * SECOND_US
 TELEMETRY_DELAY_FACTOR = 3
-MAX_TELEMETRY_DELAY_US = 330 * SECOND_US
+MAX_TELEMETRY_DELAY_US = 420 * SECOND_US
 COMPLETE_ATTEMPT_COUNT = 2  # After this many failures, the receivers may lack a brief row's base.
 SENT_ROW_COUNT = 8
 
@@ -31,6 +32,7 @@ class Publisher:
         self.attempt_count = 0
         self.report_delay_us = 0
         self.uses_fixes = False
+        self._is_whole_pending = False
         self._heartbeat_interval_us = min(
             MIN_HEARTBEAT_INTERVAL_US
             + HEARTBEAT_INTERVAL_PER_MEMBER_US * len(context.network.roster),
@@ -51,6 +53,16 @@ class Publisher:
     def is_urgent(self) -> bool:
         row, base = self._owner.row, self._base_row
         return row.is_ended and base is None or base is not None and row.has_urgent_change(base)
+
+    def is_expiring(self, now_us: int) -> bool:
+        """Return whether readers may report this node gone unless its next report arrives."""
+        confirmed = self._confirmed_row if self._base_row else None
+        since_us = (
+            self._owner.session_start_us
+            if confirmed is None
+            else self._get_tick_start_us(confirmed)
+        )
+        return self.attempt_count >= 2 and now_us - since_us > EXPIRING_AGE_US
 
     def note_write(self, kind: int, now_us: int) -> None:
         if kind in (POSITION, TELEMETRY):
@@ -80,7 +92,7 @@ class Publisher:
 
     def get_turn_due_us(self) -> int:
         """Return from when a turn is worth using, if turns come once in each report delay."""
-        if self._base_row is None or self.attempt_count:
+        if self._base_row is None or (self.attempt_count and self._is_whole_pending):
             return 0
         writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
         return min(*writes_us, self.get_due_us() - self.report_delay_us * 3 // 4)
@@ -95,7 +107,7 @@ class Publisher:
             not self.uses_fixes
             or self.is_urgent
             or self.attempt_count
-            or self._first_writes_us[0] == NEVER_US
+            or (self._first_writes_us[0] == NEVER_US and not self.attempt_count)
             or self._get_telemetry_due_us() - self.report_delay_us // 2 <= now_us
             or now_us - self._get_tick_start_us(base) + self.report_delay_us // 2
             > MAX_WHOLE_INTERVAL_US
@@ -107,6 +119,7 @@ class Publisher:
         self._first_writes_us[0] = NEVER_US
         if record.form is not Form.FIX:
             self._first_writes_us[1] = NEVER_US
+        self._is_whole_pending = record.form is not Form.FIX
         self.attempt_count += 1
         self._retry_us = retry_us
 

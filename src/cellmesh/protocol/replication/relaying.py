@@ -82,6 +82,10 @@ class Relaying:
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
+        if content.own_record is not None and frame.header.forwarder == self._context.address:
+            self._echo_row(content.own_record, frame.session[1], now_us)
+            if (task := state.backlog.rows.get(frame.sender)) is not None:
+                task.priority, task.remaining_count = Priority.URGENT, ROW_GATHER_COUNT
         if content.own_record is not None and self._must_acknowledge(frame):
             self._echo_row(content.own_record, frame.session[1], now_us)
 
