@@ -16,8 +16,9 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     bb: int = 255
     red: int = 0
     sends: int = 1
-    fix: int = 1
-    a: float = 400
+    rp: float = 0.1
+    ep: float = 0.03
+    a: float = 600
     b: float = 4
     c: float = 0
 

@@ -111,9 +111,11 @@ class Uplink:
         self._turn_count = schedule.turn_count
         publisher = self._state.publisher
         self._is_retry_round = self._is_small or (
-            publisher.attempt_count > 0 and self._context.rng.random() < RETRY_PROBABILITY
+            publisher.attempt_count > 0 and self._context.rng.random() < self._context.options.rp
         )
-        self._is_expiring = self._is_retry_round and publisher.is_expiring(now_us)
+        self._is_expiring = (
+            publisher.is_expiring(now_us) and self._context.rng.random() < self._context.options.ep
+        )
         self._is_repair_round = (
             bool(self._state.backlog) and self._context.rng.random() * 2**schedule.repair_level < 1
         )
