@@ -1,14 +1,12 @@
 """The root's frame of each round: new messages and rows, liveness, and the next schedule."""
 
 from dataclasses import replace
-from itertools import groupby
 
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.records import TEXT_KINDS, Form
-from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.context import SYNC_DURATION_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -16,16 +14,13 @@ from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     Content,
     Header,
-    Liveness,
     Role,
     Schedule,
     Topic,
 )
 
-# A reader must have evidence this fresh when it loses contact, or it reports an owner gone early.
-LIVENESS_AGE_US = 420 * SECOND_US
-LIVENESS_INTERVAL_ROUNDS = 3
-MAX_SPAN_COUNT = 12
+LIVENESS_INTERVAL_ROUNDS = 2
+
 REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
 ROW_ROOM_BYTES = 190
 TYPICAL_ROW_SIZE_BYTES = 7
@@ -56,7 +51,6 @@ class Broadcasting:
         self._transmitter = transmitter
         self._conductor = conductor
         self._round_count = 0
-        self._liveness_address = 0
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
@@ -117,7 +111,7 @@ class Broadcasting:
         packer.add_rows(is_new_message)
         size_bytes = self._context.options.bb
         if not self._round_count % LIVENESS_INTERVAL_ROUNDS:
-            self._add_liveness(packer, now_us)
+            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and not task.send_count)
@@ -147,17 +141,3 @@ class Broadcasting:
         if request is not None and packer.add_fields(request=request):
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
             requester.note_request_sent(request, interval_us, now_us)
-
-    def _add_liveness(self, packer: Packer, now_us: int) -> None:
-        heard_us, address = self._state.replica.heard_us, self._context.address
-        spans = []
-        for is_fresh, group in groupby(
-            range(self._liveness_address, MAX_NODE_COUNT),
-            lambda each: now_us - heard_us[each] <= LIVENESS_AGE_US or each == address,
-        ):
-            addresses = list(group)
-            if is_fresh:
-                spans.append(range(addresses[0], addresses[-1] + 1))
-        if packer.add_fields(liveness=Liveness(LIVENESS_AGE_US, tuple(spans[:MAX_SPAN_COUNT]))):
-            has_more = len(spans) > MAX_SPAN_COUNT
-            self._liveness_address = spans[MAX_SPAN_COUNT].start if has_more else 0

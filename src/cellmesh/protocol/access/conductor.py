@@ -5,13 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cellmesh.protocol.access.layout import (
-    SMALL_MEMBER_COUNT,
-    get_message_slot_count,
-    get_retry_slot_count,
-)
 from cellmesh.protocol.access.relay_planning import RelayPlanner
-from cellmesh.protocol.access.turns import get_cycle_size
+from cellmesh.protocol.access.turns import find_turn_slot, get_lane_size
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
@@ -19,6 +14,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Poll, Schedule
 from cellmesh.protocol.wire.header_codec import (
     MIN_POLL_STEP_COUNT,
+    TURN_BITS,
     list_roster_repeaters,
 )
 
@@ -28,10 +24,10 @@ MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
 MIN_AUDIBLE_NODE_COUNT = 60
-ACTIVE_SHARE = 0.7  # Of the owners, use their turn.
+
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
-MAX_SLOT_COUNT = 10
+MAX_TURN_COUNT = 8
 INITIAL_CYCLE_PER_MEMBER_S = 0.45
 MIN_CYCLE_S = 20
 MAX_CYCLE_US = 280 * SECOND_US
@@ -45,6 +41,7 @@ RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
 MIN_RATE = 0.1  # Rows that any repeater is assumed to collect in one round.
 PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
 MOVING_TICK_COUNT = 4
+STATIC_INTERVAL_US = 350 * SECOND_US
 MIN_RELAY_MARGIN_DB = 5
 FAILURE_DISCOUNT = 0.6
 MAX_FAILURE_COUNT = 4
@@ -143,9 +140,9 @@ class Conductor:
     def _await_reports(self, schedule: Schedule) -> None:
         """Expect each owner whose turn has passed at the repeater that last delivered its row."""
         network, records = self._context.network, self._state.replica.records
-        cycle_size, unplaced_count = get_cycle_size(network), 0.0
-        for turn in range(schedule.first_turn, schedule.first_turn + schedule.turn_count):
-            for address in range(turn % cycle_size, len(network.roster), cycle_size):
+        unplaced_count = 0.0
+        for address in range(len(network.roster)):
+            if find_turn_slot(network, schedule, address) is not None:
                 record, collector = records[address], self._sources.get(address)
                 if record is None or collector is None:
                     unplaced_count += 1
@@ -154,7 +151,7 @@ class Conductor:
                 is_moving = (
                     cell and record.row.tick - (cell.sequence >> SUBTICK_BITS) < MOVING_TICK_COUNT
                 )
-                count = 1 if is_moving else min(1, self.cycle_us / MAX_CYCLE_US)
+                count = 1 if is_moving else min(1, self.cycle_us / STATIC_INTERVAL_US)
                 collector.expected_count += PLACED_SHARE * count
                 unplaced_count += (1 - PLACED_SHARE) * count
                 self._awaited[address] = (collector, PLACED_SHARE * count)
@@ -167,23 +164,14 @@ class Conductor:
         if previous is not None and now_us - self._planned_us < 3 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us = now_us
-        member_count, cycle_size = len(context.network.roster), get_cycle_size(context.network)
-        self._turn_credit += cycle_size * self._period_us / self.cycle_us
-        turn_count = min(max(1, int(self._turn_credit)), cycle_size)
-        if member_count <= SMALL_MEMBER_COUNT:  # One owner a slot, and two slots for retries.
-            turn_count = min(turn_count, MAX_SLOT_COUNT - 2)
-            slot_count = turn_count + 2
-        else:
-            report_count = ACTIVE_SHARE * turn_count * member_count / cycle_size
-            capture_count = (1 + context.options.c) * math.sqrt(len(self._collectors) + 1)
-            slot_count = min(max(2, math.ceil(report_count / capture_count)), MAX_SLOT_COUNT)
+        self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
+        turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         return Schedule(
             0,
             int(self._period_us),
-            slot_count + get_message_slot_count(context) + get_retry_slot_count(context),
-            first_turn % cycle_size,
+            first_turn % (1 << TURN_BITS),
             turn_count,
             round(self._repair_level),
             self._choose_polls(room_bytes),

@@ -5,6 +5,7 @@ from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.relaying import ENTRY_GATHER_COUNT
@@ -25,7 +26,9 @@ BACKUP_PROBABILITY = 0.4
 FORWARD_WINDOW_S = 2.2
 ROW_RETRY_ROUNDS = 4
 OVERSIZE_COUNT = 14
-HANDOVER_SCORE_MARGIN = 3
+EVIDENCE_SIZE_BYTES = 2
+HANDOVER_SCORE_MARGIN = 2
+SETTLED_ROOT_US = 480 * SECOND_US  # Each minute until then adds one to that margin.
 NEW_ROOT_NOTICE_S = 60
 REQUEST_INTERVAL_S = 15
 
@@ -111,12 +114,15 @@ class Gathering:
         is_new_root = now_us - router.root_since_us < self._context.scale_delay_us(
             NEW_ROOT_NOTICE_S
         )
+        margin = HANDOVER_SCORE_MARGIN + min(now_us - router.root_since_us, SETTLED_ROOT_US) // (
+            60 * SECOND_US
+        )
         header = Header(
             Role.GATHER,
             route=router.describe_route(now_us) if is_new_root else None,
             backlog_count=30,  # It reserves the width of this field.
             has_root_link=self._has_root_link,
-            score=score if score > router.root_score + HANDOVER_SCORE_MARGIN else 0,
+            score=score if score > router.root_score + margin else 0,
         )
         size_bytes = self._poll_size_bytes
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
@@ -141,6 +147,20 @@ class Gathering:
                 interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
                 requester.note_request_sent(request, interval_us, now_us)
                 self.should_request = False
+        liveness = self._replicator.liveness
+        unreported = liveness.list_unreported_addresses()
+        # Rows leave room for the evidence of the owners whose rows are not sent.
+        reserve_bytes = min(EVIDENCE_SIZE_BYTES * len(unreported), size_bytes // 3)
+        packer.max_size_bytes -= reserve_bytes * (len(unreported) > len(state.backlog.rows) // 2)
+        packer.add_rows(is_due)
+        packer.max_size_bytes = size_bytes
+        liveness.note_gathered(record.address for record in packer.content.records)
+        unreported = liveness.list_unreported_addresses()
+        while unreported and not packer.add_fields(
+            liveness=liveness.describe_evidence(unreported, now_us)
+        ):
+            unreported.pop()
+        liveness.note_gathered(unreported)
         packer.add_rows(is_due)
         packer.add_items(is_due)
         waiting = [task for task in state.backlog.list_tasks() if is_due(task)]

@@ -6,12 +6,13 @@
 from dataclasses import dataclass
 from itertools import accumulate
 
+from cellmesh.protocol.access.turns import is_small_mesh
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
-SMALL_MEMBER_COUNT = 64  # Up to it, each owner has a slot of its own.
-
+RETRY_SLOT_COUNT = 1
+MESSAGE_SLOT_COUNT = 2  # A small mesh also uses them for retries, and has no retry slot.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
@@ -21,16 +22,6 @@ def get_poll_step_us(context: NodeContext) -> int:
     """Polls are measured in steps of about 5.5 bytes."""
     airtime_us = context.radio.airtime_us
     return (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40
-
-
-def get_message_slot_count(context: NodeContext) -> int:
-    """Return how many of the last uplink slots are reserved for messages."""
-    return context.options.mslots * (len(context.network.roster) > SMALL_MEMBER_COUNT)
-
-
-def get_retry_slot_count(context: NodeContext) -> int:
-    """Return how many slots before those for messages are for retries, receipts and requests."""
-    return int(len(context.network.roster) > SMALL_MEMBER_COUNT)
 
 
 def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
@@ -56,6 +47,8 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
+    slot_count = schedule.turn_count + MESSAGE_SLOT_COUNT
+    slot_count += RETRY_SLOT_COUNT * (not is_small_mesh(context.network))
     step_us = get_poll_step_us(context)
     *polls_us, uplink_us = accumulate(
         (poll.step_count * step_us for poll in schedule.polls), initial=start_us
@@ -66,6 +59,6 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
         tuple(polls_us),
         uplink_us,
         get_slot_us(context),
-        schedule.slot_count,
+        slot_count,
         schedule.period_us,
     )

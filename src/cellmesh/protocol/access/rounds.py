@@ -12,13 +12,12 @@ from cellmesh.protocol.access.gathering import Gathering
 from cellmesh.protocol.access.layout import (
     PASS_GAP_US,
     PASS_PITCH_US,
-    SMALL_MEMBER_COUNT,
     Layout,
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import get_cycle_us
+from cellmesh.protocol.access.turns import get_cycle_us, is_small_mesh
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.replication.backlog import Backlog
@@ -148,7 +147,7 @@ class RoundAccess:
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
         state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
-        state.publisher.uses_fixes = len(self._context.network.roster) > SMALL_MEMBER_COUNT
+        state.publisher.uses_fixes = not is_small_mesh(self._context.network)
 
     def _leave_rounds(self) -> None:
         self._state.schedule = self._layout = None

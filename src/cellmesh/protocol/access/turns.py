@@ -1,31 +1,38 @@
 """Owners report in turns by address, so that the members of a crew never share a slot.
 
-An address's turn is its remainder by the cycle size. Each round serves the next few turns, and
-the root sets the report rate by their number.
+The addresses are cut into lanes. Each report slot serves the next address of every lane, and the
+root sets the report rate by the number of slots. The lanes' cycles differ in length, so that a
+weak radio does not meet the same competitors in every turn.
 """
 
+import math
 from functools import lru_cache
 
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.wire.frames import Schedule
+from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
-MAX_CYCLE_SIZE = 90
+SMALL_MEMBER_COUNT = 64  # Up to it there is one lane, so each owner has a slot of its own.
+LANES_PER_ROOT_REPEATER_COUNT = 1.1  # Repeaters capture about this many frames in one slot.
+
+
+def is_small_mesh(network: Network) -> bool:
+    return len(network.roster) <= SMALL_MEMBER_COUNT
 
 
 @lru_cache(maxsize=4)
-def get_cycle_size(network: Network) -> int:
-    """Return a size that divides the addresses into lanes of about equal length."""
+def get_lane_size(network: Network) -> int:
+    lane_count = LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(len(list_roster_repeaters(network)))
     address_count = max(network.roster, default=0) + 1
-    return -(-address_count // -(-address_count // MAX_CYCLE_SIZE))
+    return -(-address_count // (1 if is_small_mesh(network) else max(1, round(lane_count))))
 
 
 def get_cycle_us(network: Network, schedule: Schedule) -> int:
-    return schedule.period_us * get_cycle_size(network) // schedule.turn_count
+    return schedule.period_us * get_lane_size(network) // schedule.turn_count
 
 
 def find_turn_slot(network: Network, schedule: Schedule, address: int) -> int | None:
     """Return the slot of `address` in this round, or None if it is not its turn."""
-    index = (address - schedule.first_turn) % get_cycle_size(network)
-    lane = address // get_cycle_size(network)
-    slot = (index + lane * schedule.turn_count) % schedule.slot_count
-    return slot if index < schedule.turn_count else None
+    lane, index = divmod(address, get_lane_size(network))
+    slot = (index - schedule.first_turn) % (get_lane_size(network) + lane)
+    return slot if slot < schedule.turn_count else None

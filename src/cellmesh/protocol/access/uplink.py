@@ -1,15 +1,9 @@
 """A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import (
-    GUARD_US,
-    SMALL_MEMBER_COUNT,
-    Layout,
-    get_message_slot_count,
-    get_retry_slot_count,
-)
+from cellmesh.protocol.access.layout import GUARD_US, MESSAGE_SLOT_COUNT, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import find_turn_slot
+from cellmesh.protocol.access.turns import find_turn_slot, is_small_mesh
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
@@ -26,7 +20,14 @@ MIN_ROOT_MARGIN_DB = 7
 STATUS_RETRY_ROUNDS = 10
 REPEATER_REDUCTION_DB = 12  # At full power, a repeater would drown every radio in its slot.
 UNLINKED_PENALTY_DB = 12
-RETRY_PROBABILITY = 0.4
+BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
+RETRY_INTERVAL_US = 45 * SECOND_US
+EXPIRING_US = 170 * SECOND_US  # An owner that is omitted for this long uses the message slots.
+# The most frames in a round that all omitted owners send together, by path.
+RETRY_COUNT = 4
+EXPIRING_COUNT = 2
+MIN_OMITTED_COUNT = 5
+RETRY_WEIGHT = 16
 REPORT_MARGIN_DB = 16
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -46,10 +47,10 @@ class Uplink:
         self._period_us = 0
         self._turn_slot: int | None = None
         self._turn_count = 0
-        self._message_slot_count = get_message_slot_count(self._context)
-        self._is_repair_round = self._is_retry_round = self._is_expiring = False
+        self._sent_us = 0
+        self._is_repair_round = self._is_retry_round = self._is_expiring = self._needs_beat = False
         self._is_message = False
-        self._is_small = len(self._context.network.roster) <= SMALL_MEMBER_COUNT
+        self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
         self.beacon_us = NEVER_US
 
@@ -96,29 +97,20 @@ class Uplink:
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
     def begin_round(self, schedule: Schedule, now_us: int) -> None:
-        self._turn_slot = find_turn_slot(
-            self._context.network,
-            schedule._replace(
-                slot_count=max(
-                    1,
-                    schedule.slot_count
-                    - self._message_slot_count
-                    - get_retry_slot_count(self._context),
-                )
-            ),
-            self._context.address,
-        )
+        state, rng, liveness = self._state, self._context.rng, self._replicator.liveness
+        self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
         self._turn_count = schedule.turn_count
-        publisher = self._state.publisher
-        self._is_retry_round = self._is_small or (
-            publisher.attempt_count > 0 and self._context.rng.random() < self._context.options.rp
-        )
-        self._is_expiring = (
-            publisher.is_expiring(now_us) and self._context.rng.random() < self._context.options.ep
-        )
-        self._is_repair_round = (
-            bool(self._state.backlog) and self._context.rng.random() * 2**schedule.repair_level < 1
-        )
+        self._is_repair_round = bool(state.backlog) and rng.random() * 2**schedule.repair_level < 1
+        self._needs_beat = self._turn_slot is not None and now_us - self._sent_us > BEAT_INTERVAL_US
+        self._is_retry_round, self._is_expiring = self._is_small, False
+        omitted_us = now_us - liveness.omitted_since_us
+        if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
+            # The number of omitted owners limits their retries, which would otherwise feed themselves.
+            draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
+            self._is_expiring = omitted_us > EXPIRING_US and draw < EXPIRING_COUNT
+            self._needs_beat |= draw < RETRY_COUNT
+        elif state.publisher.attempt_count and not self._is_small:
+            self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
 
     def _is_admitted(self, task: Task) -> bool:
         """Return whether `task` may use this round. The uplink collapses under unlimited retries."""
@@ -136,6 +128,8 @@ class Uplink:
 
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
+        if self._is_expiring:
+            return 0
         if self._is_own_urgent or (
             publisher.attempt_count and self._is_retry_round and self._turn_slot is None
         ):
@@ -144,7 +138,7 @@ class Uplink:
 
     def plan_frame(self, layout: Layout, now_us: int) -> None:
         state, rng = self._state, self._context.rng
-        due_us = min(self._get_own_due_us(), self.beacon_us)
+        due_us = 0 if self._needs_beat else min(self._get_own_due_us(), self.beacon_us)
         if state.backlog:
             due_us = min(
                 due_us,
@@ -158,7 +152,11 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
-        last = layout.slot_count - width - self._message_slot_count * (not self._is_message)
+        last = (
+            layout.slot_count
+            - width
+            - MESSAGE_SLOT_COUNT * (not (self._is_message or self._is_small))
+        )
         if self._turn_slot is not None and width == 1 and not self._is_message:
             first, last = max(first, self._turn_slot), self._turn_slot
         elif not self._is_small:
@@ -177,7 +175,7 @@ class Uplink:
         state, publisher, router = self._state, self._state.publisher, self._state.router
         backlog, repeater = state.backlog, self.find_repeater(now_us)
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
-            self._is_own_urgent and publisher.get_due_us() <= due_us
+            self._is_own_urgent and self._get_own_due_us() <= due_us
         )
         reduction_db, forwarder, route = 0, None, None
         if repeater is None or self.beacon_us <= due_us:
@@ -186,10 +184,10 @@ class Uplink:
             route = router.describe_route(now_us)
         elif self._is_message:
             forwarder = repeater.address
-        elif not self._is_small and publisher.attempt_count < 2:
+        elif self._context.options.red:
             reduction_db = min(
                 self._context.options.red,
-                state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB),
+                state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB + 8),
             )
         if self._context.is_repeater:
             reduction_db = REPEATER_REDUCTION_DB
@@ -215,8 +213,9 @@ class Uplink:
     def _send_frame(self, now_us: int) -> None:
         state, period_us = self._state, self._period_us
         packer = self._fill_frame(now_us, now_us)
-        if packer.is_empty and packer.header.route is None:
+        if packer.is_empty and packer.header.route is None and not self._needs_beat:
             return
+        self._sent_us, self._needs_beat, self._is_expiring = now_us, False, False
         if packer.header.route is not None:
             self.beacon_us = NEVER_US
         if (record := packer.content.own_record) is not None:

@@ -11,7 +11,6 @@ from cellmesh.protocol.wire.frames import (
     Entry,
     EpochFloor,
     Item,
-    Liveness,
     Notice,
     NoticeKind,
     StreamHead,
@@ -57,14 +56,6 @@ class Intake:
                 session = held.row.epoch, held.row.session_id
             self._merge_record(record, session, evidence_us, now_us, news)
         return news
-
-    def merge_liveness(self, liveness: Liveness, sent_us: int, now_us: int) -> None:
-        replica, evidence_us = self._state.replica, sent_us - liveness.age_us
-        heard_us = replica.heard_us
-        for span in liveness.spans:
-            for address in span:
-                if heard_us[address] < evidence_us and address != self._context.address:
-                    replica.note_evidence(address, evidence_us, now_us)
 
     def merge_item(self, item: Item, source: int, now_us: int) -> bool:
         """Apply what an item means for this node itself; return whether it extended a ring."""

@@ -11,10 +11,10 @@ MIN_HEARTBEAT_INTERVAL_US = 60 * SECOND_US
 HEARTBEAT_INTERVAL_PER_MEMBER_US = 3 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 300 * SECOND_US
 MAX_WHOLE_INTERVAL_US = 560 * SECOND_US  # A restarted reader needs a whole row of each owner.
-EXPIRING_AGE_US = 540 * SECOND_US
+
 TELEMETRY_DELAY_FACTOR = 3
 MAX_TELEMETRY_DELAY_US = 420 * SECOND_US
-COMPLETE_ATTEMPT_COUNT = 2  # After this many failures, the receivers may lack a brief row's base.
+COMPLETE_ATTEMPT_COUNT = 3  # After this many failures, the receivers may lack a brief row's base.
 SENT_ROW_COUNT = 8
 
 
@@ -54,16 +54,6 @@ class Publisher:
         row, base = self._owner.row, self._base_row
         return row.is_ended and base is None or base is not None and row.has_urgent_change(base)
 
-    def is_expiring(self, now_us: int) -> bool:
-        """Return whether readers may report this node gone unless its next report arrives."""
-        confirmed = self._confirmed_row if self._base_row else None
-        since_us = (
-            self._owner.session_start_us
-            if confirmed is None
-            else self._get_tick_start_us(confirmed)
-        )
-        return self.attempt_count >= 2 and now_us - since_us > EXPIRING_AGE_US
-
     def note_write(self, kind: int, now_us: int) -> None:
         if kind in (POSITION, TELEMETRY):
             index = kind - POSITION
@@ -86,7 +76,8 @@ class Publisher:
                 spread_us //= 4
             return max(self._retry_us, self._owner.session_start_us + spread_us)
         heartbeat_us = self._get_tick_start_us(confirmed) + int(
-            self._heartbeat_interval_us * (1 - self._jitter / 4)
+            (MAX_WHOLE_INTERVAL_US if self.uses_fixes else self._heartbeat_interval_us)
+            * (1 - self._jitter / 4)
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
@@ -95,7 +86,7 @@ class Publisher:
         if self._base_row is None or (self.attempt_count and self._is_whole_pending):
             return 0
         writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
-        return min(*writes_us, self.get_due_us() - self.report_delay_us * 3 // 4)
+        return min(*writes_us, self.get_due_us() - self.report_delay_us // 2)
 
     def describe_own_row(self, now_us: int) -> Record:
         owner, base = self._owner, self._base_row

@@ -125,7 +125,10 @@ class Relaying:
         state, router, role = self._state, self._state.router, frame.header.role
         if state.schedule is None or router.is_root:
             return [state.backlog] if router.is_relay else []
-        is_collected = state.can_collect and role is Role.OFFER
+        is_collected = state.can_collect and (
+            role is Role.OFFER
+            or (role is Role.GATHER and not frame.header.has_root_link and state.is_central)
+        )
         backlogs = [state.backlog] if is_collected or frame.sender in router.children else []
         if router.children and not state.can_collect:
             backlogs.append(state.replies)
@@ -206,7 +209,7 @@ class Relaying:
         is_taken = (
             state.schedule is not None
             and not state.router.is_root
-            and (role is Role.GATHER or role.is_downlink)
+            and (role.is_downlink or (role is Role.GATHER and frame.header.has_root_link))
         )
         for record in frame.content.records:
             held = state.replica.records[record.address]

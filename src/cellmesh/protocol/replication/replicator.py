@@ -3,6 +3,7 @@
 from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.replication.control import Control
 from cellmesh.protocol.replication.intake import Intake
+from cellmesh.protocol.replication.liveness import LivenessTracker
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
 from cellmesh.protocol.replication.requester import Requester
@@ -16,6 +17,7 @@ class Replicator:
     def __init__(self, state: NodeState) -> None:
         self.state = state
         self.intake = Intake(state)
+        self.liveness = LivenessTracker(state)
         self.relaying = Relaying(state)
         self.control = Control(state, self.relaying)
         self.requester = Requester(state, self.intake)
@@ -59,8 +61,7 @@ class Replicator:
             sender.failure_count = 0
         if content.items and state.backlog.items:
             self.relaying.release_acknowledged_entries()
-        if content.liveness is not None:
-            self.intake.merge_liveness(content.liveness, sent_us, now_us)
+        self.liveness.note_frame(frame, sent_us, now_us)
         is_reference = sender is state.router.parent and (
             state.schedule is None or role is Role.REPLY
         )

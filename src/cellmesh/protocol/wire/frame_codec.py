@@ -42,7 +42,8 @@ from cellmesh.protocol.wire.record_codec import (
 from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, read_age, write_age
 
 MAX_BUCKET_COUNT = 128
-SPAN_ORDER = 3
+SPAN_ORDER = 4  # Of the lengths, or in a sparse list of the gaps. The other order is 0.
+SPARSE_SPAN_SIZE = 10
 
 
 class Author(NamedTuple):
@@ -113,19 +114,23 @@ def _write_liveness(writer: BitWriter, liveness: Liveness) -> None:
     start_bits = writer.size_bits
     write_age(writer, liveness.age_us, TICK_US)
     writer.write_unsigned(len(liveness.spans))
+    is_sparse = all(len(span) <= SPARSE_SPAN_SIZE for span in liveness.spans)
+    gap_order = SPAN_ORDER * writer.write_flag(is_sparse)
     end = 0
     for span in liveness.spans:
-        writer.write_unsigned(span.start - end)
-        writer.write_unsigned(len(span), SPAN_ORDER)
+        writer.write_unsigned(span.start - end, gap_order)
+        writer.write_unsigned(len(span) - 1, SPAN_ORDER - gap_order)
         end = span.stop
     writer.attribute_bits(Purpose.LIVENESS, writer.size_bits - start_bits)
 
 
 def _read_liveness(reader: BitReader) -> Liveness:
     age_us, end, spans = read_age(reader, TICK_US), 0, []
-    for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT)):
-        start = end + reader.read_unsigned(0, MAX_NODE_COUNT - end)
-        end = start + reader.read_unsigned(SPAN_ORDER, MAX_NODE_COUNT - start)
+    span_count = reader.read_unsigned(0, MAX_NODE_COUNT)
+    gap_order = SPAN_ORDER * reader.read_flag()
+    for _ in range(span_count):
+        start = end + reader.read_unsigned(gap_order, MAX_NODE_COUNT - 1 - end)
+        end = start + 1 + reader.read_unsigned(SPAN_ORDER - gap_order, MAX_NODE_COUNT - 1 - start)
         spans.append(range(start, end))
     return Liveness(age_us, tuple(spans))
 

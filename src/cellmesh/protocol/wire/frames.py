@@ -128,7 +128,7 @@ class Schedule(NamedTuple):
 
     start_offset_us: int  # After the first symbol of this frame; in a reply, before it.
     period_us: int  # The recent mean length of a round.
-    slot_count: int
+
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
     turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.

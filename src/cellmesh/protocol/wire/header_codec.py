@@ -21,12 +21,12 @@ from cellmesh.protocol.wire.value_codec import read_age, write_age
 POWER_BITS = 4
 SCORE_BITS = MAX_SCORE.bit_length()
 ROOT_AGE_UNIT_US = 2 * SECOND_US
-TURN_BITS = 7
+TURN_BITS = 13
 REPAIR_LEVEL_BITS = 3
 OFFSET_BITS = 12  # In half symbols.
 PERIOD_BITS = 6
 PERIOD_UNIT_SYMBOLS = 32
-SLOT_COUNT_BITS = 4
+TURN_COUNT_BITS = 4
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
 MIN_POLL_STEP_COUNT = 10
@@ -81,9 +81,9 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(round(schedule.start_offset_us / (symbol_us // 2)), OFFSET_BITS)
     period = schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us)
     writer.write_bits(min(max(1, period), (1 << PERIOD_BITS) - 1), PERIOD_BITS)
-    writer.write_bits(schedule.slot_count, SLOT_COUNT_BITS)
+    writer.write_bits(schedule.turn_count, TURN_COUNT_BITS)
     writer.write_bits(schedule.first_turn, TURN_BITS)
-    writer.write_unsigned(schedule.turn_count - 1, 3)
+
     writer.write_bits(schedule.repair_level, REPAIR_LEVEL_BITS)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
@@ -100,13 +100,10 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     symbol_us = network.radio.symbol_us
     start_offset_us = reader.read_bits(OFFSET_BITS) * (symbol_us // 2)
     period_us = reader.read_bits(PERIOD_BITS) * PERIOD_UNIT_SYMBOLS * symbol_us
-    slot_count = reader.read_bits(SLOT_COUNT_BITS)
-    if not period_us or not slot_count:
-        raise MalformedFrameError(f"empty round: {period_us=}, {slot_count=}")
-    first_turn, turn_count = (
-        reader.read_bits(TURN_BITS),
-        reader.read_unsigned(3, (1 << TURN_BITS) - 1) + 1,
-    )
+    turn_count = reader.read_bits(TURN_COUNT_BITS)
+    if not period_us or not turn_count:
+        raise MalformedFrameError(f"empty round: {period_us=}, {turn_count=}")
+    first_turn = reader.read_bits(TURN_BITS)
     repair_level = reader.read_bits(REPAIR_LEVEL_BITS)
     polls = tuple(
         Poll(
@@ -123,9 +120,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         )
         for _ in range(reader.read_unsigned(0, MAX_PASS_COUNT))
     )
-    return Schedule(
-        start_offset_us, period_us, slot_count, first_turn, turn_count, repair_level, polls, passes
-    )
+    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, passes)
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:
