@@ -19,7 +19,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rp: float = 0.1
     ep: float = 0.03
     a: float = 500
-    b: float = 4
+    b: float = 80
     c: float = 0
 
 

@@ -22,8 +22,7 @@ from cellmesh.protocol.wire.frames import (
 LIVENESS_INTERVAL_ROUNDS = 2
 
 REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
-ROW_ROOM_BYTES = 190
-TYPICAL_ROW_SIZE_BYTES = 7
+
 MAX_OFFSET_FRAME_COUNT = 4
 DIGEST_SIZE_BYTES = 5
 REPAIR_SHARE = 0.6  # Repeats and repair fill a frame up to this share while new rows wait.
@@ -56,9 +55,7 @@ class Broadcasting:
         """Return the next round's schedule and start."""
         state, radio, conductor = self._state, self._context.radio, self._conductor
         self._round_count += 1
-        waiting_bytes = TYPICAL_ROW_SIZE_BYTES * state.backlog.count_unsent_rows()
-        room_bytes = int(self._context.options.a) - waiting_bytes
-        schedule = conductor.plan_round(room_bytes, now_us)
+        schedule = conductor.plan_round(now_us)
         if conductor.successor is not None:
             score, successor = conductor.successor
             conductor.successor = None
@@ -84,7 +81,7 @@ class Broadcasting:
             return schedule.period_us // 2
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
-        conductor.steer_report_delay(state.backlog.count_unsent_rows())
+        conductor.steer_report_rate(state.backlog.count_unsent_rows())
         return schedule, start_us
 
     def _fill_frame(self, header: Header, now_us: int) -> Packer:
@@ -134,9 +131,9 @@ class Broadcasting:
         state, requester = self._state, self._replicator.requester
         request = requester.build_mutual_request()
         if request is None and requester.get_due_us() <= now_us and packer.header.schedule:
-            source, polls = requester.get_entry_source(), packer.header.schedule.polls
+            source, core = requester.get_entry_source(), packer.header.schedule.core
             if source is None or not state.directory.is_repeater(source):
-                source = polls[0].address if polls else None
+                source = self._context.rng.choice(core) if core else None
             request = None if source is None else requester.build_request(source, 8)
         if request is not None and packer.add_fields(request=request):
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)

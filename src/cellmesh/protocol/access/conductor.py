@@ -1,19 +1,16 @@
 """The root's decisions in rounds: whom to poll, who relays, and how often owners report."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
 
 from cellmesh.protocol.access.relay_planning import RelayPlanner
-from cellmesh.protocol.access.turns import find_turn_slot, get_lane_size
-from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS
+from cellmesh.protocol.access.turns import get_lane_size
+from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Poll, Schedule
+from cellmesh.protocol.wire.frames import GATHER_BASE, Schedule
 from cellmesh.protocol.wire.header_codec import (
-    MIN_POLL_STEP_COUNT,
     TURN_BITS,
     list_roster_repeaters,
 )
@@ -27,37 +24,23 @@ MIN_AUDIBLE_NODE_COUNT = 60
 
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
+INITIAL_PERIOD_S = 7
+PERIOD_SMOOTHING = 0.1
 MAX_TURN_COUNT = 8
 INITIAL_CYCLE_PER_MEMBER_S = 0.45
 MIN_CYCLE_S = 20
-MAX_CYCLE_US = 280 * SECOND_US
-MAX_REPAIR_LEVEL = 7
-REPAIR_LEVEL_STEP = 0.1  # Down in each round, and seven such steps up for a failed poll.
-MIN_POLL_ROW_COUNT = 3
-MAX_SHARED_STEP_COUNT = 30
-EMPTY_POLL_STEP_COUNT = 8
-STEP_SIZE_BYTES = 5.5
-RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
-MIN_RATE = 0.1  # Rows that any repeater is assumed to collect in one round.
-PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
-MOVING_TICK_COUNT = 4
-STATIC_INTERVAL_US = 350 * SECOND_US
-MIN_RELAY_MARGIN_DB = 5
-FAILURE_DISCOUNT = 0.6
-MAX_FAILURE_COUNT = 4
-TARGET_BACKLOG_COUNT = 3
+MAX_CYCLE_US = 330 * SECOND_US
 CONTROL_GAIN = 0.025
-PRESSURE_SMOOTHING = 0.15
-
-
-@dataclass(slots=True)
-class Collector:
-    expected_count: float = 0  # Rows that it probably holds for the root.
-    failure_count: int = 0
-
-    @property
-    def merit(self) -> float:
-        return self.expected_count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
+PRESSURE_SMOOTHING = 0.2
+TARGET_BACKLOG_COUNT = 8  # Rows that a broadcast leaves behind.
+MAX_LEVEL = 7
+MEMBERS_PER_GATHERED_ROW = 80
+MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
+MIN_CORE_MARGIN_DB = 11
+MAX_CORE_SIZE = 25
+PROBE_COUNT = 3  # Repeaters that the root has not heard, tried in each gather sequence.
+MIN_RELAY_MARGIN_DB = 7
+RELAY_MEMORY_S = 400
 
 
 class Conductor:
@@ -65,13 +48,11 @@ class Conductor:
         self._state = state
         self._context = context = state.context
         repeaters = list_roster_repeaters(context.network)
-        self._collectors = {each: Collector() for each in repeaters if each != context.address}
+        self._repeaters = [each for each in repeaters if each != context.address]
         self._planner: RelayPlanner | None = None
-        self._polled: dict[int, Collector] = {}
-        self._sources: dict[int, Collector] = {}  # By owner.
-        self._awaited: dict[int, tuple[Collector, float]] = {}  # With its share of the count.
-        self._poll_backlog_count = 0.0
-        self._pressure = 0.0
+        self._polled_us: dict[int, int] = {}
+        self._waiting_count = 0.0
+
         self.cycle_us = float(
             context.scale_delay_us(
                 max(MIN_CYCLE_S, INITIAL_CYCLE_PER_MEMBER_S * len(context.network.roster))
@@ -80,9 +61,6 @@ class Conductor:
         self._turn_credit = 0.0
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
-        self._row_size_bytes = 12.0  # The recent mean.
-        self._min_repair_level = max(0, math.log2(max(1, len(context.network.roster)) / 160))
-        self._repair_level = float(MAX_REPAIR_LEVEL if self._min_repair_level else 0)
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
     def is_mesh_suitable(self, now_us: int) -> bool:
@@ -96,10 +74,8 @@ class Conductor:
             return True
         if len(context.network.roster) < MIN_MEMBER_COUNT:
             return False
-        audible_count = sum(
-            each in table and table[each].margin_db > 2 for each in self._collectors
-        )
-        alive_count = sum(now_us - heard_us[each] < 400 * SECOND_US for each in self._collectors)
+        audible_count = sum(each in table and table[each].margin_db > 2 for each in self._repeaters)
+        alive_count = sum(now_us - heard_us[each] < 400 * SECOND_US for each in self._repeaters)
         return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
             audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT
@@ -115,51 +91,12 @@ class Conductor:
             MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
-    def note_poll(self, frame: Frame) -> None:
-        if frame.header.score and self.successor is None:
-            self.successor = (frame.header.score, frame.sender)
-        collector = self._collectors.get(frame.sender)
-        if collector is None:
-            return
-        for record in frame.content.records:
-            self._row_size_bytes += 0.02 * (RECORD_SIZES_BYTES[record.form] - self._row_size_bytes)
-            self._sources[record.address] = collector
-            source = self._awaited.pop(record.address, None)
-            if source is not None:
-                source[0].expected_count = max(0, source[0].expected_count - source[1])
-        if frame.sender in self._polled:
-            del self._polled[frame.sender]
-            collector.expected_count, collector.failure_count = frame.header.backlog_count, 0
-            self._awaited = {
-                key: each for key, each in self._awaited.items() if each[0] is not collector
-            }
-            self._poll_backlog_count += 0.2 * (
-                frame.header.backlog_count - self._poll_backlog_count
-            )
+    def note_score(self, score: int, sender: int) -> None:
+        if score and (self.successor is None or score > self.successor[0]):
+            self.successor = (score, sender)
 
-    def _await_reports(self, schedule: Schedule) -> None:
-        """Expect each owner whose turn has passed at the repeater that last delivered its row."""
-        network, records = self._context.network, self._state.replica.records
-        unplaced_count = 0.0
-        for address in range(len(network.roster)):
-            if find_turn_slot(network, schedule, address) is not None:
-                record, collector = records[address], self._sources.get(address)
-                if record is None or collector is None:
-                    unplaced_count += 1
-                    continue
-                cell = record.row.cells[POSITION]
-                is_moving = (
-                    cell and record.row.tick - (cell.sequence >> SUBTICK_BITS) < MOVING_TICK_COUNT
-                )
-                count = 1 if is_moving else min(1, self.cycle_us / STATIC_INTERVAL_US)
-                collector.expected_count += PLACED_SHARE * count
-                unplaced_count += (1 - PLACED_SHARE) * count
-                self._awaited[address] = (collector, PLACED_SHARE * count)
-        for collector in self._collectors.values():
-            collector.expected_count += MIN_RATE + unplaced_count / len(self._collectors)
-
-    def plan_round(self, room_bytes: int, now_us: int) -> Schedule:
-        """Return the next round, without its start. Its polls bring about `room_bytes`."""
+    def plan_round(self, now_us: int) -> Schedule:
+        """Return the next round, without its start."""
         context, previous = self._context, self._state.schedule
         if previous is not None and now_us - self._planned_us < 3 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
@@ -168,68 +105,56 @@ class Conductor:
         turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
+        member_count, core = len(context.network.roster), self._choose_core()
+        row_count = max(1, member_count / context.options.b) * (1 + self._waiting_count / 30)
+        repair_level = math.log2(max(1, member_count / MEMBERS_PER_FREE_REPAIR))
         return Schedule(
             0,
             int(self._period_us),
             first_turn % (1 << TURN_BITS),
             turn_count,
-            round(self._repair_level),
-            self._choose_polls(room_bytes),
+            min(round(repair_level + self._waiting_count / 15), MAX_LEVEL),
+            min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL),
+            self._choose_polled(core, now_us),
+            core,
             self._choose_relays(),
         )
 
-    def steer_report_delay(self, unsent_count: int) -> None:
+    def steer_report_rate(self, waiting_count: int) -> None:
         """Take the number of rows that a broadcast left behind."""
-        load = max(unsent_count / 4, self._poll_backlog_count) / TARGET_BACKLOG_COUNT
-        self._pressure += PRESSURE_SMOOTHING * (min(load, 3) - 1 - self._pressure)
-        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * self._pressure)
+        self._waiting_count += PRESSURE_SMOOTHING * (waiting_count - self._waiting_count)
+        pressure = min(self._waiting_count / TARGET_BACKLOG_COUNT, 3) - 1
+        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
-    def _choose_polls(self, room_bytes: int) -> tuple[Poll, ...]:
-        level = self._repair_level - REPAIR_LEVEL_STEP
-        for address in self._polled:
-            collector = self._collectors[address]
-            if not collector.failure_count and self._has_margin(address):
-                level += 3 * REPAIR_LEVEL_STEP
-            collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
-            if collector.failure_count > 1:
-                collector.expected_count = 0
-        self._repair_level = min(max(self._min_repair_level, level), MAX_REPAIR_LEVEL)
-        if self._state.schedule is not None:
-            self._await_reports(self._state.schedule)
-        ranked = sorted(self._collectors, key=lambda each: -self._collectors[each].merit)
-        free_count = self._context.options.pollb
-        polls: list[Poll] = []
-        for address in ranked:
-            collector = self._collectors[address]
-            if polls and (
-                room_bytes <= 0
-                or collector.merit < min(self._context.options.b, 1 + len(ranked) / 6)
-            ):
-                break
-            size_bytes = collector.expected_count * self._row_size_bytes
-            step_count = EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES)
-            step_count = min(max(step_count, MIN_POLL_STEP_COUNT + 1), MAX_SHARED_STEP_COUNT)
-            if step_count > free_count + EMPTY_POLL_STEP_COUNT:
-                break
-            polls.append(Poll(address, step_count))
+    def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
+        """Return the strongest first."""
+        table = self._state.neighbours.table
+        audible = [table[each] for each in self._repeaters if each in table]
+        audible.sort(key=lambda each: -each.margin_db)
+        return [each.address for each in audible if each.margin_db >= least_margin_db]
 
-            free_count -= step_count
-            room_bytes -= int(size_bytes)
-        self._polled = {poll.address: self._collectors[poll.address] for poll in polls}
-        return tuple(polls)
+    def _choose_core(self) -> tuple[int, ...]:
+        core = self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]
+        unheard = [each for each in self._repeaters if each not in self._state.neighbours.table]
+        probe_count = min(len(unheard), max(PROBE_COUNT, (MAX_CORE_SIZE - len(core)) // 2))
+        return tuple(sorted(core + self._context.rng.sample(unheard, probe_count)))
 
-    def _has_margin(self, address: int) -> bool:
-        neighbour = self._state.neighbours.table.get(address)
-        return neighbour is not None and neighbour.margin_db > MIN_RELAY_MARGIN_DB
+    def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
+        candidates = [each for each in self._list_audible_repeaters(-math.inf) if each not in core]
+        address = min(candidates, key=lambda each: self._polled_us.get(each, 0), default=None)
+        if address is not None:
+            self._polled_us[address] = now_us
+        return address
 
     def _choose_relays(self) -> tuple[tuple[int, ...], ...]:
         state, context = self._state, self._context
         own = state.owner.row.cells[POSITION]
+        since_us = self._planned_us - context.scale_delay_us(RELAY_MEMORY_S)
         audible = [
-            address
-            for address, collector in self._collectors.items()
-            if self._has_margin(address) and collector.failure_count < 3
+            each
+            for each in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB)
+            if state.replica.heard_us[each] > since_us
         ]
         points = {
             record.row.address: cell.value

@@ -1,27 +1,20 @@
 """The parts of a round, as times on this node's clock.
 
-| polls | uplink slots | forwards | broadcast | pass 1 | pass 2 |
+| poll | reports | retries | messages | gather sequence | broadcast | pass 1 | pass 2 |
 """
 
 from dataclasses import dataclass
-from itertools import accumulate
 
-from cellmesh.protocol.access.turns import is_small_mesh
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
+POLL_SIZE_BYTES = 55
 RETRY_SLOT_COUNT = 1
-MESSAGE_SLOT_COUNT = 2  # A small mesh also uses them for retries, and has no retry slot.
+MESSAGE_SLOT_COUNT = 2
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
-
-
-def get_poll_step_us(context: NodeContext) -> int:
-    """Polls are measured in steps of about 5.5 bytes."""
-    airtime_us = context.radio.airtime_us
-    return (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40
 
 
 def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> int:
@@ -32,33 +25,27 @@ def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> in
 @dataclass(frozen=True, slots=True)
 class Layout:
     start_us: int
-    polls_us: tuple[int, ...]  # The start of each poll.
+
     uplink_us: int
     slot_us: int
     slot_count: int
     period_us: int
 
     @property
-    def forward_us(self) -> int:
+    def gather_us(self) -> int:
         return self.get_slot_start_us(self.slot_count)
+
+    @property
+    def retry_us(self) -> int:
+        return self.get_slot_start_us(self.slot_count - RETRY_SLOT_COUNT - MESSAGE_SLOT_COUNT)
 
     def get_slot_start_us(self, index: int) -> int:
         return self.uplink_us + index * self.slot_us
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    slot_count = schedule.turn_count + MESSAGE_SLOT_COUNT
-    slot_count += RETRY_SLOT_COUNT * (not is_small_mesh(context.network))
-    step_us = get_poll_step_us(context)
-    *polls_us, uplink_us = accumulate(
-        (poll.step_count * step_us for poll in schedule.polls), initial=start_us
-    )
-
+    slot_count = schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
+    poll_us = 0 if schedule.polled is None else get_slot_us(context, POLL_SIZE_BYTES)
     return Layout(
-        start_us,
-        tuple(polls_us),
-        uplink_us,
-        get_slot_us(context),
-        slot_count,
-        schedule.period_us,
+        start_us, start_us + poll_us, get_slot_us(context), slot_count, schedule.period_us
     )

@@ -1,6 +1,6 @@
-"""Repair between near neighbours in rounds, at low power, while only distant nodes must listen.
+"""Repair between near neighbours in rounds, at low power, during the report slots.
 
-Radios exchange frames during the polls. A repeater replies during the uplink slots.
+Only repeaters must listen then, and a frame for a near neighbour is too weak to disturb them.
 """
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -12,11 +12,9 @@ from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
 
-NEAR_MARGIN_DB = 42  # A link this strong outshouts most polls.
 NEAR_MEMORY_S = 400
-RADIO_TARGET_MARGIN_DB = 38
-REPEATER_TARGET_MARGIN_DB = 18
-MAX_ROOT_MARGIN_DB = 2  # A radio's frame may be this strong at the root without harming a poll.
+TARGET_MARGIN_DB = 22  # At the neighbour: above most reports of radios that are not in its crew.
+MAX_REPEATER_MARGIN_DB = 8  # At any repeater: below most reports that it captures.
 NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 
@@ -59,11 +57,7 @@ class LocalRepair:
             or state.duty.get_balance_us(now_us) < 0
         ):
             return False
-        is_in_uplink = state.can_collect or layout.uplink_us == layout.start_us
-        time_us = next(
-            (each for each in layout.polls_us if each + GUARD_US >= now_us), layout.uplink_us
-        )
-        self._agenda.plan_action(layout.uplink_us if is_in_uplink else time_us, self._send_reply)
+        self._agenda.plan_action(layout.uplink_us, self._send_reply)
         return True
 
     def admit_request(self, schedule: Schedule, now_us: int) -> bool:
@@ -98,9 +92,7 @@ class LocalRepair:
         if self._replicator.requester.attempt_count % 4 >= NEAR_ATTEMPT_COUNT:
             return False
         since_us = now_us - self._context.scale_delay_us(NEAR_MEMORY_S)
-        least_margin_db = max(
-            NEAR_MARGIN_DB, RADIO_TARGET_MARGIN_DB + self._get_least_reduction_db()
-        )
+        least_margin_db = TARGET_MARGIN_DB + self._get_least_reduction_db()
         candidates = [
             each
             for each in state.neighbours.table.values()
@@ -108,25 +100,31 @@ class LocalRepair:
             and each.heard_us > since_us
             and each.margin_db - 8 * each.failure_count >= least_margin_db
         ]
-        if not candidates or not layout.polls_us:
+        if not candidates or state.can_collect:
             return False
         candidates.sort(key=lambda each: -each.margin_db)
         self._server = rng.choice(candidates[:5])
-        time_us = rng.choice(layout.polls_us)
+        time_us = layout.get_slot_start_us(rng.randrange(2))
         self._agenda.plan_action(time_us, self._send_request)
         return True
 
     def _get_power_reduction_db(self, target: Neighbour) -> int:
-        state, neighbours = self._state, self._state.neighbours
-        if state.can_collect and not target.is_repeater and self._server is None:
-            return neighbours.get_power_reduction_db(target, REPEATER_TARGET_MARGIN_DB)
-        reduction_db = neighbours.get_power_reduction_db(target, RADIO_TARGET_MARGIN_DB)
+        neighbours = self._state.neighbours
+        reduction_db = neighbours.get_power_reduction_db(target, TARGET_MARGIN_DB)
+        if self._state.can_collect or target.is_repeater:
+            return reduction_db
         return max(reduction_db, self._get_least_reduction_db())
 
     def _get_least_reduction_db(self) -> int:
-        neighbours, address = self._state.neighbours, self._state.router.root
-        root = None if address is None else neighbours.table.get(address)
-        return 0 if root is None else neighbours.get_power_reduction_db(root, MAX_ROOT_MARGIN_DB)
+        neighbours = self._state.neighbours
+        return max(
+            (
+                neighbours.get_power_reduction_db(each, MAX_REPEATER_MARGIN_DB)
+                for each in neighbours.table.values()
+                if each.is_repeater
+            ),
+            default=0,
+        )
 
     def _send_request(self, now_us: int) -> None:
         state, requester, server = self._state, self._replicator.requester, self._server
@@ -154,11 +152,11 @@ class LocalRepair:
             )
             header = Header(
                 Role.REPLY,
-                self._get_least_reduction_db(),
+                0,
                 state.router.describe_route(now_us),
                 schedule,
             )
-        end_us = layout.uplink_us if now_us + GUARD_US < layout.uplink_us else layout.forward_us
+        end_us = layout.retry_us + layout.slot_us
         size_bytes = radio.get_max_size_bytes(end_us - now_us - GUARD_US)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         packer.add_items(lambda task: True)

@@ -7,7 +7,6 @@ from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Role
 
 PROMPT_REACTION_US = 20_000
 ROUND_RADIO_REACTION_US = 400_000  # In rounds a radio acts only at times that it has planned.
@@ -76,8 +75,7 @@ class Access:
     def note_frame(self, frame: Frame, sender: Neighbour, start_us: int, arrival_us: int) -> None:
         """`start_us` is the time of the frame's first symbol."""
         state, route = self._state, frame.header.route
-        if frame.header.role is Role.GATHER:
-            sender.has_root_link = frame.header.has_root_link
+
         if route is not None:
             schedule, router = state.schedule, state.router
             stale_us = NEVER_US

@@ -13,7 +13,7 @@ from cellmesh.protocol.wire.frames import Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 SMALL_MEMBER_COUNT = 64  # Up to it there is one lane, so each owner has a slot of its own.
-LANES_PER_ROOT_REPEATER_COUNT = 1.1  # Repeaters capture about this many frames in one slot.
+LANES_PER_ROOT_REPEATER_COUNT = 0.95  # Repeaters capture about this many frames in one slot.
 
 
 def is_small_mesh(network: Network) -> bool:

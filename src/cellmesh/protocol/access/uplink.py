@@ -1,5 +1,7 @@
 """A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
 
+import math
+
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, MESSAGE_SLOT_COUNT, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -15,11 +17,10 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 REPEATER_MEMORY_S = 150
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
-ROOT_MEMORY_S = 25
-MIN_ROOT_MARGIN_DB = 7
-STATUS_RETRY_ROUNDS = 10
-REPEATER_REDUCTION_DB = 12  # At full power, a repeater would drown every radio in its slot.
-UNLINKED_PENALTY_DB = 12
+
+
+REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
+
 BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
 RETRY_INTERVAL_US = 45 * SECOND_US
 EXPIRING_US = 170 * SECOND_US  # An owner that is omitted for this long uses the message slots.
@@ -28,7 +29,7 @@ RETRY_COUNT = 4
 EXPIRING_COUNT = 2
 MIN_OMITTED_COUNT = 5
 RETRY_WEIGHT = 16
-REPORT_MARGIN_DB = 16
+
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
 MESSAGE_REQUEST_INTERVAL_S = 20
@@ -66,28 +67,16 @@ class Uplink:
             margin_db = neighbours.get_two_way_margin_db(each)
             if margin_db >= MIN_DIRECT_MARGIN_DB:
                 margin_db -= MARGIN_DECAY_DB_PER_S * (now_us - each.heard_us) / SECOND_US
-                margin_db -= 4 * each.failure_count + UNLINKED_PENALTY_DB * (not each.has_root_link)
+                margin_db -= 4 * each.failure_count
                 if margin_db > best_db:
                     best, best_db = each, margin_db
         return best
-
-    def is_root_near(self, now_us: int) -> bool:
-        """Return whether this radio can send its messages to the root in the forward window."""
-        state = self._state
-        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        return (
-            self._is_small
-            and root is not None
-            and now_us - root.heard_us < self._context.scale_delay_us(ROOT_MEMORY_S)
-            and state.neighbours.get_two_way_margin_db(root) >= MIN_ROOT_MARGIN_DB
-        )
 
     def get_row_timeout_us(self, period_us: int) -> int:
         """Return how long the echo of a report may take."""
         publisher = self._state.publisher
         if publisher.is_urgent:
-            count = 1 if self._is_small or self._state.owner.row.is_ended else STATUS_RETRY_ROUNDS
-            return period_us * count * (1 + 2 * min(publisher.attempt_count, 4)) // 2
+            return period_us * (1 + 2 * min(publisher.attempt_count, 4)) // 2
         repeater_count = len(list_roster_repeaters(self._context.network))
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
         if self._is_small:
@@ -101,7 +90,11 @@ class Uplink:
         self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
         self._turn_count = schedule.turn_count
         self._is_repair_round = bool(state.backlog) and rng.random() * 2**schedule.repair_level < 1
-        self._needs_beat = self._turn_slot is not None and now_us - self._sent_us > BEAT_INTERVAL_US
+        self._needs_beat = (
+            self._turn_slot is not None
+            and now_us - self._sent_us > BEAT_INTERVAL_US
+            and not state.can_collect
+        )
         self._is_retry_round, self._is_expiring = self._is_small, False
         omitted_us = now_us - liveness.omitted_since_us
         if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
@@ -114,6 +107,8 @@ class Uplink:
 
     def _is_admitted(self, task: Task) -> bool:
         """Return whether `task` may use this round. The uplink collapses under unlimited retries."""
+        if self._context.is_repeater and self._state.get_root_margin_db() > -math.inf:
+            return task.priority is Priority.URGENT  # The rest waits for its poll.
         is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
         return bool(
             task.priority is Priority.URGENT
@@ -130,6 +125,12 @@ class Uplink:
         publisher = self._state.publisher
         if self._is_expiring:
             return 0
+        if (
+            self._context.is_repeater
+            and not publisher.is_urgent
+            and self._state.get_root_margin_db() > -math.inf
+        ):
+            return NEVER_US
         if self._is_own_urgent or (
             publisher.attempt_count and self._is_retry_round and self._turn_slot is None
         ):
@@ -152,17 +153,13 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
-        last = (
-            layout.slot_count
-            - width
-            - MESSAGE_SLOT_COUNT * (not (self._is_message or self._is_small))
-        )
+        last = layout.slot_count - width - MESSAGE_SLOT_COUNT * (not self._is_message)
         if self._turn_slot is not None and width == 1 and not self._is_message:
             first, last = max(first, self._turn_slot), self._turn_slot
-        elif not self._is_small:
+        elif not (self._is_small and self._is_message):
             first = max(first, last)
-        elif self._is_small:  # The last slots belong to nobody.
-            first = max(first, min(self._turn_count, last))
+        else:
+            first = max(first, min(last, layout.slot_count - MESSAGE_SLOT_COUNT))
         if first > max(0, last):
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
@@ -172,26 +169,17 @@ class Uplink:
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
 
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
-        state, publisher, router = self._state, self._state.publisher, self._state.router
+        state, router = self._state, self._state.router
         backlog, repeater = state.backlog, self.find_repeater(now_us)
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
             self._is_own_urgent and self._get_own_due_us() <= due_us
         )
-        reduction_db, forwarder, route = 0, None, None
+        route = None
         if repeater is None or self.beacon_us <= due_us:
             if repeater is None:
                 router.choose_parent(now_us)
             route = router.describe_route(now_us)
-        elif self._is_message:
-            forwarder = repeater.address
-        elif self._context.options.red:
-            reduction_db = min(
-                self._context.options.red,
-                state.neighbours.get_power_reduction_db(repeater, REPORT_MARGIN_DB + 8),
-            )
-        if self._context.is_repeater:
-            reduction_db = REPEATER_REDUCTION_DB
-        header = Header(Role.OFFER, reduction_db, route, forwarder=forwarder)
+        header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater, route)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 
         def is_due(task: Task) -> bool:
@@ -231,8 +219,7 @@ class Uplink:
         def get_repeat_delay_us(task: Task) -> int:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
-            if self._is_small and task.send_count == 1:
-                return 0
+
             backoff = min(max(0, task.send_count - 3), 6)
             return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
 

@@ -45,7 +45,9 @@ class LivenessTracker:
         if role is Role.OFFER:
             if sent_us - self._gathered_us.get(frame.sender, DISTANT_PAST_US) > REPORT_GAIN_US:
                 self.unreported_us[frame.sender] = sent_us
-        elif role.is_downlink or (role is Role.GATHER and frame.header.has_root_link):
+            for span in () if content.liveness is None else content.liveness.spans:
+                self.unreported_us.update(dict.fromkeys(span, sent_us))
+        elif role.is_downlink or role is Role.GATHER:
             addresses = [record.address for record in content.records]
             if role is Role.GATHER and content.liveness is not None:
                 addresses += (address for span in content.liveness.spans for address in span)

@@ -25,7 +25,7 @@ class Neighbour:
     heard_us: int
     route: Route | None = None
     route_us: int = DISTANT_PAST_US
-    has_root_link: bool = True
+
     failure_count: int = 0  # Frames to it that went unanswered since its last answer.
 
 

@@ -41,7 +41,7 @@ class Packer:
         self.header = header
         self.content = Content()
         self.max_size_bytes = size_bytes
-        self.can_overflow = True  # The first record or item may exceed `max_size_bytes`.
+
         self.size_bytes = self.measure_content(self.content)
 
     @property
@@ -50,10 +50,10 @@ class Packer:
         return not (content.own_record or content.records or content.items or content.request)
 
     def add_fields(self, can_overflow: bool = False, **fields: Any) -> bool:
-        """Set fields of the content; return whether they fit."""
+        """Set fields of the content if they fit. `can_overflow` exempts an empty frame's first."""
         content = replace(self.content, **fields)
         size_bytes = self.measure_content(content)
-        can_overflow &= self.can_overflow and self.is_empty
+        can_overflow &= self.is_empty
         if size_bytes > (MAX_FRAME_SIZE_BYTES if can_overflow else self.max_size_bytes):
             return False
         self.content, self.size_bytes = content, size_bytes

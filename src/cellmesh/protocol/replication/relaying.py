@@ -75,17 +75,13 @@ class Relaying:
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
         if state.backlog.rows or state.replies.rows:
-            self._drop_overheard_rows(frame)
+            self._drop_overheard_rows(frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
             for record in content.records:
                 state.announcements.note_record(record, now_us)
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
-        if content.own_record is not None and frame.header.forwarder == self._context.address:
-            self._echo_row(content.own_record, frame.session[1], now_us)
-            if (task := state.backlog.rows.get(frame.sender)) is not None:
-                task.priority, task.remaining_count = Priority.URGENT, ROW_GATHER_COUNT
         if content.own_record is not None and self._must_acknowledge(frame):
             self._echo_row(content.own_record, frame.session[1], now_us)
 
@@ -125,10 +121,7 @@ class Relaying:
         state, router, role = self._state, self._state.router, frame.header.role
         if state.schedule is None or router.is_root:
             return [state.backlog] if router.is_relay else []
-        is_collected = state.can_collect and (
-            role is Role.OFFER
-            or (role is Role.GATHER and not frame.header.has_root_link and state.is_central)
-        )
+        is_collected = state.can_collect and role is Role.OFFER
         backlogs = [state.backlog] if is_collected or frame.sender in router.children else []
         if router.children and not state.can_collect:
             backlogs.append(state.replies)
@@ -156,8 +149,7 @@ class Relaying:
 
     def _add_row(self, backlog: Backlog, record: Record, is_urgent: bool, now_us: int) -> None:
         state = self._state
-        if state.schedule is not None and not state.router.is_root:
-            is_urgent = record.is_ended  # A status waits for a poll.
+
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1
@@ -177,7 +169,7 @@ class Relaying:
         priority = Priority.REPAIR if entry.is_backfill else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
-        if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_central:
+        if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
             # It takes over in the next round if the root missed the forward.
             backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
         if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
@@ -197,19 +189,16 @@ class Relaying:
         if entry in state.backlog.items:
             state.backlog.add_item(entry, priority, due_us, now_us, 1)
         elif (
-            state.schedule is None
-            or router.is_root
-            or frame.header.forwarder == self._context.address
-            or not state.can_collect
+            state.schedule is None or router.is_root or state.is_core or not state.can_collect
         ) and state.rings.sync_entry(entry.id):
             state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
 
-    def _drop_overheard_rows(self, frame: Frame) -> None:
+    def _drop_overheard_rows(self, frame: Frame, now_us: int) -> None:
         state, role = self._state, frame.header.role
         is_taken = (
             state.schedule is not None
             and not state.router.is_root
-            and (role.is_downlink or (role is Role.GATHER and frame.header.has_root_link))
+            and (role.is_downlink or role is Role.GATHER)
         )
         for record in frame.content.records:
             held = state.replica.records[record.address]
@@ -220,7 +209,14 @@ class Relaying:
                 row = held.row if task.form is Form.FIX else held.whole_row
                 if record.tick < row.tick or record.is_ended != row.is_ended:
                     continue
-                if task.priority is Priority.REPAIR:
+                if (
+                    task.priority is Priority.URGENT
+                    and role is Role.GATHER
+                    and state.schedule
+                    and is_taken
+                ):
+                    task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)
+                elif task.priority is Priority.REPAIR:
                     if record.session == (row.epoch, row.session_id) and state.schedule is not None:
                         del backlog.rows[record.address]
                 elif is_taken and backlog is state.backlog:
@@ -242,7 +238,10 @@ class Relaying:
         task = state.backlog.items.get(item)
         if task is None or task.remaining_count > ENTRY_GATHER_COUNT:
             return
-        if role.is_downlink or (role is Role.GATHER and task.priority is not Priority.URGENT):
+        is_held_notice = isinstance(item, Notice) and item.kind is NoticeKind.HELD
+        if role.is_downlink or (
+            role is Role.GATHER and (is_held_notice or task.priority is not Priority.URGENT)
+        ):
             del state.backlog.items[item]
         elif role is Role.GATHER:  # It is forwarded again in the next round if the root missed it.
             task.due_us = now_us + state.schedule.period_us // 2

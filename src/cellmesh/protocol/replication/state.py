@@ -19,8 +19,6 @@ from cellmesh.protocol.replication.routing import Router
 from cellmesh.protocol.wire.envelope import Envelope
 from cellmesh.protocol.wire.frames import Schedule
 
-CENTRAL_MARGIN_DB = 25
-
 
 class NodeState:
     def __init__(self, context: NodeContext) -> None:
@@ -49,6 +47,5 @@ class NodeState:
         return -math.inf if root is None else root.margin_db
 
     @property
-    def is_central(self) -> bool:
-        """Whether this is a repeater near the root. Such repeaters also hear one another."""
-        return self.can_collect and self.get_root_margin_db() >= CENTRAL_MARGIN_DB
+    def is_core(self) -> bool:
+        return self.schedule is not None and self.context.address in self.schedule.core

@@ -18,6 +18,7 @@ DIGEST_BITS = 16
 BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
+GATHER_BASE = 1.5
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -99,7 +100,7 @@ Item = Entry | Notice | EpochFloor | Correction
 
 class Role(IntEnum):
     OFFER = 0  # Any frame under carrier sense; in rounds, one for the repeaters to collect.
-    GATHER = 1  # A repeater's poll or forward, for the root.
+    GATHER = 1  # A core repeater's frame for the root.
     BROADCAST = 2  # The root's frame of a round.
     PASS = 3  # A relay's copy of the root's content.
     REPLY = 4  # In rounds, a frame for near neighbours.
@@ -118,11 +119,6 @@ class Route(NamedTuple):
     is_relay: bool
 
 
-class Poll(NamedTuple):
-    address: int
-    step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
-
-
 class Schedule(NamedTuple):
     """The next round. See `cellmesh.protocol.access.layout`."""
 
@@ -132,7 +128,9 @@ class Schedule(NamedTuple):
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
     turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
-    polls: tuple[Poll, ...]
+    gather_level: int  # A core repeater sends its rows once it holds 1.5 ** level of them.
+    polled: int | None  # A repeater outside the core.
+    core: tuple[int, ...]  # The repeaters of the gather sequence, ascending.
     passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
 
 
@@ -141,10 +139,7 @@ class Header(NamedTuple):
     power_reduction_db: int = 0
     route: Route | None = None
     schedule: Schedule | None = None
-    forwarder: int | None = None  # In an offer: the repeater that forwards its messages first.
-    backlog_count: int = 0  # In a gather frame: the rows and items that did not fit.
-    has_root_link: bool = False  # In a gather frame: the root hears the sender well.
-    score: int = 0  # In a gather frame: the sender's merit as root, if it exceeds the root's.
+    score: int = 0  # From a repeater: the sender's merit as root, if it exceeds the root's.
 
 
 class Topic(IntEnum):

@@ -11,7 +11,6 @@ from cellmesh.protocol.wire.frames import (
     MAX_SCORE,
     POWER_STEP_DB,
     Header,
-    Poll,
     Role,
     Route,
     Schedule,
@@ -22,16 +21,13 @@ POWER_BITS = 4
 SCORE_BITS = MAX_SCORE.bit_length()
 ROOT_AGE_UNIT_US = 2 * SECOND_US
 TURN_BITS = 13
-REPAIR_LEVEL_BITS = 3
+LEVEL_BITS = 3
 OFFSET_BITS = 12  # In half symbols.
 PERIOD_BITS = 6
 PERIOD_UNIT_SYMBOLS = 32
 TURN_COUNT_BITS = 4
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
-MIN_POLL_STEP_COUNT = 10
-MAX_POLL_STEP_COUNT = 60
-MAX_BACKLOG_COUNT = 62
 
 
 @lru_cache(maxsize=4)
@@ -84,11 +80,13 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(schedule.turn_count, TURN_COUNT_BITS)
     writer.write_bits(schedule.first_turn, TURN_BITS)
 
-    writer.write_bits(schedule.repair_level, REPAIR_LEVEL_BITS)
-    writer.write_unsigned(len(schedule.polls), 2)
-    for poll in schedule.polls:
-        _write_repeater(writer, network, poll.address)
-        writer.write_unsigned(poll.step_count - MIN_POLL_STEP_COUNT, 3)
+    writer.write_bits(schedule.repair_level, LEVEL_BITS)
+    writer.write_bits(schedule.gather_level, LEVEL_BITS)
+    writer.write_flag(schedule.polled is not None)
+    if schedule.polled is not None:
+        _write_repeater(writer, network, schedule.polled)
+    for address in list_roster_repeaters(network):
+        writer.write_flag(address in schedule.core)
     writer.write_unsigned(len(schedule.passes))
     for relays in schedule.passes:
         writer.write_unsigned(len(relays) - 1, 1)
@@ -104,15 +102,10 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     if not period_us or not turn_count:
         raise MalformedFrameError(f"empty round: {period_us=}, {turn_count=}")
     first_turn = reader.read_bits(TURN_BITS)
-    repair_level = reader.read_bits(REPAIR_LEVEL_BITS)
-    polls = tuple(
-        Poll(
-            _read_repeater(reader, network),
-            MIN_POLL_STEP_COUNT
-            + reader.read_unsigned(3, MAX_POLL_STEP_COUNT - MIN_POLL_STEP_COUNT),
-        )
-        for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
-    )
+    repair_level = reader.read_bits(LEVEL_BITS)
+    gather_level = reader.read_bits(LEVEL_BITS)
+    polled = _read_repeater(reader, network) if reader.read_flag() else None
+    core = tuple(address for address in list_roster_repeaters(network) if reader.read_flag())
     passes = tuple(
         tuple(
             _read_repeater(reader, network)
@@ -120,7 +113,17 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         )
         for _ in range(reader.read_unsigned(0, MAX_PASS_COUNT))
     )
-    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, passes)
+    return Schedule(
+        start_offset_us,
+        period_us,
+        first_turn,
+        turn_count,
+        repair_level,
+        gather_level,
+        polled,
+        core,
+        passes,
+    )
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:
@@ -131,16 +134,10 @@ def encode_header(network: Network, header: Header) -> BitWriter:
     writer.write_flag(header.route is not None)
     if header.route is not None:
         _write_route(writer, header.route)
-    if header.role is Role.OFFER:
-        writer.write_flag(header.forwarder is not None)
-        if header.forwarder is not None:
-            _write_repeater(writer, network, header.forwarder)
-    elif header.role is Role.GATHER:
-        writer.write_unsigned(min(header.backlog_count, MAX_BACKLOG_COUNT))
-        writer.write_flag(header.has_root_link)
+    if header.role is Role.GATHER:
         if writer.write_flag(header.score > 0):
             writer.write_bits(header.score, SCORE_BITS)
-    else:
+    elif header.role is not Role.OFFER:
         writer.write_flag(header.schedule is not None)
         if header.schedule is not None:
             _write_schedule(writer, network, header.schedule)
@@ -153,19 +150,9 @@ def read_header(reader: BitReader, network: Network) -> Header:
     reduction_db = reader.read_bits(POWER_BITS) * POWER_STEP_DB if reader.read_flag() else 0
     route = _read_route(reader) if reader.read_flag() else None
     if role is Role.OFFER:
-        forwarder = _read_repeater(reader, network) if reader.read_flag() else None
-        return Header(role, reduction_db, route, forwarder=forwarder)
+        return Header(role, reduction_db, route)
     if role is Role.GATHER:
-        backlog_count = reader.read_unsigned(0, MAX_BACKLOG_COUNT)
-        has_root_link = reader.read_flag()
         score = reader.read_bits(SCORE_BITS) if reader.read_flag() else 0
-        return Header(
-            role,
-            reduction_db,
-            route,
-            backlog_count=backlog_count,
-            has_root_link=has_root_link,
-            score=score,
-        )
+        return Header(role, reduction_db, route, score=score)
     schedule = _read_schedule(reader, network) if reader.read_flag() else None
     return Header(role, reduction_db, route, schedule)
