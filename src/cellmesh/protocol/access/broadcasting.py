@@ -81,7 +81,7 @@ class Broadcasting:
             return schedule.period_us // 2
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
-        conductor.steer_report_rate(state.backlog.count_unsent_rows())
+
         return schedule, start_us
 
     def _fill_frame(self, header: Header, now_us: int) -> Packer:

@@ -38,7 +38,7 @@ MEMBERS_PER_GATHERED_ROW = 80
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 MIN_CORE_MARGIN_DB = 11
 MAX_CORE_SIZE = 25
-PROBE_COUNT = 3  # Repeaters that the root has not heard, tried in each gather sequence.
+UNHEARD_POLL_DELAY_US = 200 * SECOND_US
 MIN_RELAY_MARGIN_DB = 7
 RELAY_MEMORY_S = 400
 
@@ -51,7 +51,7 @@ class Conductor:
         self._repeaters = [each for each in repeaters if each != context.address]
         self._planner: RelayPlanner | None = None
         self._polled_us: dict[int, int] = {}
-        self._waiting_count = 0.0
+        self._waiting_count = self._gather_load = 0.0
 
         self.cycle_us = float(
             context.scale_delay_us(
@@ -120,10 +120,13 @@ class Conductor:
             self._choose_relays(),
         )
 
-    def steer_report_rate(self, waiting_count: int) -> None:
-        """Take the number of rows that a broadcast left behind."""
+    def steer_report_rate(self, gather_us: int) -> None:
+        """Follow the more loaded of the gather sequence and the broadcast that has just begun."""
+        waiting_count = self._state.backlog.count_unsent_rows()
         self._waiting_count += PRESSURE_SMOOTHING * (waiting_count - self._waiting_count)
-        pressure = min(self._waiting_count / TARGET_BACKLOG_COUNT, 3) - 1
+        gather_load = min(gather_us / self._context.scale_delay_us(self._context.options.a), 2)
+        self._gather_load += PRESSURE_SMOOTHING * (gather_load - self._gather_load)
+        pressure = min(max(self._waiting_count / TARGET_BACKLOG_COUNT, self._gather_load**2), 3) - 1
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
@@ -135,16 +138,16 @@ class Conductor:
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
     def _choose_core(self) -> tuple[int, ...]:
-        core = self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]
-        unheard = [each for each in self._repeaters if each not in self._state.neighbours.table]
-        probe_count = min(len(unheard), max(PROBE_COUNT, (MAX_CORE_SIZE - len(core)) // 2))
-        return tuple(sorted(core + self._context.rng.sample(unheard, probe_count)))
+        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]))
 
     def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
-        candidates = [each for each in self._list_audible_repeaters(-math.inf) if each not in core]
+        candidates = [each for each in self._repeaters if each not in core]
         address = min(candidates, key=lambda each: self._polled_us.get(each, 0), default=None)
+        if address is not None and self._polled_us.get(address, 0) > now_us:
+            return None
         if address is not None:
-            self._polled_us[address] = now_us
+            is_heard = address in self._state.neighbours.table
+            self._polled_us[address] = now_us + UNHEARD_POLL_DELAY_US * (not is_heard)
         return address
 
     def _choose_relays(self) -> tuple[tuple[int, ...], ...]:

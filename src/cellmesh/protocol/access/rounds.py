@@ -27,6 +27,7 @@ from cellmesh.protocol.wire.frames import Role, Schedule
 
 SCHEDULE_TIMEOUT_ROUNDS = 16
 
+ORDER_MULTIPLIER = 40_503  # 2 ** 16 over the golden ratio.
 SAME_ROUND_US = 100_000
 CYCLE_SMOOTHING = 0.2
 TAKEOVER_ROUNDS = 2.5
@@ -48,7 +49,7 @@ class RoundAccess:
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
-        self._sequence = GatherSequence(self._context, self._agenda)
+        self._sequence = GatherSequence(self._state, self._agenda)
         self._broadcasting = Broadcasting(replicator, transmitter, self.conductor)
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
@@ -136,7 +137,9 @@ class RoundAccess:
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
+        gather_us = 0 if self._layout is None else now_us - self._layout.gather_us
         schedule, start_us = self._broadcasting.send_broadcast(now_us)
+        self.conductor.steer_report_rate(gather_us)
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
@@ -150,7 +153,7 @@ class RoundAccess:
         self._agenda.clear_actions()
         self._sequence.leave_sequence()
         # The order starts at another repeater in each round.
-        shift = schedule.first_turn % max(1, len(schedule.core))
+        shift = schedule.first_turn * ORDER_MULTIPLIER % (1 << 16) * len(schedule.core) >> 16
         order = tuple(
             each for each in schedule.core[shift:] + schedule.core[:shift] if each != router.root
         )

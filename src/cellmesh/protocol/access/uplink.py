@@ -3,7 +3,7 @@
 import math
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, MESSAGE_SLOT_COUNT, Layout
+from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, MESSAGE_SLOT_COUNT, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import find_turn_slot, is_small_mesh
 from cellmesh.protocol.context import NEVER_US, SECOND_US
@@ -29,6 +29,7 @@ RETRY_COUNT = 4
 EXPIRING_COUNT = 2
 MIN_OMITTED_COUNT = 5
 RETRY_WEIGHT = 16
+INTRODUCTION_PROBABILITY = 0.2
 
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -49,6 +50,7 @@ class Uplink:
         self._turn_slot: int | None = None
         self._turn_count = 0
         self._sent_us = 0
+        self._is_introducing = False
         self._is_repair_round = self._is_retry_round = self._is_expiring = self._needs_beat = False
         self._is_message = False
         self._is_small = is_small_mesh(self._context.network)
@@ -96,6 +98,12 @@ class Uplink:
             and not state.can_collect
         )
         self._is_retry_round, self._is_expiring = self._is_small, False
+        # A repeater that the root has not confirmed speaks up, so that it can join the core.
+        self._is_introducing = (
+            state.can_collect
+            and state.publisher.is_unknown
+            and rng.random() < INTRODUCTION_PROBABILITY
+        )
         omitted_us = now_us - liveness.omitted_since_us
         if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
             # The number of omitted owners limits their retries, which would otherwise feed themselves.
@@ -123,7 +131,7 @@ class Uplink:
 
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
-        if self._is_expiring:
+        if self._is_expiring or self._is_introducing:
             return 0
         if (
             self._context.is_repeater
@@ -152,9 +160,11 @@ class Uplink:
         packer = self._fill_frame(now_us, max(now_us, layout.uplink_us))
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
-        first = max(0, -(-(now_us + GUARD_US - layout.uplink_us) // layout.slot_us))
+        first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         last = layout.slot_count - width - MESSAGE_SLOT_COUNT * (not self._is_message)
-        if self._turn_slot is not None and width == 1 and not self._is_message:
+        if self._is_introducing and not self._is_message:
+            first = last = rng.randint(first, max(first, last))
+        elif self._turn_slot is not None and width == 1 and not self._is_message:
             first, last = max(first, self._turn_slot), self._turn_slot
         elif not (self._is_small and self._is_message):
             first = max(first, last)

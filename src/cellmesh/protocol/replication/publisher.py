@@ -50,6 +50,10 @@ class Publisher:
         return self._base_row is not None and self._base_row.order[1:] == self._owner.row.order[1:]
 
     @property
+    def is_unknown(self) -> bool:
+        return self._base_row is None
+
+    @property
     def is_urgent(self) -> bool:
         row, base = self._owner.row, self._base_row
         return row.is_ended and base is None or base is not None and row.has_urgent_change(base)
