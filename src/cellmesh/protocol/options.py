@@ -9,7 +9,7 @@ import msgspec
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
-    polls: int = 3
+    polls: int = 25
     pollb: int = 80
     slots: int = 0
     mslots: int = 2
@@ -18,7 +18,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sends: int = 1
     rp: float = 0.1
     ep: float = 0.03
-    a: float = 3.4
+    a: float = 3.2
     b: float = 80
     c: float = 0
 

@@ -9,7 +9,7 @@ from cellmesh.protocol.access.turns import get_lane_size
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import GATHER_BASE, Schedule
+from cellmesh.protocol.wire.frames import MAX_LEVEL, GATHER_BASE, Schedule
 from cellmesh.protocol.wire.header_codec import (
     TURN_BITS,
     list_roster_repeaters,
@@ -32,11 +32,15 @@ MIN_CYCLE_S = 20
 MAX_CYCLE_US = 330 * SECOND_US
 CONTROL_GAIN = 0.025
 PRESSURE_SMOOTHING = 0.2
-TARGET_BACKLOG_COUNT = 8  # Rows that a broadcast leaves behind.
-MAX_LEVEL = 7
+TARGET_BACKLOG_COUNT = 10  # Rows that a broadcast leaves behind.
+BULK_NEW_COUNT = 10
+BULK_WAITING_COUNT = 20
+BULK_DURATION_S = 120
+MAX_BULK_COUNT = 3
+FULL_WAITING_COUNT = 55  # With this many rows at the root, only messages are gathered.
 MEMBERS_PER_GATHERED_ROW = 80
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
-MIN_CORE_MARGIN_DB = 11
+MIN_CORE_MARGIN_DB = 12
 MAX_CORE_SIZE = 25
 UNHEARD_POLL_DELAY_US = 200 * SECOND_US
 MIN_RELAY_MARGIN_DB = 7
@@ -60,7 +64,9 @@ class Conductor:
         )
         self._turn_credit = 0.0
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
-        self._planned_us = 0
+        self._planned_us = self._opened_us = 0
+        self._bulk_count = 0  # Bulk rounds in a row.
+        self._bulk_end_us = 0
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
     def is_mesh_suitable(self, now_us: int) -> bool:
@@ -98,24 +104,29 @@ class Conductor:
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""
         context, previous = self._context, self._state.schedule
-        if previous is not None and now_us - self._planned_us < 3 * self._period_us:
-            self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us = now_us
-        self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
-        turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
-        self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
+        if self._needs_bulk_round(now_us):
+            turn_count = 0
+            self._bulk_count += 1
+        else:
+            if previous is not None and now_us - self._opened_us < 4 * self._period_us:
+                self._period_us += PERIOD_SMOOTHING * (now_us - self._opened_us - self._period_us)
+            self._opened_us, self._bulk_count = now_us, 0
+            self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
+            turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
+            self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         member_count, core = len(context.network.roster), self._choose_core()
-        row_count = max(1, member_count / context.options.b) * (1 + self._waiting_count / 30)
+        row_count = max(1, member_count / context.options.b) is_full = self._state.backlog.count_unsent_rows() >= FULL_WAITING_COUNT
         repair_level = math.log2(max(1, member_count / MEMBERS_PER_FREE_REPAIR))
         return Schedule(
             0,
             int(self._period_us),
             first_turn % (1 << TURN_BITS),
             turn_count,
-            min(round(repair_level + self._waiting_count / 15), MAX_LEVEL),
-            min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL),
-            self._choose_polled(core, now_us),
+            min(round(repair_level + 3 * (now_us < self._bulk_end_us)), MAX_LEVEL),
+            MAX_LEVEL if is_full else min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL - 1),
+            self._choose_polled(core, now_us) if turn_count and not (previous and previous.polled is not None) else None,
             core,
             self._choose_relays(),
         )
@@ -130,6 +141,15 @@ class Conductor:
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
+    def _needs_bulk_round(self, now_us: int) -> bool:
+        """Bulk rounds list many new owners sooner, and meanwhile delay messages."""
+        state = self._state
+        waiting = [address for address, task in state.backlog.rows.items() if not task.send_count]
+        if sum(address not in state.announcements.table for address in waiting) >= BULK_NEW_COUNT:
+            self._bulk_end_us = now_us + self._context.scale_delay_us(BULK_DURATION_S)
+        is_loaded = len(waiting) >= BULK_WAITING_COUNT
+        return now_us < self._bulk_end_us and is_loaded and self._bulk_count < MAX_BULK_COUNT
+
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
         """Return the strongest first."""
         table = self._state.neighbours.table
@@ -138,7 +158,7 @@ class Conductor:
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
     def _choose_core(self) -> tuple[int, ...]:
-        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]))
+        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:self._context.options.polls]))
 
     def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
         candidates = [each for each in self._repeaters if each not in core]

@@ -10,12 +10,12 @@ from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
-from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_FRAME_SIZE_BYTES, Header, Role
+from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_FRAME_SIZE_BYTES, MAX_LEVEL, Header, Role
 
 GATHER_SIZE_BYTES = 130
-GATHER_DURATION_S = 3.6  # After it, only messages are gathered.
+GATHER_DURATION_S = 2.8  # After it, only messages are gathered.
 MAX_WAIT_ROUNDS = 8
-ROW_RETRY_ROUNDS = 5
+ROW_RETRY_ROUNDS = 6
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 HANDOVER_SCORE_MARGIN = 2
@@ -56,13 +56,22 @@ class Gathering:
             task.priority is Priority.URGENT for task in tasks
         ):
             return True
-        if now_us > self._closing_us or schedule is None:
+        if schedule is None or not self._is_open(now_us):
             return False
         count = len(tasks) + EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_us)
         count += is_own_due + self.should_request
-        is_overdue = now_us - self._sent_us > MAX_WAIT_ROUNDS * self._period_us
+        wait_share = (now_us - self._sent_us) / (MAX_WAIT_ROUNDS * self._period_us)
         is_unheard = is_own_due and not self._sent_us
-        return is_unheard or count >= (1 if is_overdue else GATHER_BASE**schedule.gather_level)
+        return is_unheard or count * max(1, wait_share) ** 2 >= GATHER_BASE**schedule.gather_level
+
+    def _is_open(self, now_us: int) -> bool:
+        """Return whether the root takes more than messages now."""
+        schedule = self._state.schedule
+        return (
+            schedule is not None
+            and schedule.gather_level < MAX_LEVEL
+            and now_us <= self._closing_us
+        )
 
     def send_gather(self, now_us: int) -> None:
         self._send_collected(Role.GATHER, GATHER_SIZE_BYTES, now_us)
@@ -94,7 +103,7 @@ class Gathering:
         lead_us = 0 if publisher.attempt_count else MAX_WAIT_ROUNDS * self._period_us // 2
         if publisher.get_due_us() <= now_us + lead_us:
             packer.add_own_record()
-        if now_us <= self._closing_us:
+        if role is Role.OFFER or self._is_open(now_us):
             packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
             self._add_request(packer, now_us)
             self._add_rows(packer, is_due, now_us)

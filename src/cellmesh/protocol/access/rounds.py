@@ -89,7 +89,7 @@ class RoundAccess:
             self._set_schedule(schedule, round_us, arrival_us)
         if header.role is not Role.BROADCAST or not state.can_collect:
             return
-        cycle_us = get_cycle_us(self._context.network, schedule)
+        cycle_us = state.publisher.report_delay_us
         self.conductor.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.conductor.cycle_us)
         for index, relays in enumerate(schedule.passes):
             if address in relays:
@@ -103,7 +103,7 @@ class RoundAccess:
             self._repair.offer_schedule()
 
     def note_write(self, now_us: int) -> None:
-        if self._layout is not None and not self._state.can_collect:
+        if self._layout is not None and self._layout.slot_count and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
@@ -126,7 +126,8 @@ class RoundAccess:
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
-        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
+        if schedule.turn_count:
+            state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
         state.publisher.uses_fixes = not is_small_mesh(self._context.network)
 
     def _leave_rounds(self) -> None:
@@ -153,7 +154,9 @@ class RoundAccess:
         self._agenda.clear_actions()
         self._sequence.leave_sequence()
         # The order starts at another repeater in each round.
-        shift = schedule.first_turn * ORDER_MULTIPLIER % (1 << 16) * len(schedule.core) >> 16
+        shift = (schedule.first_turn + schedule.turn_count) * ORDER_MULTIPLIER % (1 << 16) * len(
+            schedule.core
+        ) >> 16
         order = tuple(
             each for each in schedule.core[shift:] + schedule.core[:shift] if each != router.root
         )
@@ -161,6 +164,9 @@ class RoundAccess:
             self._sequence.join_sequence(
                 order, layout.gather_us, lambda _: True, self._send_broadcast
             )
+            return
+        if not schedule.turn_count:
+            self._join_sequence(order, layout)
             return
         is_repairing = self._repair.plan_reply(layout, now_us)
         needs_server = (
@@ -171,14 +177,12 @@ class RoundAccess:
         self._uplink.request_server = None
         if state.can_collect:
             gathering = self._gathering
-            gathering.begin_round(layout)
+
             gathering.should_request |= needs_server
             if schedule.polled == self._context.address:
                 self._agenda.plan_action(layout.start_us, gathering.send_poll)
+            self._join_sequence(order, layout)
             if state.is_core:
-                self._sequence.join_sequence(
-                    order, layout.gather_us, gathering.has_data, gathering.send_gather
-                )
                 return
         elif needs_server:
             self._uplink.request_server = (
@@ -191,6 +195,14 @@ class RoundAccess:
                 router.parent = None
         self._uplink.begin_round(schedule, now_us)
         self._uplink.plan_frame(layout, now_us)
+
+    def _join_sequence(self, order: tuple[int, ...], layout: Layout) -> None:
+        gathering = self._gathering
+        gathering.begin_round(layout)
+        if self._state.is_core:
+            self._sequence.join_sequence(
+                order, layout.gather_us, gathering.has_data, gathering.send_gather
+            )
 
     def _count_timeout_rounds(self) -> float:
         """The repeaters that would make the best roots take over first."""

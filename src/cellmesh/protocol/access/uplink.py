@@ -116,7 +116,7 @@ class Uplink:
     def _is_admitted(self, task: Task) -> bool:
         """Return whether `task` may use this round. The uplink collapses under unlimited retries."""
         if self._context.is_repeater and self._state.get_root_margin_db() > -math.inf:
-            return task.priority is Priority.URGENT  # The rest waits for its poll.
+            return task.priority is Priority.URGENT and self._is_repair_round  # Or in its poll.
         is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
         return bool(
             task.priority is Priority.URGENT

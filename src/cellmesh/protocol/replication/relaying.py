@@ -25,11 +25,13 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
+MAX_REPEATING_MEMBER_COUNT = 250  # Larger rounds have no room to repeat a message.
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
 # How often a repeater offers something that the root does not broadcast.
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
+UNCOLLECTED_WAIT_ROUNDS = 20
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
@@ -135,9 +137,12 @@ class Relaying:
         return header.route is not None and header.route.parent == address
 
     def _get_entry_send_count(self) -> int:
-        if self._state.schedule is None or len(self._context.network.roster) <= 200:
+        if (
+            self._state.schedule is None
+            or len(self._context.network.roster) <= MAX_REPEATING_MEMBER_COUNT
+        ):
             return ENTRY_SEND_COUNT
-        return self._context.options.sends
+        return 1
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
@@ -150,6 +155,8 @@ class Relaying:
     def _add_row(self, backlog: Backlog, record: Record, is_urgent: bool, now_us: int) -> None:
         state = self._state
 
+        if state.schedule and state.can_collect and not (state.is_core or state.router.is_root):
+            is_urgent = False  # It waits for this repeater's poll.
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1
@@ -172,6 +179,14 @@ class Relaying:
         if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
             # It takes over in the next round if the root missed the forward.
             backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
+        if state.schedule and state.can_collect and not (state.is_core or router.is_root):
+            # The core nearly always hears a message too. A retry shows that it did not.
+            if frame.header.role is Role.OFFER and priority is Priority.URGENT:
+                due_us = (
+                    now_us + (UNCOLLECTED_WAIT_ROUNDS if is_new else 1) * state.schedule.period_us
+                )
+                if entry in state.backlog.items and frame.sender == entry.id.sender:
+                    backlogs = [state.backlog]
         if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
@@ -182,7 +197,10 @@ class Relaying:
             else:
                 count = ENTRY_GATHER_COUNT
             backlog.add_item(entry, priority, due_us, now_us, count)
-        if entry.is_backfill or not self._must_acknowledge(frame):
+        is_peripheral = (
+            state.schedule and state.can_collect and not (state.is_core or router.is_root)
+        )
+        if entry.is_backfill or is_peripheral or not self._must_acknowledge(frame):
             return
         if state.schedule is None and entry.id.sender != frame.sender:
             return
@@ -244,4 +262,4 @@ class Relaying:
         ):
             del state.backlog.items[item]
         elif role is Role.GATHER:  # It is forwarded again in the next round if the root missed it.
-            task.due_us = now_us + state.schedule.period_us // 2
+            task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)

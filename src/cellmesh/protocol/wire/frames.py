@@ -19,6 +19,7 @@ BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 GATHER_BASE = 1.5
+MAX_LEVEL = 7  # As a gather level: messages only.
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -126,7 +127,7 @@ class Schedule(NamedTuple):
     period_us: int  # The recent mean length of a round.
 
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
-    turn_count: int
+    turn_count: int  # 0 in a bulk round, which has no uplink.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     gather_level: int  # A core repeater sends its rows once it holds 1.5 ** level of them.
     polled: int | None  # A repeater outside the core.
