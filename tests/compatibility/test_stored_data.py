@@ -1,0 +1,136 @@
+"""What each release stored opens with the current code. See tools/record_release_fixture.py."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+
+from cellmesh.cli.main import main
+from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, LiveMesh, wait_until
+
+ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
+CELL_NAMES = ("display_name", "position", "telemetry", "status")
+# By reader and sender: the texts that had not arrived when the fixture was recorded.
+UNDELIVERED_TEXTS = {
+    "ana": {},
+    "ben": {"ana": ["pending direct message", "pending channel message"]},
+    "cho": {"ana": ["pending channel message"], "ben": ["sent while cho is stopped"]},
+}
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def release_directory(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path
+
+
+@pytest.fixture
+def stored_states(release_directory):
+    return json.loads((release_directory / "node-states.json").read_bytes())
+
+
+@pytest.fixture
+def resumed_mesh(release_directory):
+    with LiveMesh(release_directory, release_directory / "mesh" / "scenario") as mesh:
+        yield mesh
+
+
+def convert_to_json(value):
+    return json.loads(msgspec.json.encode(value))
+
+
+def get_cell_values(view):
+    return {name: view[name] and view[name]["value"] for name in CELL_NAMES}
+
+
+def read_cell_values(node, owner_name):
+    return get_cell_values(convert_to_json(node.get_node(owner_name)))
+
+
+def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_states):
+    for name in RADIOS:
+        stored = stored_states[name]
+        with resumed_mesh.connect(name) as node:
+            assert node.get_info().inbox_id == stored["inbox_id"]
+            assert convert_to_json(node.read_inbox())[: len(stored["inbox"])] == stored["inbox"]
+            sent_messages = convert_to_json(node.list_sent_messages())
+            assert read_cell_values(node, name) == get_cell_values(stored["view"])
+            assert (
+                node.get_node(name).status.version.epoch
+                > (stored["view"]["status"]["version"]["epoch"])
+            )
+        states = ["pending", "acknowledged", "delivered"]
+        for message, expected in zip(sent_messages, stored["sent_messages"], strict=True):
+            assert states.index(message["state"]) >= states.index(expected["state"])
+            assert message | {"state": expected["state"]} == expected
+
+
+def test_every_reader_shows_the_stored_cells(resumed_mesh, stored_states):
+    expected = {name: get_cell_values(stored_states[name]["view"]) for name in RADIOS}
+    assert expected["ana"]["status"] == "pending status"
+    for reader_name in (REPEATER, *RADIOS):
+        with resumed_mesh.connect(reader_name) as node:
+            wait_until(lambda: {name: read_cell_values(node, name) for name in RADIOS} == expected)
+
+
+def test_stored_messages_arrive_once_and_before_new_ones(resumed_mesh, stored_states):
+    for name in RADIOS:
+        with resumed_mesh.connect(name) as node:
+            node.send_message("#all", "after the upgrade")
+    for name in RADIOS:
+        expected = {
+            sender: [*UNDELIVERED_TEXTS[name].get(sender, []), "after the upgrade"]
+            for sender in RADIOS
+            if sender != name
+        }
+        stored_count = len(stored_states[name]["inbox"])
+        expected_count = stored_count + sum(map(len, expected.values()))
+        with resumed_mesh.connect(name) as node:
+            wait_until(lambda count=expected_count: node.get_info().inbox_cursor >= count)
+            texts_by_sender = {}
+            for item in convert_to_json(node.read_inbox(stored_count)):
+                texts_by_sender.setdefault(item["sender"], []).append(item.get("text", item))
+            assert texts_by_sender == expected
+            for message in node.list_sent_messages():
+                state = "acknowledged" if message.recipient.startswith("#") else "delivered"
+                assert node.wait_for_message(message.message_id, state, TIMEOUT_S).state == state
+
+
+def test_stored_messages_arrive_while_their_sender_is_stopped(release_directory):
+    """ben's message to cho was acknowledged, so another node's stored copy is enough."""
+    scenario_directory = release_directory / "mesh" / "scenario"
+    (scenario_directory / "events.csv").write_text("time_s,action,nodes\n4000,start,ben\n")
+    with LiveMesh(release_directory, scenario_directory) as mesh, mesh.connect("cho") as node:
+        wait_until(lambda: "sent while cho is stopped" in [item.text for item in node.read_inbox()])
+        assert mesh.get_process("ben").state == "stopped"
+
+
+def test_run_history_is_checked_and_reported(release_directory):
+    run_directory = release_directory / "run"
+    summary_path = run_directory / "summary.json"
+    expected = json.loads(summary_path.read_bytes())
+    summary_path.unlink()
+    for arguments in (["check", "--jobs", "1"], ["report"]):
+        result = CliRunner().invoke(main, [*arguments, str(run_directory)], catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+    summary = json.loads(summary_path.read_bytes())
+    for key in (
+        "history_sha256",
+        "message_delay_s",
+        "message_delivery_ratio",
+        "position_staleness_s",
+        "safety_violation_count",
+    ):
+        assert summary[key] == expected[key], key
+
+
+def test_stored_run_results_are_reported(release_directory):
+    run_directory = release_directory / "run"
+    result = CliRunner().invoke(main, ["report", str(run_directory)], catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    summary = json.loads((run_directory / "summary.json").read_bytes())
+    assert summary["history_sha256"] in (run_directory / "report.html").read_text()
