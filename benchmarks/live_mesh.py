@@ -1,7 +1,6 @@
-"""Measure a running live mesh: frame lateness, and the time of each API call and command.
+"""Measure a running live mesh: the time of each API call and command.
 
 cellmesh up SCENARIO --data-directory DIR &
-python benchmarks/live_mesh.py lateness DIR
 python benchmarks/live_mesh.py calls DIR
 """
 
@@ -9,15 +8,13 @@ import statistics
 import subprocess
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 import click
 
-from cellmesh.client import MeshClient, NodeClient, UnavailableError
-from cellmesh.client.directory import DataDirectory
+from cellmesh.client import MeshClient, NodeClient
 
 directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 
@@ -25,42 +22,6 @@ directory_argument = click.argument("directory", type=click.Path(path_type=Path)
 @click.group()
 def main() -> None:
     pass
-
-
-def read_lateness_counts(directory: Path) -> Counter[int]:
-    manifest = DataDirectory(directory).read_manifest()
-    counts: Counter[int] = Counter()
-    for address in manifest.list_share_addresses(manifest.share):
-        try:
-            with NodeClient(directory, manifest.node_names[address]) as client:
-                counts.update(client.get_info().frame_lateness_counts)
-        except UnavailableError:
-            continue
-    return counts
-
-
-def find_percentile(counts: Counter[int], fraction: float) -> int:
-    remaining_count = fraction * counts.total()
-    for value in sorted(counts):
-        remaining_count -= counts[value]
-        if remaining_count <= 0:
-            return value
-    raise ValueError("no frame was received")
-
-
-@main.command("lateness")
-@directory_argument
-@click.option("--duration-s", default=60.0)
-def measure_lateness(directory: Path, duration_s: float) -> None:
-    """Report the real time from a frame's last symbol until a node on this machine reads it."""
-    earlier_counts = read_lateness_counts(directory)
-    time.sleep(duration_s)
-    counts = read_lateness_counts(directory) - earlier_counts
-    percentiles = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1}
-    figures = [f"{name} {find_percentile(counts, q)} ms" for name, q in percentiles.items()]
-    print(f"{counts.total()} receptions: {', '.join(figures)}")
-    if DataDirectory(directory).read_manifest().share == 0:
-        print(MeshClient(directory).get_status().transmission_counts)
 
 
 def print_duration(name: str, run: Callable[[], object], repeat_count: int) -> None:
