@@ -1,8 +1,8 @@
 """Record what this version stores, for tests/compatibility to open with every later version.
 
 Run it once for each release: `python -m tools.record_release_fixture`. The archive holds a live
-data directory, a run's output directory, and what clients read from that mesh before it stopped.
-The keys in it belong to this test mesh alone.
+data directory with the log of ben's page, a run's output directory, and what clients read from that
+mesh before it stopped. The keys in it belong to this test mesh alone.
 """
 
 import importlib.metadata
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import (
     RADIOS,
     TIMEOUT_S,
@@ -78,7 +79,10 @@ def record_mesh(directory):
         send_message(mesh, "cho", "ana", "after the restart", "delivered")
         wait_for_inbox_size(mesh, "ana", 2)
         states["cho"] = read_node_state(mesh, "cho")
-        mesh.run_drill("stop", "cho")
+        with run_gateway("web", mesh.data_directory, "ben") as page:
+            wait_until(lambda: read_page_radios(page)["cho"]["status"] == "cho on scene")
+            mesh.run_drill("stop", "cho")
+            wait_until(lambda: read_page_radios(page)["cho"]["state"] == "gone")
         send_message(mesh, "ben", "cho", "sent while cho is stopped", "acknowledged")
         mesh.run_drill("partition", "ana")
         send_message(mesh, "ana", "ben", "pending direct message", "pending")

@@ -9,6 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from cellmesh.cli.main import main
+from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
@@ -107,6 +108,14 @@ def test_stored_messages_arrive_while_their_sender_is_stopped(release_directory)
     with LiveMesh(release_directory, scenario_directory) as mesh, mesh.connect("cho") as node:
         wait_until(lambda: "sent while cho is stopped" in [item.text for item in node.read_inbox()])
         assert mesh.get_process("ben").state == "stopped"
+
+
+def test_page_shows_where_a_gone_radio_was_last_seen(release_directory, stored_states):
+    with run_gateway("web", release_directory / "mesh", "ben") as gateway:
+        radio = read_page_radios(gateway)["cho"]
+    expected = get_cell_values(stored_states["cho"]["view"])
+    assert (radio["state"], radio["status"]) == ("gone", expected["status"])
+    assert {key: radio[key] for key in expected["position"]} == expected["position"]
 
 
 def test_run_history_is_checked_and_reported(release_directory):

@@ -1,7 +1,6 @@
 """The page's HTTP interface: access rules, the log of sightings and the exports."""
 
 import contextlib
-import http.client
 import json
 import socket
 import sqlite3
@@ -14,7 +13,7 @@ import pytest
 from cellmesh.errors import InputError
 from cellmesh.gateways.web.access import AccessPolicy
 from cellmesh.gateways.web.sightings import SightingLog
-from tests.support.gateways import run_gateway
+from tests.support.gateways import get_json, run_gateway, send_request
 from tests.support.live_mesh import TIMEOUT_S, start_cellmesh, wait_until
 from tests.support.stub_node import create_view, remove_cells
 
@@ -27,21 +26,6 @@ MESSAGE_BODY = json.dumps({"recipient": "#all", "text": "hello"})
 def gateway(stub_node):
     with run_gateway("web", stub_node.data_directory, stub_node.name) as gateway:
         yield gateway
-
-
-def send_request(gateway, path, headers=None, body=None):
-    """Return (status, body, headers). A request with a body is a POST."""
-    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=TIMEOUT_S)
-    with contextlib.closing(connection):
-        connection.request("GET" if body is None else "POST", path, body, headers or {})
-        response = connection.getresponse()
-        return response.status, response.read().decode(), response.headers
-
-
-def get_json(gateway, path):
-    status, body, _ = send_request(gateway, path)
-    assert status == 200, body
-    return json.loads(body)
 
 
 def test_other_origins_and_foreign_hosts_are_refused(gateway, stub_node):

@@ -1,6 +1,8 @@
 """Runs the gateways and their real clients, all on loopback."""
 
 import contextlib
+import http.client
+import json
 import os
 import signal
 import socketserver
@@ -46,6 +48,25 @@ def run_gateway(kind, data_directory, node_name, *options):
             process.send_signal(signal.SIGTERM)
         assert process.wait(CLIENT_TIMEOUT_S) == 0, log_path.read_text()
         assert "Traceback" not in log_path.read_text(), log_path.read_text()
+
+
+def send_request(gateway, path, headers=None, body=None):
+    """Return (status, body, headers). A request with a body is a POST."""
+    connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=CLIENT_TIMEOUT_S)
+    with contextlib.closing(connection):
+        connection.request("GET" if body is None else "POST", path, body, headers or {})
+        response = connection.getresponse()
+        return response.status, response.read().decode(), response.headers
+
+
+def get_json(gateway, path):
+    status, body, _ = send_request(gateway, path)
+    assert status == 200, body
+    return json.loads(body)
+
+
+def read_page_radios(gateway):
+    return {radio["name"]: radio for radio in get_json(gateway, "/api/radios")["radios"]}
 
 
 @contextlib.contextmanager
