@@ -50,11 +50,25 @@ def test_set_takes_negative_numbers_and_shows_in_node_list(mesh):
     assert "scenario" in run_command(mesh, "set", "position", "auto", *node)
 
 
+@pytest.mark.parametrize("values", [("39.36,", "-121.01"), ("39.36, -121.01",), ("39.36,-121.01",)])
+def test_set_takes_position_as_node_list_prints_it(mesh, values):
+    write = run_command(mesh, "set", "position", *values, "--node", "ben", "--json")
+    assert write["value"] == pytest.approx({"latitude": 39.36, "longitude": -121.01}, abs=2e-4)
+
+
+def test_set_takes_text_like_an_option_after_double_dash(mesh):
+    options = ["--node", "ben", f"--data-directory={mesh.data_directory}", "--json"]
+    result = CliRunner().invoke(main, ["set", *options, "status", "--", "--away"])
+    assert json.loads(result.stdout)["value"] == "--away"
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_cause"),
     [
         (("set", "position", "95", "0"), "latitude=95.0 is outside"),
         (("set", "position", "39"), "LATITUDE LONGITUDE"),
+        (("set", "position", "39,38"), "LATITUDE LONGITUDE"),
+        (("set", "status", "--wiat"), "No such option"),
         (("set", "telemetry", "full", "20"), "'full' is not a valid integer"),
         (("send", "#all", "x", "--wait", "delivered"), "direct messages only"),
         (("kill", "nobody"), "unknown node 'nobody'"),

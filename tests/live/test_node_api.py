@@ -117,6 +117,7 @@ def test_direct_message_is_followed_to_delivery(ana, ben):
         ("set_display_name", ("x" * 41,), "41 bytes"),
         ("send_message", ("ben", "x" * 201), "201 bytes"),
         ("send_message", ("ben", "x" * 10**6), "the limit"),
+        ("send_message", ("ben", " "), "text is empty"),
         ("send_message", ("benn", "hello"), "unknown node 'benn'"),
         ("send_message", ("#nobody", "hello"), "#nobody"),
         ("get_sent_message", ("nonsense",), "nonsense"),

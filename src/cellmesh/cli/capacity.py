@@ -5,7 +5,8 @@ from pathlib import Path
 import click
 
 from cellmesh.cli import experiment
-from cellmesh.cli.client_text import format_table
+from cellmesh.cli.run_output import output_option
+from cellmesh.cli.terminal import format_table
 from cellmesh.scenario.model import Settings
 
 # Steps of about a quarter, up to the most radios that fit in 1,024 nodes with their repeaters.
@@ -20,7 +21,7 @@ def parse_integers(_context: click.Context, _option: click.Parameter, text: str)
 
 
 @click.command("capacity")
-@experiment.output_option
+@output_option
 @experiment.protocol_option
 @click.option(
     "--radios",
@@ -56,10 +57,10 @@ def capacity_command(
     duration_s: float,
     job_count: int | None,
 ) -> None:
-    """Find the most radios that each protocol serves in a generated valley.
+    """Find the most radios that each protocol serves.
 
-    A size is served if 99% of messages arrive within 60 s and position staleness p95 is within
-    120 s. The command also finds the most radios at which no copy is more than 60 s stale.
+    A generated valley is served if 99% of messages arrive within 60 s and position staleness p95 is
+    within 120 s. The command also finds the most radios at which no copy is more than 60 s stale.
 
     The exit status is as for `cellmesh run`. The baselines' violations do not affect it.
     """

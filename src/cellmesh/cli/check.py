@@ -18,10 +18,10 @@ from cellmesh.errors import InputError
 )
 @click.pass_context
 def check_command(context: click.Context, output_directory: Path, job_count: int | None) -> None:
-    """Check the promises and recompute the metrics of the run in OUTPUT_DIRECTORY.
+    """Check the promises and recompute the metrics of a finished run.
 
-    Rewrites summary.json and details/. Exits with 0 if no promise is broken, 1 if one is, and 2
-    for bad input.
+    Rewrites summary.json and details/ in OUTPUT_DIRECTORY. Exits with 0 if no promise is broken,
+    1 if one is, and 2 for bad input.
     """
     from cellmesh.analysis.checker import check_run
     from cellmesh.analysis.summary_table import print_result

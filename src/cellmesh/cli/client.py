@@ -1,6 +1,8 @@
 """The commands that read and write through one node of a live mesh."""
 
 import contextlib
+import itertools
+import re
 from pathlib import Path
 from typing import Any, Literal, get_args
 
@@ -8,6 +10,7 @@ import click
 
 from cellmesh.cli import client_text
 from cellmesh.cli.live_options import data_directory_option, json_option, node_option, print_json
+from cellmesh.cli.terminal import format_table
 from cellmesh.client import MeshClient, NodeClient
 from cellmesh.client.model import CellWrite, Change, Topic
 from cellmesh.errors import InputError
@@ -20,6 +23,8 @@ _VALUE_NAMES = {
     "status": ("TEXT",),
     "display-name": ("TEXT",),
 }
+# As `cellmesh nodes` and maps print a position. The points rule out a decimal comma.
+_COORDINATE_PAIR_PATTERN = re.compile(r"(-?\d+\.\d+), ?(-?\d+\.\d+)")
 
 timeout_option = click.option(
     "--timeout",
@@ -61,7 +66,10 @@ def exit_with_timeout(expected_state: str, timeout_s: float) -> None:
 )
 @json_option
 def nodes_command(data_directory: Path, node_name: str | None, as_json: bool) -> None:
-    """List a live mesh as one node sees it; without --node, its processes."""
+    """List the nodes of a live mesh.
+
+    With --node, as that node sees them; without, their processes.
+    """
     if node_name is None:
         status = MeshClient(data_directory).get_status()
         if as_json:
@@ -75,7 +83,7 @@ def nodes_command(data_directory: Path, node_name: str | None, as_json: bool) ->
         print_json(nodes)
     else:
         rows = [client_text.NODE_COLUMNS, *map(client_text.format_node_row, nodes)]
-        click.echo(client_text.format_table(rows))
+        click.echo(format_table(rows))
 
 
 @click.command("send")
@@ -134,8 +142,21 @@ def inbox_command(
         click.echo("\n".join(map(client_text.format_change, items)))
 
 
-# Unknown options are arguments, so that a negative longitude needs no "--".
-@click.command("set", context_settings={"ignore_unknown_options": True})
+class SignedArgumentsCommand(click.Command):
+    """A negative number is an argument without a preceding "--". An unknown option is an error."""
+
+    ignore_unknown_options = True
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        names = [name for parameter in self.get_params(ctx) for name in parameter.opts]
+        for argument in itertools.takewhile(lambda text: text != "--", args):
+            name = argument.partition("=")[0]
+            if re.match(r"--?[a-zA-Z]", name) and name not in names:
+                raise click.NoSuchOption(name, possibilities=names, ctx=ctx)
+        return super().parse_args(ctx, args)
+
+
+@click.command("set", cls=SignedArgumentsCommand)
 @click.argument("cell", type=click.Choice(list(_VALUE_NAMES)), metavar="CELL")
 @click.argument("values", nargs=-1, metavar="VALUE...")
 @data_directory_option
@@ -179,6 +200,8 @@ def set_command(
 
 def write_cell(client: NodeClient, cell: str, values: tuple[str, ...]) -> CellWrite:
     names = _VALUE_NAMES[cell]
+    if cell == "position" and (match := _COORDINATE_PAIR_PATTERN.fullmatch(" ".join(values))):
+        values = match.groups()
     if len(values) != len(names):
         raise InputError(f"set {cell} takes {' '.join(names)}, but got {list(values)}")
 

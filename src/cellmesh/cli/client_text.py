@@ -1,9 +1,8 @@
-"""The human-readable output of the client commands. Users' text cannot control the terminal."""
+"""The human-readable output of the client commands."""
 
 import time
-import unicodedata
-from collections.abc import Sequence
 
+from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.client.model import (
     CellWrite,
     Change,
@@ -25,24 +24,6 @@ NODE_COLUMNS = (
     "TEMPERATURE",
     "STATUS",
 )
-_JOINERS = "\u200c\u200d"  # Part of the spelling of several scripts, and of emoji.
-
-
-def escape_text(text: str) -> str:
-    """Replace control and format characters with their backslash escapes."""
-    if text.isprintable():
-        return text
-    return "".join(
-        ascii(character)[1:-1]
-        if unicodedata.category(character) in ("Cc", "Cf", "Zl", "Zp") and character not in _JOINERS
-        else character
-        for character in text
-    )
-
-
-def format_table(rows: Sequence[Sequence[str]]) -> str:
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
 
 def format_age(age_s: float | None) -> str:

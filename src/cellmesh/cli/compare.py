@@ -5,13 +5,19 @@ from pathlib import Path
 import click
 
 from cellmesh.cli import experiment
-from cellmesh.cli.client_text import escape_text, format_table
-from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
+from cellmesh.cli.run_output import output_option
+from cellmesh.cli.scenario_options import (
+    duration_option,
+    load_edited_scenario,
+    seed_option,
+    without_option,
+)
+from cellmesh.cli.terminal import escape_text, format_table
 
 
 @click.command("compare")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
-@experiment.output_option
+@output_option
 @experiment.protocol_option
 @click.option(
     "--variant",
@@ -22,7 +28,7 @@ from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, wit
 )
 @seed_option
 @without_option
-@click.option("--duration", "duration_s", type=float, metavar="SECONDS", help="Replace duration_s.")
+@duration_option
 @experiment.jobs_option
 def compare_command(
     scenario_source: str | None,
@@ -34,7 +40,9 @@ def compare_command(
     duration_s: float | None,
     job_count: int | None,
 ) -> None:
-    """Run every protocol on a scenario, and show each flooding baseline at its best.
+    """Compare the protocols on a scenario.
+
+    Each flooding baseline runs at several settings, and is shown at its best.
 
     SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
 

@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING
 
 import click
 
-from cellmesh.cli.client_text import escape_text, format_table
 from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
+from cellmesh.cli.terminal import escape_text, format_table
 
 if TYPE_CHECKING:
     from cellmesh.analysis.coverage import Coverage, RadioCoverage, RepeaterCoverage
@@ -108,7 +108,9 @@ def coverage_command(
     lists_all: bool,
     prints_json: bool,
 ) -> None:
-    """List the radios with no repeater or only one, and the repeaters whose loss cuts off the most.
+    """Find weak repeater coverage in a scenario.
+
+    Lists the radios with no repeater or only one, and the repeaters whose loss cuts off the most.
 
     SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
     """

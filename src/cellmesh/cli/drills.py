@@ -40,13 +40,16 @@ def create_drill_command(action: DrillAction, description: str) -> click.Command
 
 
 stop_command = create_drill_command(
-    "stop", "Shut nodes of a live mesh down, ending their sessions."
+    "stop",
+    "Shut nodes of a live mesh down, ending their sessions.\n\n"
+    "Each node first passes on its pending messages and its shutdown notice, which takes up to 30 "
+    "mesh seconds. `cellmesh kill` returns at once.",
 )
 kill_command = create_drill_command("kill", "Kill node processes of a live mesh with SIGKILL.")
 start_command = create_drill_command("start", "Boot stopped nodes of a live mesh.")
 partition_command = create_drill_command(
-    "partition", "Move nodes of a live mesh into a group that hears no other."
+    "partition", "Move live nodes into a group that hears no other."
 )
 heal_command = create_drill_command(
-    "heal", "Return nodes of a live mesh to the main group; without names, all."
+    "heal", "Return partitioned nodes to the main group.\n\nWithout names, all partitions end."
 )

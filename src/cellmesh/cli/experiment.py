@@ -1,15 +1,14 @@
 """What `cellmesh compare` and `cellmesh capacity` share: options, progress and exit status."""
 
 import contextlib
-import signal
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
-from cellmesh.cli.client_text import escape_text
-from cellmesh.cli.run import FAILED_RUN_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
+from cellmesh.cli.run_output import exit_on_run_failure, select_output_directory
+from cellmesh.cli.terminal import escape_text
 from cellmesh.node.protocols import PROTOCOLS
 
 if TYPE_CHECKING:
@@ -30,36 +29,17 @@ protocol_option = click.option(
 jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
 )
-output_option = click.option(
-    "--output",
-    "output_directory",
-    type=click.Path(path_type=Path),
-    help="A new or empty directory.  [default: a new one under out/]",
-)
 
 
 @contextlib.contextmanager
 def open_experiment(output_directory: Path | None, default_name: str) -> Iterator[Path]:
-    """Yield the output directory, and turn a failed run or an interruption into an exit status."""
-    from cellmesh.simulation.output import create_default_output_directory, create_empty_directory
-    from cellmesh.simulation.scheduler import SimulationError
+    """Yield an empty output directory. A failed or interrupted run ends the command."""
+    from cellmesh.simulation.output import create_empty_directory
 
-    directory = output_directory or create_default_output_directory(default_name)
-    create_empty_directory(directory)
-    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        yield directory
-    except (SimulationError, OSError) as error:
-        click.echo(f"error: {escape_text(str(error))}", err=True)
-        raise SystemExit(FAILED_RUN_EXIT_STATUS) from error
-    except KeyboardInterrupt as error:
-        click.echo("Interrupted.", err=True)
-        raise SystemExit(INTERRUPTED_EXIT_STATUS) from error
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
-        if output_directory is None:
-            with contextlib.suppress(OSError):
-                directory.rmdir()  # Only if it is still empty.
+    with select_output_directory(output_directory, default_name) as directory:
+        create_empty_directory(directory)
+        with exit_on_run_failure():
+            yield directory
 
 
 def print_progress(result: "CaseResult") -> None:

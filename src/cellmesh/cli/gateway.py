@@ -16,7 +16,7 @@ PORT_HELP = "0 selects a free port."
 
 @click.group()
 def gateway_command() -> None:
-    """Serve one node of a live mesh to Meshtastic clients or to a browser."""
+    """Serve a live node to Meshtastic clients or to a browser."""
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
@@ -56,7 +56,7 @@ def serve_meshtastic(data_directory: Path, node_name: str, port: int) -> None:
 def serve_web(
     data_directory: Path, node_name: str, port: int, host: str, token: str | None
 ) -> None:
-    """Serve the coordinator's page: the map, messages and roll call as a node sees them."""
+    """Serve the map, messages and roll call as a node sees them."""
     import asyncio
 
     from cellmesh.gateways.web.access import AccessPolicy

@@ -107,7 +107,10 @@ def create_from_nodes(source: str, options: dict[str, Any]) -> Scenario:
 @click.option("--duration-s", type=float, help=f"[default: {DEFAULTS.duration_s}]")
 @click.option("--seed", type=int, help=f"[default: {DEFAULTS.seed}]")
 def generate_command(output_directory: Path, source: str | None, **options: Any) -> None:
-    """Write a generated scenario to OUTPUT_DIRECTORY, which must be new or empty."""
+    """Generate a scenario, or complete one from a node list.
+
+    OUTPUT_DIRECTORY must be new or empty.
+    """
     options = {name: value for name, value in options.items() if value is not None}
     if source is None:
         scenario = create_from_parameters(options)

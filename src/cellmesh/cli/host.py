@@ -1,4 +1,4 @@
-"""`cellmesh host`"""
+"""`cellmesh host`: run a share of another machine's nodes."""
 
 import contextlib
 import signal
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from cellmesh.cli.run import FAILED_RUN_EXIT_STATUS
+from cellmesh.cli.run_output import FAILED_RUN_EXIT_STATUS
 from cellmesh.errors import InputError
 
 CONNECT_TIMEOUT_S = 120
@@ -28,9 +28,10 @@ CONNECT_TIMEOUT_S = 120
 def host_command(
     context: click.Context, address_text: str, data_directory: Path | None, share: int | None
 ) -> None:
-    """Run a share of the nodes for the machine that listens at HOST:PORT.
+    """Run a share of another machine's nodes.
 
-    Set CELLMESH_TOKEN to the same value on both machines.
+    That machine runs `cellmesh run` or `cellmesh up` with --listen HOST:PORT. Set CELLMESH_TOKEN to
+    the same value on both.
     """
     from cellmesh.simulation import transport
     from cellmesh.simulation.remote import VIRTUAL_TIME_MODE, serve_virtual_time_run

@@ -27,7 +27,7 @@ def _is_replaceable(path: Path, generator_tag: str) -> bool:
     help=f"The file to write.  [default: OUTPUT_DIRECTORY/{DEFAULT_FILE_NAME}]",
 )
 def report_command(output_directory: Path, report_path: Path | None) -> None:
-    """Write the results of the run in OUTPUT_DIRECTORY as one HTML page that works offline.
+    """Write a finished run's results as one offline HTML page.
 
     An earlier report is replaced; any other existing file is not.
     """

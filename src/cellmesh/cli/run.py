@@ -1,7 +1,6 @@
-"""`cellmesh run`"""
+"""`cellmesh run`: play a scenario in virtual time."""
 
 import contextlib
-import signal
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -9,7 +8,14 @@ from typing import TYPE_CHECKING
 
 import click
 
-from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
+from cellmesh.cli.run_output import exit_on_run_failure, output_option, select_output_directory
+from cellmesh.cli.scenario_options import (
+    assignments_option,
+    duration_option,
+    load_edited_scenario,
+    seed_option,
+    without_option,
+)
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, PROTOCOLS, parse_options
 
@@ -18,34 +24,18 @@ if TYPE_CHECKING:
     from cellmesh.simulation.scheduler import Scheduler
     from cellmesh.simulation.transport import Connection
 
-FAILED_RUN_EXIT_STATUS = 3
-INTERRUPTED_EXIT_STATUS = 130
-
 
 @click.command("run")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
-@click.option(
-    "--output",
-    "output_directory",
-    type=click.Path(path_type=Path),
-    help="A new or empty directory.  [default: a new one under out/]",
-)
+@output_option
 @click.option("--in-process", is_flag=True, help="Run the nodes as objects, on one core.")
 @seed_option
 @click.option(
     "--protocol", type=click.Choice(list(PROTOCOLS)), default=DEFAULT_PROTOCOL, show_default=True
 )
-@click.option(
-    "--option", "assignments", multiple=True, metavar="KEY=VALUE", help="Set a protocol option."
-)
+@assignments_option
 @without_option
-@click.option(
-    "--duration",
-    "duration_s",
-    type=float,
-    metavar="SECONDS",
-    help="Replace duration_s. A warmup_s that would not be shorter becomes half of it.",
-)
+@duration_option
 @click.option(
     "--listen",
     "listen_address",
@@ -87,9 +77,7 @@ def run_command(
     or machine failed.
     """
     started_at = time.monotonic()
-    from cellmesh.simulation.output import create_default_output_directory
     from cellmesh.simulation.runner import ProcessMode, count_usable_cores, run_scenario
-    from cellmesh.simulation.scheduler import SimulationError
     from cellmesh.simulation.setup import RunSetup
 
     if (listen_address is None) != (host_count is None):
@@ -98,35 +86,25 @@ def run_command(
         raise InputError("--in-process cannot be combined with --hosts")
     scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
     setup = RunSetup(scenario, protocol, parse_options(assignments))
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
         process_mode = ProcessMode(node_timeout_s)
         if listen_address is not None and host_count:
             accept_hosts = stack.enter_context(_listen_for_hosts(listen_address, host_count))
             process_mode = ProcessMode(node_timeout_s, accept_hosts)
-        if output_directory is None:
-            output_directory = create_default_output_directory(scenario.name)
-            stack.callback(_remove_if_empty, output_directory)
-        try:
-            with _show_progress(scenario) as report_progress:
-                result = run_scenario(
-                    setup,
-                    output_directory,
-                    process_mode=None if in_process else process_mode,
-                    job_count=1 if in_process else count_usable_cores(),
-                    report_progress=report_progress,
-                    started_at=started_at,
-                )
-        except (SimulationError, OSError) as error:
-            _print_failure(f"error: {error}", error)
-            context.exit(FAILED_RUN_EXIT_STATUS)
-        except KeyboardInterrupt as error:
-            _print_failure("Interrupted.", error)
-            context.exit(INTERRUPTED_EXIT_STATUS)
+        directory = stack.enter_context(select_output_directory(output_directory, scenario.name))
+        with exit_on_run_failure(), _show_progress(scenario) as report_progress:
+            result = run_scenario(
+                setup,
+                directory,
+                process_mode=None if in_process else process_mode,
+                job_count=1 if in_process else count_usable_cores(),
+                report_progress=report_progress,
+                started_at=started_at,
+            )
     from cellmesh.analysis.summary_table import print_result
 
     print_result(result)
-    click.echo(f"Summary and history: {output_directory}")
+    click.echo(f"Summary and history: {directory}")
     context.exit(result.exit_status)
 
 
@@ -182,16 +160,3 @@ def _show_progress(scenario: "Scenario") -> Iterator[Callable[["Scheduler"], Non
     finally:
         if progress.live.is_started:
             progress.stop()
-
-
-def _print_failure(message: str, error: BaseException) -> None:
-    if error.__cause__ is not None and not isinstance(error.__cause__, OSError):
-        import traceback
-
-        traceback.print_exception(error.__cause__)
-    click.echo("\n".join([message, *getattr(error, "__notes__", ())]), err=True)
-
-
-def _remove_if_empty(directory: Path) -> None:
-    with contextlib.suppress(OSError):
-        directory.rmdir()

@@ -1,4 +1,4 @@
-"""The options with which commands edit a scenario before they use it."""
+"""The options with which commands edit a scenario and set its protocol's options."""
 
 from dataclasses import replace
 from typing import TYPE_CHECKING
@@ -15,6 +15,16 @@ seed_option = click.option(
 )
 without_option = click.option(
     "--without", "name_lists", multiple=True, metavar="NAME[,NAME]", help="Remove these nodes."
+)
+duration_option = click.option(
+    "--duration",
+    "duration_s",
+    type=float,
+    metavar="SECONDS",
+    help="Replace duration_s. A warmup_s that would not be shorter becomes half of it.",
+)
+assignments_option = click.option(
+    "--option", "assignments", multiple=True, metavar="KEY=VALUE", help="Set a protocol option."
 )
 
 

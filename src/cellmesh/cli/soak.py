@@ -103,7 +103,7 @@ def soak_command(
     faults: str | None,
     output_directory: Path | None,
 ) -> None:
-    """Search for broken promises on random small meshes under random faults.
+    """Search for broken promises under random faults.
 
     The exit status is 1 if a seed fails.
     """

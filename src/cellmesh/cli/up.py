@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from cellmesh.cli.live_options import data_directory_option
+from cellmesh.cli.scenario_options import assignments_option
 from cellmesh.client.model import MeshStatus
 from cellmesh.errors import InputError
 
@@ -20,12 +21,11 @@ MAX_SPEED = 1000
     "--speed",
     type=click.FloatRange(1 / MAX_SPEED, MAX_SPEED),
     default=1,
+    show_default=True,
     help="Mesh seconds per real second.",
 )
 @click.option("--protocol", help="The protocol of a new mesh.  [default: cells]")
-@click.option(
-    "--option", "assignments", metavar="KEY=VALUE", multiple=True, help="Protocol switch."
-)
+@assignments_option
 @click.option(
     "--machines",
     "share_count",

@@ -59,7 +59,7 @@ class DataDirectory:
             return msgspec.json.decode(contents, type=Manifest)
         except FileNotFoundError as error:
             raise InputError(
-                f"{self.path} holds no mesh; create one with `cellmesh up --data-directory`"
+                f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"
             ) from error
         except (OSError, msgspec.DecodeError) as error:
             raise InputError(f"cannot read {self.manifest_path}: {error}") from error

@@ -29,23 +29,11 @@ WriteT = TypeVar("WriteT", CellWrite, SentMessage)
 _CHANGE_DECODER = msgspec.json.Decoder(Change)
 
 
-class Subscription:
-    """A stream of changes. It raises `UnavailableError` when the node stops.
-
-    A slow reader gets the newest state of each node and write, and every inbox entry.
-    """
+class _ConnectionOwner:
+    """Closes its connection at `close`, or at the end of a `with` block."""
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-
-    def read_change(self, timeout_s: float | None = None) -> Change | None:
-        """Return the next change, or None at the timeout."""
-        line = self._connection.read_line(timeout_s)
-        return None if line is None else _CHANGE_DECODER.decode(line)
-
-    def __iter__(self) -> Iterator[Change]:
-        while change := self.read_change():
-            yield change
 
     def close(self) -> None:
         self._connection.close()
@@ -57,7 +45,23 @@ class Subscription:
         self.close()
 
 
-class NodeClient:
+class Subscription(_ConnectionOwner):
+    """A stream of changes. It raises `UnavailableError` when the node stops.
+
+    A slow reader gets the newest state of each node and write, and every inbox entry.
+    """
+
+    def read_change(self, timeout_s: float | None = None) -> Change | None:
+        """Return the next change, or None at the timeout."""
+        line = self._connection.read_line(timeout_s)
+        return None if line is None else _CHANGE_DECODER.decode(line)
+
+    def __iter__(self) -> Iterator[Change]:
+        while change := self.read_change():
+            yield change
+
+
+class NodeClient(_ConnectionOwner):
     """A connection to one running node. Threads may share it. It does not reconnect.
 
     Each write returns once it is on the node's disk. All timeouts are real seconds.
@@ -76,16 +80,7 @@ class NodeClient:
             )
         path = directory.get_node_socket_path(address)
         self._connect = functools.partial(Connection, path, f"node {node_name!r}", timeout_s)
-        self._connection = self._connect()
-
-    def close(self) -> None:
-        self._connection.close()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+        super().__init__(self._connect())
 
     def get_info(self) -> NodeInfo:
         return self._send_request(requests.GetInfo(), NodeInfo)

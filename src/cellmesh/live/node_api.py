@@ -102,6 +102,8 @@ class NodeApi:
             case requests.SetDisplayName(text):
                 return await self._write(writes.DisplayNameWrite(text))
             case requests.SendMessage(recipient, text):
+                if not text.strip():
+                    raise InputError("text is empty")
                 recipient = self._resolve_recipient(recipient)
                 return await self._write(writes.MessageSend(recipient, text))
             case requests.ReleaseCell(cell):

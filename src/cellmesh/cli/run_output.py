@@ -1,0 +1,60 @@
+"""The output directory and the failure exit statuses of the commands that simulate."""
+
+import contextlib
+import signal
+import traceback
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from cellmesh.cli.terminal import escape_text
+
+FAILED_RUN_EXIT_STATUS = 3
+INTERRUPTED_EXIT_STATUS = 130
+
+output_option = click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(path_type=Path),
+    help="A new or empty directory.  [default: a new one under out/]",
+)
+
+
+@contextlib.contextmanager
+def select_output_directory(output_directory: Path | None, default_name: str) -> Iterator[Path]:
+    """Yield `output_directory`, or else a new one that is removed if it stays empty."""
+    from cellmesh.simulation.output import create_default_output_directory
+
+    directory = output_directory or create_default_output_directory(default_name)
+    try:
+        yield directory
+    finally:
+        if output_directory is None:
+            with contextlib.suppress(OSError):
+                directory.rmdir()
+
+
+@contextlib.contextmanager
+def exit_on_run_failure() -> Iterator[None]:
+    """Turn a failed run, Ctrl-C or SIGTERM into a message and an exit status."""
+    from cellmesh.simulation.scheduler import SimulationError
+
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        yield
+    except (SimulationError, OSError) as error:
+        _print_failure(f"error: {error}", error)
+        raise SystemExit(FAILED_RUN_EXIT_STATUS) from error
+    except KeyboardInterrupt as error:
+        _print_failure("Interrupted.", error)
+        raise SystemExit(INTERRUPTED_EXIT_STATUS) from error
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+def _print_failure(message: str, error: BaseException) -> None:
+    if error.__cause__ is not None and not isinstance(error.__cause__, OSError):
+        traceback.print_exception(error.__cause__)
+    for line in (*message.split("\n"), *getattr(error, "__notes__", ())):
+        click.echo(escape_text(line), err=True)
