@@ -1,28 +1,33 @@
-"""Time both gateways, through their real clients, on a running live mesh.
+"""Time both gateways, through their real clients.
 
-cellmesh up SCENARIO --data-directory DIR &
-python -m benchmarks.gateways DIR NODE
+python -m benchmarks.gateways SCENARIO
+
+A stub serves the node API with a current copy of every node of SCENARIO. That is the most work for
+a gateway, and it does not depend on how far a protocol has converged.
 """
 
-import http.client
 import json
 import socket
-import statistics
-import time
-from collections.abc import Callable
-from contextlib import closing
+import tempfile
 from functools import partial
 from pathlib import Path
 
 import click
 from playwright.sync_api import Page
 
+from benchmarks.timing import print_durations, time_operation
 from cellmesh.gateways.meshtastic.framing import encode_frame, read_payloads
 from cellmesh.gateways.meshtastic.schema import encode_message
+from cellmesh.scenario.loading import load_scenario
 from tests.support.browser import launch_browser, open_page
-from tests.support.gateways import Gateway, run_gateway, run_meshtastic_cli
-
-REPEAT_COUNT = 5
+from tests.support.gateways import (
+    Gateway,
+    read_page_radios,
+    run_gateway,
+    run_meshtastic_cli,
+    send_request,
+)
+from tests.support.stub_node import StubNode, create_view
 
 # Each script returns durations in milliseconds. A frame's duration includes painting.
 ZOOM_SCRIPT = """async () => {
@@ -54,20 +59,6 @@ SEARCH_SCRIPT = """async () => {
 }"""
 
 
-def print_durations(name: str, durations_ms: list[float]) -> None:
-    median_ms, max_ms = statistics.median(durations_ms), max(durations_ms)
-    click.echo(f"{name:44} median {median_ms:7.1f} ms   max {max_ms:7.1f} ms")
-
-
-def time_operation(name: str, run_operation: Callable[[], object]) -> None:
-    durations_ms = []
-    for _ in range(REPEAT_COUNT):
-        start_s = time.perf_counter()
-        run_operation()
-        durations_ms.append((time.perf_counter() - start_s) * 1000)
-    print_durations(name, durations_ms)
-
-
 def read_handshake(gateway: Gateway) -> None:
     last_payload = encode_message("FromRadio", config_complete_id=1)
     with socket.create_connection(("127.0.0.1", gateway.port)) as connection:
@@ -76,14 +67,9 @@ def read_handshake(gateway: Gateway) -> None:
             assert last_payload in read_payloads(stream)
 
 
-def send_request(gateway: Gateway, path: str, body: str | None = None) -> bytes:
-    with closing(http.client.HTTPConnection("127.0.0.1", gateway.port)) as connection:
-        connection.request(
-            "POST" if body else "GET", path, body, {"Content-Type": "application/json"}
-        )
-        response = connection.getresponse()
-        assert response.status == 200, response.read()
-        return response.read()
+def send_valid_request(gateway: Gateway, path: str, body: str | None = None) -> None:
+    status, text, _ = send_request(gateway, path, {"Content-Type": "application/json"}, body)
+    assert status == 200, text
 
 
 def load_page(page: Page) -> None:
@@ -99,20 +85,21 @@ def measure_meshtastic_gateway(gateway: Gateway) -> None:
         ("--info",),
         ("--nodes",),
         ("--sendtext", "Radio check"),
-        ("--set-owner", "Benchmark"),
     ):
         name = f"meshtastic {arguments[0]}"
         time_operation(name, partial(run_meshtastic_cli, gateway, *arguments))
 
 
 def measure_web_gateway(gateway: Gateway) -> None:
-    radios = json.loads(send_request(gateway, "/api/radios"))["radios"]
+    radios = read_page_radios(gateway).values()
     marker_count = sum(radio["latitude"] is not None for radio in radios)
     click.echo(f"{len(radios)} nodes, {marker_count} markers")
     for path in ("/api/radios", "/api/messages", "/export.geojson", "/export.gpx"):
-        time_operation(f"GET {path}", partial(send_request, gateway, path))
+        time_operation(f"GET {path}", partial(send_valid_request, gateway, path))
     body = json.dumps({"recipient": "#all", "text": "Radio check"})
-    time_operation("POST /api/messages", partial(send_request, gateway, "/api/messages", body))
+    time_operation(
+        "POST /api/messages", partial(send_valid_request, gateway, "/api/messages", body)
+    )
     with launch_browser() as browser, open_page(browser, gateway.address) as page:
         time_operation("Page load until the map is drawn", partial(load_page, page))
         page.get_by_role("tab", name="Radios").click()
@@ -124,14 +111,23 @@ def measure_web_gateway(gateway: Gateway) -> None:
 
 
 @click.command()
-@click.argument("directory", type=click.Path(path_type=Path))
-@click.argument("node_name")
-def main(directory: Path, node_name: str) -> None:
-    """Sends messages from NODE_NAME and changes its display name."""
-    with run_gateway("meshtastic", directory, node_name) as gateway:
-        measure_meshtastic_gateway(gateway)
-    with run_gateway("web", directory, node_name) as gateway:
-        measure_web_gateway(gateway)
+@click.argument("scenario_source", metavar="SCENARIO")
+def main(scenario_source: str) -> None:
+    views = [
+        create_view(
+            address,
+            node.name,
+            position=(node.latitude, node.longitude),
+            kind=node.kind,
+            channels=node.channels or ("#all",),
+        )
+        for address, node in enumerate(load_scenario(scenario_source).nodes)
+    ]
+    with tempfile.TemporaryDirectory() as directory, StubNode(Path(directory), views) as node:
+        with run_gateway("meshtastic", directory, node.name) as gateway:
+            measure_meshtastic_gateway(gateway)
+        with run_gateway("web", directory, node.name) as gateway:
+            measure_web_gateway(gateway)
 
 
 if __name__ == "__main__":
