@@ -4,6 +4,7 @@ import math
 import shutil
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, compress
 from pathlib import Path
 from typing import Any
@@ -46,8 +47,9 @@ COPY_WORDS_DTYPE = np.dtype(
 )
 HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # 2^64 divided by the golden ratio.
 HASH_SLOTS_PER_VERSION = 64  # Under 1% of the versions collide and take the dictionary path.
-NODE_BITS = 16
+NODE_BITS = 16  # The size of the `receiver` column.
 READERS_PER_FILE = 32
+_VERSION_ID_COLUMNS = ("version_id", "origin_version_id")
 
 
 class _NodeChunk(msgspec.Struct, array_like=True):
@@ -56,6 +58,13 @@ class _NodeChunk(msgspec.Struct, array_like=True):
     packed_copies: memoryview
     texts: msgspec.Raw
     accepted_frame_ids: msgspec.Raw
+
+
+@dataclass(frozen=True, slots=True)
+class _NodeEvents:
+    table: pa.Table  # Its version ids index `versions`.
+    versions: list[Copy]
+    accepted_keys: NDArray[np.int64]  # frame_id << NODE_BITS | node
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,12 +131,11 @@ def _read_chunks(path: Path, chunk_type: Any) -> Iterator[Any]:
             yield msgspec.msgpack.decode(part[start:offset], type=chunk_type)
 
 
-def _convert_events(node: int, path: Path, version_ids: _VersionIds) -> tuple[pa.Table, list[int]]:
-    """Return the node's events and the ids of the frames that it accepted."""
+def _convert_events(output_directory: Path, node: int) -> _NodeEvents:
     events = []
     accepted_frame_ids = []
     copy_row_count = 0
-    for chunk in _read_chunks(path, _NodeChunk):
+    for chunk in _read_chunks(get_part_path(output_directory, node), _NodeChunk):
         for event in msgspec.msgpack.decode(chunk.events):
             event[2] += copy_row_count
             events.append(event)
@@ -143,9 +151,30 @@ def _convert_events(node: int, path: Path, version_ids: _VersionIds) -> tuple[pa
     for row, event in enumerate(events):
         for column, value in zip(columns_by_type[event[0]], event, strict=True):
             column[row] = value
-    for name in ("version_id", "origin_version_id"):
+    version_ids = _VersionIds()
+    for name in _VERSION_ID_COLUMNS:
         columns[name] = [copy and version_ids[tuple(copy)] for copy in columns[name]]
-    return pa.table(columns, schema), accepted_frame_ids
+    accepted_keys = np.array(accepted_frame_ids, np.int64) << NODE_BITS | node
+    return _NodeEvents(pa.table(columns, schema), list(version_ids), accepted_keys)
+
+
+def _write_events(
+    output_directory: Path, nodes: Sequence[int], job_count: int
+) -> tuple[_VersionIds, NDArray[np.int64]]:
+    """Return the ids of the versions in events, and the sorted keys of all acceptances."""
+    version_ids = _VersionIds()
+    tables = [TABLE_SCHEMAS["events"].empty_table()]
+    accepted_keys = [np.empty(0, np.int64)]
+    for events in map_in_processes(partial(_convert_events, output_directory), nodes, job_count):
+        table = events.table
+        new_ids = pa.array([version_ids[copy] for copy in events.versions], pa.int32())
+        for name in _VERSION_ID_COLUMNS:
+            index = table.schema.get_field_index(name)
+            table = table.set_column(index, name, new_ids.take(table[name]))
+        tables.append(table)
+        accepted_keys.append(events.accepted_keys)
+    _write_table(output_directory, "events", pa.concat_tables(tables))
+    return version_ids, np.sort(np.concatenate(accepted_keys))
 
 
 def _convert_copies(path: Path, index: _PackedCopyIndex) -> _CopyRows:
@@ -224,30 +253,38 @@ def _build_table(table_name: str, rows: Sequence[Sequence[Any]]) -> pa.Table:
     return pa.table(list(zip(*rows, strict=True)), schema=schema) if rows else schema.empty_table()
 
 
-def _convert_channel_part(path: Path, accepted_keys: NDArray[np.int64]) -> dict[str, pa.Table]:
-    frames = []
+def _write_table(output_directory: Path, table_name: str, table: pa.Table) -> None:
+    path = get_table_path(output_directory, table_name)
+    pq.write_table(table, path, compression="zstd", write_page_checksum=True)
+
+
+def _write_channel_tables(output_directory: Path, accepted_keys: NDArray[np.int64]) -> None:
+    """`accepted_keys` is sorted."""
     actions = []
-    reception_chunks = [np.empty((3, 0), np.int64)]
-    for chunk_frames, chunk_actions in _read_chunks(path, Any):
+    frame_tables = [TABLE_SCHEMAS["frames"].empty_table()]
+    key_chunks, rssi_chunks = [np.empty(0, np.int64)], [np.empty(0, np.int16)]
+    for frames, chunk_actions in _read_chunks(get_part_path(output_directory, None), Any):
         actions += chunk_actions
-        frame_ids, receivers, rssi_dbm = [], [], []
-        for *header, sizes_bytes, frame_receivers, frame_rssi_dbm in chunk_frames:
-            frames.append(header + sizes_bytes)
-            frame_ids += [header[0]] * len(frame_receivers)
-            receivers += frame_receivers
-            rssi_dbm += frame_rssi_dbm
-        reception_chunks.append(np.array([frame_ids, receivers, rssi_dbm], np.int64))
-    receptions = np.concatenate(reception_chunks, axis=1)
-    keys = receptions[0] << NODE_BITS | receptions[1]
+        if frames:
+            *headers, sizes_bytes, receivers, rssi_dbm = zip(*frames, strict=True)
+            columns = [*headers, *zip(*sizes_bytes, strict=True)]
+            frame_tables.append(pa.table(columns, schema=TABLE_SCHEMAS["frames"]))
+            frame_ids = np.array(headers[0], np.int64).repeat(list(map(len, receivers)))
+            key_chunks.append(frame_ids << NODE_BITS | np.fromiter(chain(*receivers), np.int64))
+            rssi_chunks.append(np.fromiter(chain(*rssi_dbm), np.int16))
+    _write_table(output_directory, "actions", _build_table("actions", actions))
+    _write_table(output_directory, "frames", pa.concat_tables(frame_tables).sort_by("frame_id"))
+    keys = np.concatenate(key_chunks)
     order = keys.argsort(kind="stable")
-    is_accepted = np.isin(keys[order], accepted_keys, assume_unique=True)
-    return {
-        "frames": _build_table("frames", sorted(frames)),
-        "receptions": pa.table(
-            [*receptions[:, order], is_accepted], schema=TABLE_SCHEMAS["receptions"]
-        ),
-        "actions": _build_table("actions", actions),
-    }
+    keys = keys[order]
+    reception_columns = [
+        keys >> NODE_BITS,
+        keys.astype(np.int16),
+        np.concatenate(rssi_chunks)[order],
+        np.append(accepted_keys, -1)[accepted_keys.searchsorted(keys)] == keys,
+    ]
+    receptions = pa.table(reception_columns, schema=TABLE_SCHEMAS["receptions"])
+    _write_table(output_directory, "receptions", receptions)
 
 
 def finalize_history(
@@ -266,30 +303,15 @@ def finalize_history(
     parts_directory = history_directory / PARTS_DIRECTORY_NAME
     parts_directory.mkdir(parents=True, exist_ok=True)
     nodes = sorted(int(path.name) for path in parts_directory.iterdir() if path.name.isdigit())
-    version_ids = _VersionIds()
-    event_tables = [TABLE_SCHEMAS["events"].empty_table()]
-    accepted_keys = [np.empty(0, np.int64)]
-    for node in nodes:
-        path = get_part_path(output_directory, node)
-        events, accepted_frame_ids = _convert_events(node, path, version_ids)
-        event_tables.append(events)
-        accepted_keys.append(np.array(accepted_frame_ids, np.int64) << NODE_BITS | node)
+    version_ids, accepted_keys = _write_events(output_directory, nodes, job_count)
+    _write_channel_tables(output_directory, accepted_keys)
     copy_writer = _CopyWriter(output_directory, max(nodes, default=-1) + 1, version_ids)
     copy_writer.write_files(job_count)
     version_rows = [
         (version_id, *copy[:5], *((None, copy[5]) if isinstance(copy[5], str) else (copy[5], None)))
         for copy, version_id in version_ids.items()
     ]
-    tables = {
-        "events": pa.concat_tables(event_tables),
-        "versions": _build_table("versions", version_rows),
-        **_convert_channel_part(
-            get_part_path(output_directory, None), np.concatenate(accepted_keys)
-        ),
-    }
-    for table_name, table in tables.items():
-        path = get_table_path(output_directory, table_name)
-        pq.write_table(table, path, compression="zstd", write_page_checksum=True)
+    _write_table(output_directory, "versions", _build_table("versions", version_rows))
     manifest = Manifest(
         FORMAT_VERSION,
         scenario_name,
