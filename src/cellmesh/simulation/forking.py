@@ -15,6 +15,11 @@ from cellmesh.errors import InputError
 RESERVED_DESCRIPTOR_COUNT = 64
 _FIRST_INHERITED_DESCRIPTOR = 3
 _PR_SET_PDEATHSIG = 1  # From <linux/prctl.h>.
+# CPython allocates objects of up to 512 bytes from pools, in size classes 16 bytes apart.
+_POOLED_SIZES_BYTES = range(48, 513, 16)
+_FILLER_SIZE_BYTES = 1 << 20  # For each size class. Loading `thousand` leaves up to 660 kB free.
+
+_libc = ctypes.CDLL(None)
 
 
 def raise_open_file_limit(descriptor_count: int) -> None:
@@ -31,6 +36,22 @@ def raise_open_file_limit(descriptor_count: int) -> None:
             f"raise it with `ulimit -Hn {required_count}` as root, or `nofile` in "
             "/etc/security/limits.conf"
         ) from error
+
+
+def fill_heap_gaps() -> object:
+    """Occupy the free blocks between this process's objects, for as long as the result is held.
+
+    A child that allocates one such block copies the whole page around it. After this call its
+    objects are contiguous, which saves 1 MB in each node process (journal/simulator-speed.md).
+    """
+    sys._clear_type_cache()  # Replacing an entry writes to the page of the old entry's name.
+    gc.collect()  # This also empties the free lists.
+    header_size_bytes = sys.getsizeof(b"")
+    return [
+        bytes(size_bytes - header_size_bytes)
+        for size_bytes in _POOLED_SIZES_BYTES
+        for _ in range(_FILLER_SIZE_BYTES // size_bytes)
+    ]
 
 
 def fork_process(run: Callable[[], object], kept_descriptors: Collection[int] = ()) -> int:
@@ -73,7 +94,7 @@ def _run_child(
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
         if sys.platform == "linux":
-            ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() == parent_id:
             first_descriptor = _FIRST_INHERITED_DESCRIPTOR
             for descriptor in sorted(kept_descriptors):

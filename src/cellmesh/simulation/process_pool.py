@@ -15,7 +15,12 @@ import msgspec
 
 from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
 from cellmesh.protocol.provisioning import Provisioning
-from cellmesh.simulation.forking import fork_process, kill_processes, raise_open_file_limit
+from cellmesh.simulation.forking import (
+    fill_heap_gaps,
+    fork_process,
+    kill_processes,
+    raise_open_file_limit,
+)
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.worker import NodeWorker, WorkerSettings
@@ -91,6 +96,7 @@ class ProcessPool:
         self._names = {item.member.address: item.member.name for item in provisionings}
         self._streams: dict[int, socket.socket] = {}
         self.process_ids: dict[int, int] = {}
+        self._heap_filler = fill_heap_gaps()
         try:
             for provisioning in provisionings:
                 self._start_node(settings, provisioning, output_directory)

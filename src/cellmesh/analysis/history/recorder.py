@@ -27,9 +27,9 @@ from cellmesh.analysis.history.schema import (
 
 ChunkSink = Callable[[bytes], None]
 
-# A recorder flushes at these limits, which hold a node's buffers near 200 kB.
-MAX_BUFFERED_COPY_COUNT = 4096
-MAX_BUFFERED_RECORD_COUNT = 512
+# A recorder flushes at these limits, which hold a node's buffers near 50 kB.
+MAX_BUFFERED_COPY_COUNT = 1024
+MAX_BUFFERED_RECORD_COUNT = 128
 
 _pack_copy = COPY_STRUCT.pack
 
