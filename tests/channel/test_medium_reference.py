@@ -87,7 +87,7 @@ def test_medium_matches_the_per_receiver_reference(seed):
     frames = [medium.start_transmission(*request) for request in requests]
     receivers = {frame: medium.end_transmission(frame).receivers for frame in frames}
     assert sum(map(len, receivers.values())) > 500
-    gains = {f: medium.propagation.compute_gains(f.sender, f.start_us) for f in frames}
+    gains = {f: medium.propagation.compute_gains([f.sender], [f.start_us])[0] for f in frames}
     for receiver in range(NODE_COUNT):
         power_mw = {f: gains[f][receiver] * 10 ** (f.tx_power_dbm / 10) for f in frames}
         expected = list_reference_receptions(frames, power_mw, receiver)

@@ -88,12 +88,12 @@ def test_rows_pairs_and_matrix_agree():
     nodes = create_moving_nodes(50)
     propagation = Propagation(create_layout(nodes, shadowing_db=6))
     times_us = [0, 30_000_000, 100_000_000]
-    positions_m = np.stack([propagation.mobility.compute_positions_m(t) for t in times_us], axis=1)
+    positions_m = propagation.mobility.compute_paths_m(times_us)
     pair_links = propagation.compute_pair_links(positions_m, *np.indices((50, 50)).reshape(2, -1))
     assert 0.1 < pair_links.mean() < 0.9
     for time_us, links in zip(times_us, pair_links, strict=True):
         assert np.array_equal(links.reshape(50, 50), propagation.compute_links(time_us))
-        row_mw = propagation.compute_gains(37, time_us) * 10 ** (nodes[37].tx_power_dbm / 10)
+        row_mw = propagation.compute_gains([37], [time_us])[0] * 10 ** (nodes[37].tx_power_dbm / 10)
         assert np.array_equal(row_mw, propagation.compute_mean_power_mw(time_us)[37])
 
 
@@ -108,7 +108,8 @@ def test_positions_interpolate_and_hold_in_any_query_order():
     ]
     mobility = Mobility(tracks)
     for time_s in [*range(100), *rng.sample(range(100), 100)]:
-        coordinates = np.transpose(mobility.compute_coordinates(time_s * 1_000_000))
+        positions_m = mobility.compute_positions_m(time_s * 1_000_000)
+        coordinates = np.transpose(mobility.projection.unproject(positions_m))
         for track, actual in zip(map(np.array, tracks), coordinates, strict=True):
             expected = [np.interp(time_s, track[:, 0], track[:, axis]) for axis in (1, 2)]
             assert actual == pytest.approx(expected, abs=1e-9)

@@ -172,7 +172,10 @@ class ReferenceMetrics:
         values = defaultdict(list)
         errors_m = []
         for time_s in range(self.settings.warmup_s, self.settings.duration_s, 10):
-            coordinates = self.propagation.mobility.compute_coordinates(time_s * 1_000_000)
+            mobility = self.propagation.mobility
+            coordinates = mobility.projection.unproject(
+                mobility.compute_positions_m(time_s * 10**6)
+            )
             for reader, owner in permutations(self.nodes, 2):
                 if not self.is_settled(reader, owner, time_s):
                     continue

@@ -1,7 +1,9 @@
 """The shared medium: which node receives which frame. Sans-I/O, in integer microseconds."""
 
+import bisect
 from collections.abc import Iterable
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +25,7 @@ from cellmesh.scenario.model import Scenario
 MAIN_GROUP = 0
 _NEVER_US = np.iinfo(np.int64).max
 _LOSS_DRAW_RANGE = 1 << 32  # The low bits of a receiver's hash; the high bits select the fading.
+_get_end_us = attrgetter("frame.end_us")
 
 
 class Receptions(NamedTuple):
@@ -81,7 +84,7 @@ class Medium:
         self._groups = np.full(node_count, MAIN_GROUP)
         self._is_partitioned = False
         self._blocked_receivers: dict[int, set[int]] = {}
-        self._requested: list[Frame] = []  # Not yet started, by (start_us, sender).
+        self._requested: list[Frame] = []  # Without a signal yet, by (start_us, sender).
         self._on_air: list[_Signal] = []  # By (start_us, sender).
         self._unlocked: list[_Signal] = []  # Those of `_on_air` before their lock time.
         self._last_ended: list[_Signal] = []  # Those that ended at the latest end time.
@@ -115,8 +118,7 @@ class Medium:
         start_us = now_us + self.timing.turnaround_us
         end_us = start_us + self.timing.airtime_us[payload_size_bytes]
         frame = Frame(sender, start_us, end_us, tx_power_dbm)
-        self._requested.append(frame)
-        self._requested.sort(key=lambda requested: (requested.start_us, requested.sender))
+        bisect.insort(self._requested, frame, key=attrgetter("start_us", "sender"))
         self._set_transmission_end(sender, end_us)
         self._release_lock(sender)
         return frame
@@ -134,7 +136,7 @@ class Medium:
 
     def abort_transmission(self, now_us: int, frame: Frame) -> None:
         """Cut off `frame`, as a power loss does, unless it has ended. No node receives it."""
-        self.advance_to(now_us)
+        self._advance_signals(now_us)
         if frame.receptions is not None:
             return
         if frame in self._requested:
@@ -153,7 +155,7 @@ class Medium:
 
     def sense_carrier(self, now_us: int, node: int) -> bool:
         """Return whether the carrier sense of `node` that ends at `now_us` reports a frame."""
-        self.advance_to(now_us)
+        self._advance_signals(now_us)
         window_start_us = now_us - self.timing.carrier_sense_us
         is_busy = any(
             signal.frame.start_us <= window_start_us
@@ -180,7 +182,7 @@ class Medium:
 
     def set_link_blocked(self, now_us: int, sender: int, receiver: int, is_blocked: bool) -> None:
         """Stop or resume all power from `sender` at `receiver`, in that direction only."""
-        self.advance_to(now_us)
+        self._advance_signals(now_us)
         receivers = self._blocked_receivers.setdefault(sender, set())
         if is_blocked:
             receivers.add(receiver)
@@ -188,7 +190,7 @@ class Medium:
             receivers.discard(receiver)
 
     def _assign_group(self, now_us: int, nodes: list[int], group: int) -> None:
-        self.advance_to(now_us)
+        self._advance_signals(now_us)
         self._groups[nodes] = group
         self._is_partitioned = bool(self._groups.any())
 
@@ -201,41 +203,55 @@ class Medium:
         self._locked_until_us[node] = 0
 
     def advance_to(self, now_us: int) -> None:
-        """Process ends and locks up to `now_us`, and starts before it, in time order."""
+        """Process ends and locks up to `now_us`, in time order."""
         if now_us < self._now_us:
             raise ValueError(f"now_us={now_us} precedes the previous call at {self._now_us}")
         self._now_us = now_us
         while True:
             ending = min(self._on_air, key=_get_end_us, default=None)
             end_us = ending.frame.end_us if ending else _NEVER_US
-            lock_us = (
-                self._unlocked[0].frame.start_us + self.timing.lock_us
-                if self._unlocked
-                else _NEVER_US
-            )
-            start_us = self._requested[0].start_us if self._requested else _NEVER_US
-            if ending and end_us <= min(now_us, lock_us, start_us):
-                self._end_signal(ending)
-            elif lock_us <= min(now_us, start_us):
-                self._lock_receivers(self._unlocked.pop(0), lock_us)
-            elif start_us < now_us:
-                self._start_signal(self._requested.pop(0))
-            else:
+            lock_us = _NEVER_US
+            if self._unlocked or self._requested:
+                first_frame = self._unlocked[0].frame if self._unlocked else self._requested[0]
+                lock_us = first_frame.start_us + self.timing.lock_us
+            if min(end_us, lock_us) > now_us:
                 return
+            self._start_signals(min(end_us, lock_us))
+            if ending and end_us <= lock_us:
+                self._end_signal(ending)
+            else:
+                self._lock_receivers(self._unlocked.pop(0), lock_us)
 
-    def _start_signal(self, frame: Frame) -> None:
-        frame_key = derive_key(self._seed, "frame", self._names[frame.sender], frame.start_us)
-        hashes = mix_keys(self.propagation.node_keys + np.uint64(frame_key))
-        power_mw = self.propagation.compute_gains(frame.sender, frame.start_us)
-        power_mw *= convert_from_db(frame.tx_power_dbm)
+    def _advance_signals(self, now_us: int) -> None:
+        """Call instead of `advance_to` before reading the signals or changing their reach."""
+        self.advance_to(now_us)
+        self._start_signals(now_us)
+
+    def _start_signals(self, now_us: int) -> None:
+        """Start the frames before `now_us`. This is deferred, so that a slot's are one batch."""
+        frames = [frame for frame in self._requested if frame.start_us < now_us]
+        if not frames:
+            return
+        del self._requested[: len(frames)]
+        senders = [frame.sender for frame in frames]
+        frame_keys = [
+            [derive_key(self._seed, "frame", self._names[frame.sender], frame.start_us)]
+            for frame in frames
+        ]
+        hashes = mix_keys(self.propagation.node_keys + np.array(frame_keys, np.uint64))
+        power_mw = self.propagation.compute_gains(senders, [frame.start_us for frame in frames])
+        power_mw *= [[convert_from_db(frame.tx_power_dbm)] for frame in frames]
         power_mw *= select_quantiles(self._fading_table, hashes)
         if self._is_partitioned:
-            power_mw *= self._groups == self._groups[frame.sender]
-        if blocked_receivers := self._blocked_receivers.get(frame.sender):
-            power_mw[list(blocked_receivers)] = 0
-        signal = _Signal(frame, power_mw, hashes, power_mw, power_mw >= self._sensitivity_mw)
-        self._on_air.append(signal)
-        self._unlocked.append(signal)
+            power_mw *= self._groups == self._groups[senders, None]
+        for row, sender in enumerate(senders):
+            if blocked_receivers := self._blocked_receivers.get(sender):
+                power_mw[row, list(blocked_receivers)] = 0
+        is_candidate = power_mw >= self._sensitivity_mw
+        for row, frame in enumerate(frames):
+            signal = _Signal(frame, power_mw[row], hashes[row], power_mw[row], is_candidate[row])
+            self._on_air.append(signal)
+            self._unlocked.append(signal)
         self._has_total_risen = True
 
     def _lock_receivers(self, signal: _Signal, lock_us: int) -> None:
@@ -273,7 +289,3 @@ class Medium:
         if self._last_ended and self._last_ended[0].frame.end_us < end_us:
             self._last_ended.clear()
         self._last_ended.append(signal)
-
-
-def _get_end_us(signal: _Signal) -> int:
-    return signal.frame.end_us

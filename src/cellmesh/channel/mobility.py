@@ -74,9 +74,12 @@ class Mobility:
         positions_m += self._current_origin_m
         return positions_m
 
-    def compute_coordinates(self, time_us: int) -> tuple[Floats, Floats]:
-        """Return (latitudes, longitudes) of all nodes."""
-        return self.projection.unproject(self.compute_positions_m(time_us))
+    def compute_paths_m(self, times_us: Sequence[int]) -> Floats:
+        """Return the positions at several times, indexed [axis, time, node]."""
+        positions_m = np.empty((2, len(times_us), self.node_count))
+        for index, time_us in enumerate(times_us):
+            positions_m[:, index] = self.compute_positions_m(time_us)
+        return positions_m
 
     def _seek_segments(self, time_us: int) -> None:
         is_forward = time_us >= self._valid_from_us

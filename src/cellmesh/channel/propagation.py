@@ -1,6 +1,7 @@
 """Mean link power: path loss and shadowing, as a pure function of seed, scenario and time."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -66,11 +67,17 @@ class Propagation:
         )
         self._shadowing_table = build_lognormal_table(settings.channel.shadowing_db)
 
-    def compute_gains(self, sender: int, time_us: int) -> Floats:
-        """Return the linear mean gain from `sender` to each node; 0 to itself."""
-        antennas = self._locate_antennas(self.mobility.compute_positions_m(time_us))
-        gains = self._compute_pair_gains(antennas.select_nodes(sender), antennas)
-        gains[sender] = 0
+    def compute_gains(self, senders: Sequence[int], times_us: Sequence[int]) -> Floats:
+        """Return the linear mean gain, indexed [frame, receiver]; 0 to a frame's own sender."""
+        antennas = self._locate_antennas(self.mobility.compute_paths_m(times_us))
+        indexes = np.array(senders)[:, None]
+        flat_indexes = indexes + np.arange(len(senders))[:, None] * self.mobility.node_count
+        *by_time, egli_factors = antennas
+        own_antennas = _Antennas._make(
+            [*(values.take(flat_indexes) for values in by_time), egli_factors[indexes]]
+        )
+        gains = self._compute_pair_gains(own_antennas, antennas)
+        gains.put(flat_indexes, 0)
         return gains
 
     def compute_mean_power_mw(self, time_us: int) -> Floats:
@@ -98,7 +105,7 @@ class Propagation:
     ) -> NDArray[np.bool_]:
         """Return `compute_links(t)[firsts, seconds]` for several times t, indexed [time, pair].
 
-        `positions_m` stacks the results of `Mobility.compute_positions_m` on axis 1.
+        `positions_m` is the result of `Mobility.compute_paths_m`.
         """
         antennas = self._locate_antennas(positions_m)
         power_mw = self._compute_pair_gains(

@@ -233,19 +233,16 @@ class Scheduler:
         self.round_count += 1
         self.grant_count += len(nodes)
         receptions, commands, sense_results = self._receptions, self._commands, self._sense_results
-        grants = []
-        for node in nodes:
-            grants.append(
-                Grant(
-                    horizon_us,
-                    receptions[node],
-                    commands.pop(node, []),
-                    sense_results.pop(node, None),
-                )
+        grants = [
+            Grant(
+                horizon_us, receptions[node], commands.pop(node, []), sense_results.pop(node, None)
             )
-            receptions[node] = []
-        wake_us, reaction_delay_us = self._wake_us, self._reaction_delay_us
+            for node in nodes
+        ]
+        # Assigning an item costs less through a memoryview than through NumPy.
+        wake_us, reaction_delay_us = self._wake_us.data, self._reaction_delay_us.data
         for node, report in self._pool.run_nodes(nodes, grants):
+            receptions[node] = []
             wake_us[node] = report.wake_us
             reaction_delay_us[node] = report.reaction_delay_us
             for time_us, operation, transmission in report.radio_requests:

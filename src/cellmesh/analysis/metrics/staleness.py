@@ -154,8 +154,8 @@ class StalenessSampler:
         versions, mobility = self._run.versions, self._run.propagation.mobility
         values = self._run.history.versions["value"][versions.version_ids]
         copies_m = mobility.projection.project(*decode_positions(values))
-        true_m = np.stack([mobility.compute_positions_m(t) for t in self.times_us.tolist()], axis=2)
-        offsets_m = copies_m[:, ranks] - true_m[:, versions.cells[ranks] // KIND_COUNT, samples]
+        true_m = mobility.compute_paths_m(self.times_us.tolist())
+        offsets_m = copies_m[:, ranks] - true_m[:, samples, versions.cells[ranks] // KIND_COUNT]
         return np.where(versions.is_missing[ranks], math.inf, np.hypot(*offsets_m))
 
     def summarize(self, totals: SampleCounts) -> StalenessResult:

@@ -84,8 +84,7 @@ class ComponentTracker:
     ) -> tuple[Integers, Labels]:
         """Return the indexes into `steps` at which labels may change, and the labels from each."""
         node_count = self._node_count
-        mobility = self._propagation.mobility
-        positions_m = np.stack([mobility.compute_positions_m(s * LINK_STEP_US) for s in steps], 1)
+        positions_m = self._propagation.mobility.compute_paths_m([s * LINK_STEP_US for s in steps])
         pairs, links = self._evaluate_pairs(positions_m, self._candidates, groups, blocked)
         clusters = label_components(node_count, *pairs[:, links.all(axis=0)])
         # Every pair of distinct clusters has a member outside the largest cluster.
