@@ -47,6 +47,7 @@ def host_command(
     if data_directory or share:
         raise InputError("a live mesh needs both --data-directory and --share")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    click.echo(f"Connecting to {address}, for up to {CONNECT_TIMEOUT_S} s", err=True)
     try:
         connection = transport.connect(address, token, CONNECT_TIMEOUT_S)
     except OSError as error:
