@@ -9,25 +9,17 @@ from cellmesh.live.link import Link
 from cellmesh.live.messages import ChannelReport, Message
 from cellmesh.live.request_scheduler import RequestScheduler
 
-# A result waits this long, in real time, for earlier requests that are still in transit.
-HOLD_TIME_S = 0.002
 REPORT_INTERVAL_S = 1.0
 
 
 async def run_channel(medium: Medium, clock: MeshClock, launcher_socket: socket.socket) -> None:
-    hold_time_us = clock.to_mesh_duration_us(HOLD_TIME_S)
-
-    def update_timer() -> None:
-        result_us = scheduler.next_result_us
-        timer.set_deadline(None if result_us is None else result_us + hold_time_us)
-
     def resolve_results() -> None:
-        scheduler.resolve_results(clock.read_us() - hold_time_us)
-        update_timer()
+        scheduler.resolve_results(clock.read_us())
+        timer.set_deadline(scheduler.next_result_us)
 
     def handle_message(message: Message) -> None:
         scheduler.handle_message(clock.read_us(), message)
-        update_timer()
+        timer.set_deadline(scheduler.next_result_us)
 
     link = Link(handle_message)
     scheduler = RequestScheduler(medium, link.send_droppable_message)
