@@ -1,9 +1,11 @@
 """Show memory and CPU time for each repetition of a scenario that is played ten times over.
 
 Tracks are played forwards and backwards in turn. Messages and status writes repeat. Linux only.
+The ratios compare the last repetition with the second, because the first includes the cold start.
 """
 
 import argparse
+import json
 import resource
 import tempfile
 import time
@@ -58,16 +60,19 @@ def read_peak_rss_mb() -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", nargs="?", default="district")
-    parser.add_argument("--repetitions", type=int, default=10)
+    parser.add_argument("--repetitions", type=int, default=10, choices=range(2, 101), metavar="N")
     arguments = parser.parse_args()
     scenario = load_scenario(arguments.scenario)
     period_s = scenario.settings.duration_s
     cpu_times_s: list[float] = []
+    costs_ms: list[float] = []
+    peaks_mb: list[int] = []
 
     def print_step(label: str, simulated_time_s: float) -> None:
         cpu_times_s.append(time.process_time())
-        cost_ms = (cpu_times_s[-1] - cpu_times_s[-2]) / simulated_time_s * 1000
-        print(f"{label}: {cost_ms:.2f} ms per simulated s, peak RSS {read_peak_rss_mb():.0f} MB")
+        costs_ms.append(round((cpu_times_s[-1] - cpu_times_s[-2]) / simulated_time_s * 1000, 1))
+        peaks_mb.append(round(read_peak_rss_mb()))
+        print(f"{label}: {costs_ms[-1]} ms per simulated s, peak RSS {peaks_mb[-1]} MB", flush=True)
 
     def report_progress(scheduler: Scheduler) -> None:
         if not cpu_times_s:
@@ -79,7 +84,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as output_directory:
         result = run_scenario(setup, Path(output_directory), report_progress=report_progress)
     print_step("history and checker", period_s * arguments.repetitions)
-    print(f"safety_violation_count={result.summary['safety_violation_count']}")
+    figures = {
+        "costs_ms": costs_ms[:-1],
+        "peaks_mb": peaks_mb[:-1],
+        "cost_ratio": round(costs_ms[-2] / costs_ms[1], 2),
+        "memory_ratio": round(peaks_mb[-2] / peaks_mb[1], 2),
+        "checker_peak_mb": peaks_mb[-1],
+        "safety_violation_count": result.summary["safety_violation_count"],
+    }
+    print(json.dumps(figures))
 
 
 if __name__ == "__main__":
