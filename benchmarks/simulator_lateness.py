@@ -77,8 +77,8 @@ def main() -> None:
     parser.add_argument("scenario", nargs="?", default="thousand")
     parser.add_argument("--data-directory", type=Path, help="measure this running mesh instead")
     parser.add_argument("--cores", type=int, default=os.cpu_count())
-    parser.add_argument("--warmup-s", type=float, default=100)
-    parser.add_argument("--duration-s", type=float, default=100)
+    parser.add_argument("--warmup-s", type=float, default=60)
+    parser.add_argument("--duration-s", type=float, default=120)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
     with contextlib.ExitStack() as stack:

@@ -41,7 +41,7 @@ MANY_CORE_CASES = [
         "simulator_speed.py thousand --memory",
         [Mark("times_real_time", 12, True), Mark("peak_pss_gb", 12), Mark("ready_s", 15)],
     ),
-    Case("simulator_lateness.py thousand --warmup-s 60", [Mark("p99_ms", 20)]),
+    Case("simulator_lateness.py thousand", [Mark("p99_ms", 20)]),
 ]
 
 

@@ -3,11 +3,13 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.channel.draws import Floats
+from cellmesh.scenario.model import Node
 
 METRES_PER_DEGREE = math.radians(6_371_008.8)  # The mean Earth radius.
 
@@ -65,6 +67,10 @@ class Mobility:
         displacement_m = np.roll(self._origin_m, -1, axis=1) - self._origin_m
         self._velocity = displacement_m / np.maximum(self._end_us - self._origin_us, 1)
         self._select_segments(self._first_segments[:-1].copy(), -math.inf)
+
+    @classmethod
+    def from_nodes(cls, nodes: Sequence[Node]) -> Self:
+        return cls([node.track or [(0, node.latitude, node.longitude)] for node in nodes])
 
     def compute_positions_m(self, time_us: int) -> Floats:
         """Return the rows (east_m, north_m), with a column for each node."""

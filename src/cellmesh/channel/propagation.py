@@ -49,9 +49,7 @@ class Propagation:
 
     def __init__(self, scenario: Scenario) -> None:
         nodes, settings = scenario.nodes, scenario.settings
-        self.mobility = Mobility(
-            [node.track or [(0, node.latitude, node.longitude)] for node in nodes]
-        )
+        self.mobility = Mobility.from_nodes(nodes)
         self.node_keys: Keys = np.array(
             [derive_key(settings.seed, "node", node.name) for node in nodes], np.uint64
         )

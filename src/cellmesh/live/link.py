@@ -3,44 +3,19 @@
 import asyncio
 import contextlib
 import socket
-import struct
 from collections.abc import Callable
 from typing import cast
 
 import msgspec
 
 from cellmesh.live.messages import Message
-from cellmesh.simulation.transport import AuthenticationError, RecordCodec
+from cellmesh.simulation.transport import AuthenticationError, PlainCodec, RecordCodec
 
 MAX_BACKLOG_SIZE_BYTES = 256 * 1024
 SILENCE_TIMEOUT_S = 5
 
-_SIZE_STRUCT = struct.Struct("<I")
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_message: Callable[[bytes], Message] = msgspec.msgpack.Decoder(Message).decode
-
-
-class _PlainCodec:
-    """The counterpart of `RecordCodec` for a socket pair, which needs no encryption."""
-
-    def __init__(self) -> None:
-        self._buffer = bytearray()
-
-    def encode_message(self, message: bytes) -> bytes:
-        return _SIZE_STRUCT.pack(len(message)) + message
-
-    def feed_bytes(self, data: bytes) -> None:
-        self._buffer += data
-
-    def pop_message(self) -> bytes | None:
-        if len(self._buffer) < _SIZE_STRUCT.size:
-            return None
-        end_index = _SIZE_STRUCT.size + _SIZE_STRUCT.unpack_from(self._buffer)[0]
-        if len(self._buffer) < end_index:
-            return None
-        message = bytes(self._buffer[_SIZE_STRUCT.size : end_index])
-        del self._buffer[:end_index]
-        return message
 
 
 class Link(asyncio.Protocol):
@@ -50,7 +25,7 @@ class Link(asyncio.Protocol):
         self.closed = asyncio.Event()
         self._has_new_input = False
         self._handle_message = handle_message
-        self._codec: _PlainCodec | RecordCodec = _PlainCodec()
+        self._codec = PlainCodec()
         self._transport: asyncio.Transport | None = None
 
     async def open(self, stream: socket.socket, codec: RecordCodec | None = None) -> None:

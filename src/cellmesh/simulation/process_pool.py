@@ -23,13 +23,12 @@ from cellmesh.simulation.forking import (
 )
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.scheduler import SimulationError
+from cellmesh.simulation.transport import RECEIVE_SIZE_BYTES, SIZE_STRUCT
 from cellmesh.simulation.worker import NodeWorker, WorkerSettings
 from cellmesh.storage.sqlite import SqliteStore
 
 DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
-RECEIVE_SIZE_BYTES = 1 << 16
-_SIZE_STRUCT = struct.Struct("<I")
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_grant = msgspec.msgpack.Decoder(Grant).decode
@@ -38,13 +37,13 @@ _decode_reply = msgspec.msgpack.Decoder(Report | str).decode  # A string is a fa
 
 def _send_message(stream: socket.socket, message: object) -> None:
     body = _encode(message)
-    stream.sendall(_SIZE_STRUCT.pack(len(body)) + body)
+    stream.sendall(SIZE_STRUCT.pack(len(body)) + body)
 
 
 def _receive_message(stream: socket.socket) -> bytes:
     """Requests and replies alternate, so the stream never holds part of a second message."""
     data = stream.recv(RECEIVE_SIZE_BYTES)
-    while len(data) < 4 or len(data) - 4 < _SIZE_STRUCT.unpack_from(data)[0]:
+    while len(data) < 4 or len(data) - 4 < SIZE_STRUCT.unpack_from(data)[0]:
         more_data = stream.recv(RECEIVE_SIZE_BYTES)
         if not more_data:
             raise ConnectionResetError("the peer closed the socket")

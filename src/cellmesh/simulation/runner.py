@@ -89,9 +89,8 @@ def run_scenario(
     del scheduler, pool, pool_context
     gc.collect()  # The checker reuses the nodes' memory.
     write_history(setup, output_directory, recorder, end_us, node_process_count, True, job_count)
-    from cellmesh.analysis.checker import (
-        check_run,
-    )  # Arrow starts threads, so it follows the forks.
+    # Arrow starts threads, so its import follows the forks.
+    from cellmesh.analysis.checker import check_run
 
     return check_run(output_directory, job_count=job_count, started_at=started_at)
 

@@ -31,7 +31,7 @@ HANDSHAKE_TIMEOUT_S = 5.0
 RECEIVE_SIZE_BYTES = 1 << 16
 # A machine that loses power is detected after about idle + count * interval = 30 s.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 4}
-_SIZE_STRUCT = struct.Struct("<I")
+SIZE_STRUCT = struct.Struct("<I")
 
 _logger = logging.getLogger(__name__)
 
@@ -67,46 +67,66 @@ def read_token() -> str:
     return token
 
 
-class RecordCodec:
-    """The sans-I/O record layer of one connection."""
+class PlainCodec:
+    """Sans-I/O framing of a stream: a 4-byte size before each message. For a socket pair."""
 
-    def __init__(self, send_key: bytes, receive_key: bytes) -> None:
-        self._send_cipher = ChaCha20Poly1305(send_key)
-        self._receive_cipher = ChaCha20Poly1305(receive_key)
-        self._sent_count = 0
-        self._received_count = 0
+    def __init__(self) -> None:
         self._buffer = bytearray()
 
     def encode_message(self, message: bytes) -> bytes:
-        nonce = self._sent_count.to_bytes(NONCE_SIZE_BYTES, "little")
-        self._sent_count += 1
-        ciphertext = self._send_cipher.encrypt(nonce, message, None)
-        return _SIZE_STRUCT.pack(len(ciphertext)) + ciphertext
+        return SIZE_STRUCT.pack(len(message)) + message
 
     def feed_bytes(self, data: bytes) -> None:
         self._buffer += data
 
     def pop_message(self) -> bytes | None:
-        """Return the next complete message, or None. Raise `AuthenticationError` on a bad one."""
-        if len(self._buffer) < _SIZE_STRUCT.size:
+        """Return the next complete message, or None."""
+        if len(self._buffer) < SIZE_STRUCT.size:
             return None
-        (size_bytes,) = _SIZE_STRUCT.unpack_from(self._buffer)
-        if size_bytes > (MAX_RECORD_SIZE_BYTES if self._received_count else TAG_SIZE_BYTES):
-            raise AuthenticationError(f"a record has size_bytes={size_bytes}, beyond the limit")
-        end_index = _SIZE_STRUCT.size + size_bytes
+        (size_bytes,) = SIZE_STRUCT.unpack_from(self._buffer)
+        self._validate_size(size_bytes)
+        end_index = SIZE_STRUCT.size + size_bytes
         if len(self._buffer) < end_index:
+            return None
+        message = bytes(self._buffer[SIZE_STRUCT.size : end_index])
+        del self._buffer[:end_index]
+        return message
+
+    def _validate_size(self, size_bytes: int) -> None:
+        """The peer of a socket pair is trusted."""
+
+
+class RecordCodec(PlainCodec):
+    """The encrypted record layer of one connection. A bad record raises `AuthenticationError`."""
+
+    def __init__(self, send_key: bytes, receive_key: bytes) -> None:
+        super().__init__()
+        self._send_cipher = ChaCha20Poly1305(send_key)
+        self._receive_cipher = ChaCha20Poly1305(receive_key)
+        self._sent_count = 0
+        self._received_count = 0
+
+    def encode_message(self, message: bytes) -> bytes:
+        nonce = self._sent_count.to_bytes(NONCE_SIZE_BYTES, "little")
+        self._sent_count += 1
+        return super().encode_message(self._send_cipher.encrypt(nonce, message, None))
+
+    def pop_message(self) -> bytes | None:
+        ciphertext = super().pop_message()
+        if ciphertext is None:
             return None
         nonce = self._received_count.to_bytes(NONCE_SIZE_BYTES, "little")
         try:
-            message = self._receive_cipher.decrypt(
-                nonce, bytes(self._buffer[_SIZE_STRUCT.size : end_index]), None
-            )
+            message = self._receive_cipher.decrypt(nonce, ciphertext, None)
         except InvalidTag:
             cause = "a record was altered" if self._received_count else "the tokens differ"
             raise AuthenticationError(cause) from None
         self._received_count += 1
-        del self._buffer[:end_index]
         return message
+
+    def _validate_size(self, size_bytes: int) -> None:
+        if size_bytes > (MAX_RECORD_SIZE_BYTES if self._received_count else TAG_SIZE_BYTES):
+            raise AuthenticationError(f"a record has size_bytes={size_bytes}, beyond the limit")
 
 
 class Connection:

@@ -76,9 +76,7 @@ class Workload:
         self._scenario = scenario
         self._is_endless = is_endless
         seed, nodes = scenario.settings.seed, scenario.nodes
-        self._mobility = Mobility(
-            [node.track or [(0, node.latitude, node.longitude)] for node in nodes]
-        )
+        self._mobility = Mobility.from_nodes(nodes)
         self._position_rngs = [create_rng(seed, "position", node.name) for node in nodes]
         self._telemetry_rngs = [create_rng(seed, "telemetry", node.name) for node in nodes]
         lowest_percent, highest_percent = INITIAL_BATTERY_PERCENT_RANGE

@@ -197,9 +197,8 @@ class GoneChecker:
             first_shown_us.update(
                 zip(runs.windows[shown].tolist(), runs.starts_us[shown].tolist(), strict=True)
             )
-        reported_until_us: dict[
-            tuple[int, ViolationKind], int
-        ] = {}  # Overlapping causes count once.
+        # Overlapping causes count once.
+        reported_until_us: dict[tuple[int, ViolationKind], int] = {}
         for window, time_us in sorted(first_shown_us.items(), key=lambda item: item[::-1]):
             owner, cause = owners[window], causes[window]
             is_bridged = cause == _BRIDGED

@@ -9,11 +9,11 @@ from cellmesh.analysis.history.reading import Action, History
 from cellmesh.analysis.intervals import SECOND_US, Integers, IntervalSet
 from cellmesh.analysis.truth.components import INACTIVE, ComponentTracker, Labels
 from cellmesh.analysis.truth.lifecycle import Lifecycle
+from cellmesh.channel.medium import MAIN_GROUP
 from cellmesh.channel.propagation import Propagation
 
 SETTLED_CONNECTION_US = 120 * SECOND_US
 SETTLED_UPTIME_US = 300 * SECOND_US
-MAIN_GROUP = 0
 _TOPOLOGY_ACTIONS = ("partition", "heal", "block_link", "unblock_link")
 
 
