@@ -72,6 +72,18 @@ Screenshots and test output showed faults that no assertion had:
 List rows are patched in place, because a row that is replaced between the press and the release
 of the mouse button loses the click.
 
+The first benchmark ran on a live mesh in its cold start, where the page had 21 markers of 1,000 and
+so measured little. It now uses the stub. The slowest step with all markers is the official CLI's
+`--nodes`, 1.2 s, of which the gateway's handshake is 24 ms.
+
+## Why `cellmesh stop` took 27 s
+
+The figure was the protocol's shutdown timeout, and the benchmark caused it: it sent 26 messages from
+a node and then stopped it, and a node first tries to pass its messages on. Six idle nodes of `crew`
+stopped in 2 to 21 s. An isolated node, and idle nodes of `thousand` in its cold start, still reach
+the timeout. The launcher adds 0.2 s. Returning before the process ends was rejected, because a
+drill's next command, such as `start`, would then race with it.
+
 ## Polling
 
 Messages come from a subscription, because their delay is the product's main figure. Radios are
@@ -90,6 +102,7 @@ reached the sending step:
 | `b3b3f44` | Failed. The direct message was delivered. The channel message, whose sender was killed, was missing at 42 radios after about 6 minutes, and at the reader after 7. |
 | `b3b3f44` | Failed. The direct message was acknowledged, but not in the reader's inbox after 3 minutes. |
 | `d685329` | Failed. The direct message arrived within 30 s, but its receipt had not reached the sender after 3 minutes. |
+| `b501fa1` | On four cores. Both messages were on both pages after the kill and the restart, within 3 minutes; 598 nodes got the channel message. Ended by an outer timeout 6 minutes later, in the wait for the sender to list all 640 nodes. |
 
 In each failure the nodes' own inboxes and message states agreed with what the gateways reported.
 The test was left as it is.
