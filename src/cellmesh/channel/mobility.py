@@ -3,11 +3,13 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.channel.draws import Floats
+from cellmesh.scenario.model import Node
 
 METRES_PER_DEGREE = math.radians(6_371_008.8)  # The mean Earth radius.
 
@@ -66,6 +68,10 @@ class Mobility:
         self._velocity = displacement_m / np.maximum(self._end_us - self._origin_us, 1)
         self._select_segments(self._first_segments[:-1].copy(), -math.inf)
 
+    @classmethod
+    def from_nodes(cls, nodes: Sequence[Node]) -> Self:
+        return cls([node.track or [(0, node.latitude, node.longitude)] for node in nodes])
+
     def compute_positions_m(self, time_us: int) -> Floats:
         """Return the rows (east_m, north_m), with a column for each node."""
         if not self._valid_from_us <= time_us < self._valid_until_us:
@@ -74,9 +80,12 @@ class Mobility:
         positions_m += self._current_origin_m
         return positions_m
 
-    def compute_coordinates(self, time_us: int) -> tuple[Floats, Floats]:
-        """Return (latitudes, longitudes) of all nodes."""
-        return self.projection.unproject(self.compute_positions_m(time_us))
+    def compute_paths_m(self, times_us: Sequence[int]) -> Floats:
+        """Return the positions at several times, indexed [axis, time, node]."""
+        positions_m = np.empty((2, len(times_us), self.node_count))
+        for index, time_us in enumerate(times_us):
+            positions_m[:, index] = self.compute_positions_m(time_us)
+        return positions_m
 
     def _seek_segments(self, time_us: int) -> None:
         is_forward = time_us >= self._valid_from_us
