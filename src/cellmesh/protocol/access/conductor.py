@@ -9,7 +9,7 @@ from cellmesh.protocol.access.turns import get_lane_size
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import MAX_LEVEL, GATHER_BASE, Schedule
+from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_LEVEL, Schedule
 from cellmesh.protocol.wire.header_codec import (
     TURN_BITS,
     list_roster_repeaters,
@@ -117,7 +117,8 @@ class Conductor:
             self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         member_count, core = len(context.network.roster), self._choose_core()
-        row_count = max(1, member_count / context.options.b) is_full = self._state.backlog.count_unsent_rows() >= FULL_WAITING_COUNT
+        row_count = max(1, member_count / context.options.b)
+        is_full = self._state.backlog.count_unsent_rows() >= FULL_WAITING_COUNT
         repair_level = math.log2(max(1, member_count / MEMBERS_PER_FREE_REPAIR))
         return Schedule(
             0,
@@ -126,7 +127,9 @@ class Conductor:
             turn_count,
             min(round(repair_level + 3 * (now_us < self._bulk_end_us)), MAX_LEVEL),
             MAX_LEVEL if is_full else min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL - 1),
-            self._choose_polled(core, now_us) if turn_count and not (previous and previous.polled is not None) else None,
+            self._choose_polled(core, now_us)
+            if turn_count and not (previous and previous.polled is not None)
+            else None,
             core,
             self._choose_relays(),
         )
@@ -158,7 +161,9 @@ class Conductor:
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
     def _choose_core(self) -> tuple[int, ...]:
-        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:self._context.options.polls]))
+        return tuple(
+            sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[: self._context.options.polls])
+        )
 
     def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
         candidates = [each for each in self._repeaters if each not in core]
