@@ -1,12 +1,15 @@
 """Carrier sense with backoff: the access method of small, deep and repeater-less meshes."""
 
+from functools import partial
+from operator import is_
+
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
-from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Entry, Header, Role, Topic
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, EpochFloor, Header, Notice, NoticeKind, Role, Topic
 
 SENSE_COUNT = 3  # One carrier sense can miss a frame.
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
@@ -25,6 +28,26 @@ REPORT_DELAY_PER_NODE_S = 1.2
 MAX_REPORT_DELAY_US = 360 * SECOND_US
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
 BOOT_SILENCE_PER_MEMBER_S = 0.15
+# Urgent frames bypass the ration. After this long, one of them takes other data along.
+STARVATION_TIMEOUT_S = 20
+# After this many unacknowledged frames, a sender retries only its oldest entries.
+PROBE_SEND_COUNT = 3
+PROBE_ENTRY_COUNT = 2
+MAX_REPEATED_ITEM_COUNT = 5  # With more items queued, each is sent only once.
+ITEM_TIMEOUT_S = 60  # An unsent reply or control item this old is probably obsolete.
+DIGESTS_SIZE_BYTES = 5
+SERVING_SHARE_FACTOR = 3  # Multiplies the ration of a leaf that has repair to send in a small mesh.
+
+
+def is_receipt(task: Task) -> bool:
+    item = task.item
+    return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
+
+
+def unblocks_neighbour(task: Task) -> bool:
+    """Return whether a neighbour retries in vain until it gets the task's item."""
+    item = task.item
+    return isinstance(item, EpochFloor) or isinstance(item, Notice) and item.kind is NoticeKind.HELD
 
 
 class ContentionAccess:
@@ -37,8 +60,9 @@ class ContentionAccess:
         self._backoff_us = 0
         self._ration = AirtimeBudget(LEAF_CHANNEL_SHARE, self._context.scale_delay_us(LEAF_BURST_S))
         self._silence_us = 0
+        self._starvation_us = NEVER_US
+        self._are_rows_starved = False  # Items filled the last frame, so rows go first in the next.
         self._beacon_us = NEVER_US
-
         self._answer_us = NEVER_US  # When to show the route to a follower of a lesser root.
         self.is_sensing = False
 
@@ -51,6 +75,7 @@ class ContentionAccess:
             member_count = max(0, len(context.network.roster) - PROMPT_CROWD_SIZE)
             silence_s = BOOT_SILENCE_PER_MEMBER_S * member_count
             self._silence_us = now_us + context.draw_delay_us(silence_s, 3 * silence_s)
+        self._starvation_us = max(now_us, self._silence_us) + self._get_starvation_timeout_us()
 
     def review_load(self, now_us: int) -> None:
         """Share the channel by the number of nodes that may use it."""
@@ -67,6 +92,8 @@ class ContentionAccess:
             share, burst_s = CHANNEL_SHARE / (2.5 + 1.5 * self._count_relays(now_us)), RELAY_BURST_S
         elif crowd_size > PROMPT_CROWD_SIZE:
             burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
+        elif any(not task.awaits_acknowledgement for task in state.backlog.items.values()):
+            share = min(SERVING_SHARE_FACTOR * share, LEAF_CHANNEL_SHARE / 2)
         if not state.duty.has_reserve(now_us):
             share = min(share, state.duty.share)
         self._ration.charge_airtime(0, now_us)
@@ -159,15 +186,14 @@ class ContentionAccess:
         return min(due_us, max(background_us, self._rest_us))
 
     def _send_frame(self, now_us: int) -> None:
-        state, requester, router = self._state, self._replicator.requester, self._state.router
-        publisher, is_rested = state.publisher, now_us >= self._rest_us
+        state, router, publisher = self._state, self._state.router, self._state.publisher
+        is_rested = now_us >= min(self._rest_us, self._starvation_us)
         has_own_data = publisher.get_due_us() <= now_us and (is_rested or publisher.is_urgent)
+        own_tasks = state.backlog.list_unacknowledged_tasks()
+        if all(task.due_us > now_us for task in own_tasks):
+            own_tasks = []
         is_retry = (has_own_data and publisher.attempt_count > 0) or any(
-            task.send_count
-            and task.due_us <= now_us
-            and isinstance(item, Entry)
-            and state.outbox.is_pending(item.id)
-            for item, task in state.backlog.items.items()
+            task.send_count and task.due_us <= now_us for task in own_tasks
         )
         if is_retry and router.parent is not None:
             router.parent.failure_count += 1
@@ -177,39 +203,82 @@ class ContentionAccess:
         packer = Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
         soon_us = now_us + self._context.scale_delay_us(1.5) * router.is_relay
 
-        def is_urgent(task: Task) -> bool:
-            return task.priority is Priority.URGENT and task.due_us <= soon_us
-
         def is_due(task: Task) -> bool:
-            return task.due_us <= soon_us
+            return task.due_us <= soon_us and not task.awaits_acknowledgement
 
+        def is_urgent(task: Task) -> bool:
+            return task.priority is Priority.URGENT and is_due(task)
+
+        packer.add_items(lambda task: unblocks_neighbour(task) and is_due(task))
+        self._add_own_entries(packer, own_tasks)
         packer.add_items(is_urgent)
         if has_own_data:
             packer.add_own_record()
         packer.add_rows(is_urgent)
         if is_rested:
-            self._add_request(packer, now_us)
-            packer.add_items(lambda task: task.priority is Priority.NORMAL and is_due(task))
-            if packer.content.items:
-                packer.max_size_bytes += FRAME_SIZE_BYTES // 4
-            reserve_bytes = FRAME_SIZE_BYTES // 3 * bool(state.backlog.count_unsent_rows())
-            packer.max_size_bytes -= reserve_bytes
-            packer.add_items(is_due)
-            packer.max_size_bytes += reserve_bytes
-            packer.add_rows(lambda task: is_due(task) and not task.send_count)
-            limit_bytes, packer.max_size_bytes = packer.max_size_bytes, REPEAT_SIZE_BYTES
-            if now_us >= self._repeat_rest_us or not packer.content.items:
-                packer.add_rows(is_due)
-            packer.max_size_bytes = limit_bytes
+            self._add_background(packer, is_due, now_us)
+            self._starvation_us = now_us + self._get_starvation_timeout_us()
         if router.is_relay:
-            packer.max_size_bytes = min(255, max(packer.max_size_bytes, packer.size_bytes) + 5)
-            stable_s = STABLE_ROWS_S + STABLE_ROWS_PER_MEMBER_S * len(state.replica.known_records)
-            changed_us = self._replicator.intake.row_changed_us
-            is_stable = now_us - changed_us > self._context.scale_delay_us(stable_s)
-            packer.add_digests(Topic if is_stable and publisher.is_settled else [Topic.HEADS])
+            self._add_digests(packer, now_us)
+        self._transmit_frame(packer, now_us)
+        for task in own_tasks[1:]:
+            task.due_us = own_tasks[0].due_us
+        self._drop_repeats(now_us)
+
+    def _get_starvation_timeout_us(self) -> int:
+        return max(self._context.scale_delay_us(STARVATION_TIMEOUT_S), 2 * self._state.publisher.report_delay_us)
+
+    @staticmethod
+    def _add_own_entries(packer: Packer, tasks: list[Task]) -> None:
+        """Go-back-N: no neighbour gets an entry without the unacknowledged ones before it."""
+        is_probing = bool(tasks) and tasks[0].send_count >= PROBE_SEND_COUNT
+        for task in tasks[:PROBE_ENTRY_COUNT] if is_probing else tasks:
+            item_count = len(packer.content.items)
+            packer.add_items(partial(is_, task))
+            if len(packer.content.items) == item_count:
+                return
+
+    def _add_background(self, packer: Packer, is_due: TaskFilter, now_us: int) -> None:
+        backlog = self._state.backlog
+
+        def is_unsent(task: Task) -> bool:
+            return is_due(task) and not task.send_count
+
+        self._add_request(packer, now_us)
+        if self._are_rows_starved:
+            packer.add_rows(is_unsent)
+        packer.add_items(
+            lambda task: task.priority is Priority.NORMAL and is_due(task) and not is_receipt(task)
+        )
+        if packer.content.items:
+            packer.max_size_bytes += FRAME_SIZE_BYTES // 4
+        reserve_bytes = FRAME_SIZE_BYTES // 3 * bool(backlog.count_unsent_rows())
+        packer.max_size_bytes -= reserve_bytes
+        packer.add_items(lambda task: is_due(task) and not is_receipt(task))
+        packer.add_items(is_due)
+        packer.max_size_bytes += reserve_bytes
+        packer.add_rows(is_unsent)
+        self._are_rows_starved = bool(packer.content.items) and not (self._are_rows_starved or packer.content.records)
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, REPEAT_SIZE_BYTES
+        if now_us >= self._repeat_rest_us or not packer.content.items:
+            packer.add_rows(is_due)
+        packer.max_size_bytes = limit_bytes
+
+    def _add_digests(self, packer: Packer, now_us: int) -> None:
+        state = self._state
+        packer.max_size_bytes = min(
+            MAX_FRAME_SIZE_BYTES, max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
+        )
+        stable_s = STABLE_ROWS_S + STABLE_ROWS_PER_MEMBER_S * len(state.replica.known_records)
+        changed_us = self._replicator.intake.row_changed_us
+        is_stable = now_us - changed_us > self._context.scale_delay_us(stable_s)
+        packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
+
+    def _transmit_frame(self, packer: Packer, now_us: int) -> None:
+        state, requester = self._state, self._replicator.requester
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         if (record := packer.content.own_record) is not None:
-            publisher.note_sent(record, now_us + airtime_us + self._draw_row_timeout_us())
+            state.publisher.note_sent(record, now_us + airtime_us + self._draw_row_timeout_us())
         if (request := packer.content.request) is not None:
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
             requester.note_request_sent(request, interval_us + airtime_us, now_us)
@@ -219,6 +288,19 @@ class ContentionAccess:
             packer.seal_frame(lambda task: airtime_us + self._draw_repeat_delay_us(task)), now_us
         )
         self._rest_after_frame(airtime_us, now_us)
+
+    def _drop_repeats(self, now_us: int) -> None:
+        """Under load, requests recover a missed item for less airtime than repeats of all items."""
+        items = self._state.backlog.items
+        expired_us = now_us - self._context.scale_delay_us(ITEM_TIMEOUT_S)
+        is_exhausted = not self._state.duty.has_reserve(now_us)
+        tasks = {item: task for item, task in items.items() if not task.awaits_acknowledgement}
+        urgent_count = sum(task.priority is Priority.URGENT for task in tasks.values())
+        for item, task in tasks.items():
+            count = urgent_count if task.priority is Priority.URGENT else len(tasks)
+            is_expired = task.priority is not Priority.URGENT and task.since_us < expired_us
+            if is_expired or (task.send_count and (is_exhausted or count > MAX_REPEATED_ITEM_COUNT)):
+                del items[item]
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
         state, requester = self._state, self._replicator.requester

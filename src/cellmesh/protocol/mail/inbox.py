@@ -63,6 +63,9 @@ class Inbox:
             missing.announced_us = now_us
             is_lost = notice.kind is NoticeKind.LOST
             missing.note_announcement(is_lost, self._supply_timeout_us, now_us)
+            stream = self._rings.get_stream(notice.id)
+            if missing.is_lost and stream is not None and notice.id.number == 1:
+                self._rings.postpone_stream(stream)
             self.deliver_entries(notice.id.sender, now_us)
 
     def forget_announcements(self) -> None:

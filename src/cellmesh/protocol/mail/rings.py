@@ -158,6 +158,14 @@ class Rings:
         heads = [StreamHead(stream.session_id, stream.entry_count) for stream in streams]
         return tuple(head for head in heads if head not in linked_heads)
 
+    def postpone_stream(self, stream: Stream) -> None:
+        """Order `stream` and its successors last, because its lost preface may name any other."""
+        streams, session_ids = self.streams[stream.sender], {stream.session_id}
+        for each in list(streams.values()):
+            if each is stream or any(link.session_id in session_ids for link in each.links):
+                session_ids.add(each.session_id)
+                streams[each.session_id] = streams.pop(each.session_id)
+
     def _extend_stream(self, sender: int, head: StreamHead) -> bool:
         streams = self.streams.setdefault(sender, {})
         if head.session_id not in streams:

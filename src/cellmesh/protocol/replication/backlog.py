@@ -27,6 +27,10 @@ class Task:
     form: Form = Form.FIX  # The least form in which a row must be sent.
     item: Item | None = None
 
+    @property
+    def awaits_acknowledgement(self) -> bool:
+        return self.remaining_count > UNTIL_ACKNOWLEDGED // 2
+
 
 class Backlog:
     def __init__(self) -> None:
@@ -59,6 +63,10 @@ class Backlog:
 
     def list_tasks(self) -> list[Task]:
         return [*self.items.values(), *self.rows.values()]
+
+    def list_unacknowledged_tasks(self) -> list[Task]:
+        """Return the tasks of this node's own pending entries, in ring order."""
+        return [task for task in self.items.values() if task.awaits_acknowledgement]
 
     def get_due_us(self, lowest_priority: Priority = Priority.REPAIR) -> int:
         return min(

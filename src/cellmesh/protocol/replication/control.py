@@ -3,8 +3,11 @@
 from dataclasses import replace
 
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.intake import Intake
+from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
@@ -12,18 +15,22 @@ from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
 
 MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
 MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
-MAX_QUERY_COUNT = 4  # In one review.
+BACKFILL_STALL_S = 8  # No search starts while repair of the ring has progressed within this time.
+MAX_QUERY_COUNT = 4  # In one query interval.
+QUERY_INTERVAL_S = 30
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
 STABLE_ROOT_US = 20 * SECOND_US
 
 
 class Control:
-    def __init__(self, state: NodeState, relaying: Relaying) -> None:
+    def __init__(self, state: NodeState, intake: Intake, relaying: Relaying) -> None:
         self._state = state
         self._context = state.context
+        self._intake = intake
         self._relaying = relaying
         self._correction_us = 0
+        self._query_us = 0
 
     def send_replies(self, now_us: int) -> None:
         """Queue the receipts and epoch floors that merging produced."""
@@ -36,34 +43,42 @@ class Control:
 
     def review_state(self, now_us: int) -> None:
         state = self._state
+        stalled_us = now_us - self._context.scale_delay_us(BACKFILL_STALL_S)
         overdue = [
             missing
             for missing in state.inbox.missing_entries.values()
             if missing.is_announcement_due(now_us, state.router.is_root)
+            and self._intake.backfilled_us.get(missing.id.sender, DISTANT_PAST_US) < stalled_us
         ]
         overdue.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue[:MAX_ANNOUNCEMENT_COUNT]:
-            notice = Notice(NoticeKind.MISSING, missing.id)
+            notice = Notice(NoticeKind.LOST if missing.is_lost else NoticeKind.MISSING, missing.id)
             if state.router.is_root and state.neighbours.table:
                 self.answer_notice(notice, now_us)
             missing.announced_us = now_us
             if state.schedule is None or state.router.is_root or missing.is_blocking:
                 self._volunteer_item(notice, now_us, is_needed=True)
-        entries = state.outbox.list_unconfirmed_entries(now_us)
-        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
-        for entry in entries[:MAX_QUERY_COUNT]:
-            state.outbox.note_query(entry.id, now_us)
-            self._relaying.originate_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+        if now_us >= self._query_us:
+            self._send_queries(now_us)
         if now_us >= self._correction_us:
             self._send_corrections(now_us)
 
-    def answer_notice(self, notice: Notice, now_us: int) -> None:
+    def answer_notice(self, notice: Notice, now_us: int, source: Neighbour | None = None) -> None:
+        """`source` is the neighbour that sent the notice; None if this node originates it."""
         state = self._state
         if notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             is_own = notice.id.sender == self._context.address
-            is_held = self._supply_entries(notice, is_own, now_us)
+            # A relay that lacks the entry repeats a leaf's notice; only then do leaves answer.
+            is_left_to_relay = (
+                state.schedule is None
+                and not (is_own or state.router.is_relay)
+                and source is not None
+                and source.route is not None
+                and not source.route.is_relay
+            )
+            is_held = not is_left_to_relay and self._supply_entries(notice, is_own, now_us)
             if is_held:  # The search ends at a holder.
                 state.backlog.items.pop(notice, None)
             elif notice.kind is NoticeKind.MISSING and (
@@ -75,6 +90,18 @@ class Control:
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
             state.inbox.note_announcement(notice, now_us)
+
+    def _send_queries(self, now_us: int) -> None:
+        """A receipt is the least urgent data, so its queries wait while other items are queued."""
+        state = self._state
+        entries = state.outbox.list_unconfirmed_entries(now_us)
+        if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
+            return
+        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        for entry in entries[:MAX_QUERY_COUNT]:
+            state.outbox.note_query(entry.id, now_us)
+            self._relaying.originate_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
+            self._query_us = now_us + self._context.scale_delay_us(QUERY_INTERVAL_S)
 
     def _send_corrections(self, now_us: int) -> None:
         state = self._state
@@ -92,7 +119,7 @@ class Control:
                             and self._context.rng.random() * len(state.neighbours.table) < 1,
                         )
 
-    def _volunteer_item(self, item: Item, now_us: int, is_needed: bool = False) -> None:
+    def _volunteer_item(self, item: Item, now_us: int, is_needed: bool = False, priority: Priority = Priority.NORMAL) -> None:
         """Queue an item that many nodes could send, so that few of them do."""
         state, context = self._state, self._context
         crowd_size = len(state.neighbours.table)
@@ -102,7 +129,7 @@ class Control:
             delay_us = context.draw_delay_us(1, 3 + min(crowd_size, 30))
         else:
             return
-        self._relaying.originate_item(item, now_us + delay_us, now_us)
+        self._relaying.originate_item(item, now_us + delay_us, now_us, priority)
 
     def _supply_entries(self, notice: Notice, is_own: bool, now_us: int) -> bool:
         """Queue what a search asks for; return whether its first entry is held."""
@@ -127,8 +154,10 @@ class Control:
             ]
             entries = [stream.entries[number] for number in sorted(later_numbers)[:1]]
         for entry in entries:
-            is_needed = is_own or notice.kind is NoticeKind.LOST
-            self._volunteer_item(replace(entry, is_backfill=True), now_us, is_needed)
+            is_lost = notice.kind is NoticeKind.LOST
+            # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
+            priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
+            self._volunteer_item(replace(entry, is_backfill=True), now_us, is_own or is_lost, priority)
         return is_held
 
     def _is_presumed_lost(self, message_id: MessageId, now_us: int) -> bool:

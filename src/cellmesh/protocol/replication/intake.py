@@ -29,6 +29,7 @@ class Intake:
         self.unresolved_us: dict[int, int] = {}  # Since when each owner's records lack a base.
         self.head_sources: dict[int, int] = {}  # The neighbour that last extended each ring.
         self.ring_changed_us: dict[int, int] = {}
+        self.backfilled_us: dict[int, int] = {}  # When repair last extended each ring.
         self.row_changed_us = 0
         self.is_own_data_confirmed = False  # Set by an acknowledgement; the caller clears it.
 
@@ -63,6 +64,8 @@ class Intake:
         is_new = False
         if isinstance(item, Entry):
             is_new = state.rings.add_entry(item)
+            if is_new and item.is_backfill:
+                self.backfilled_us[item.id.sender] = now_us
             if item.body is not None:  # A node syncs an entry before it sends it.
                 self._acknowledge_entry(item)
             if self._context.is_repeater:

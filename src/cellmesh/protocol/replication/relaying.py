@@ -15,7 +15,9 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
     SERIAL_BITS,
+    Correction,
     Entry,
+    EpochFloor,
     Item,
     Notice,
     NoticeKind,
@@ -36,6 +38,8 @@ SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
 CATCH_UP_DURATION_US = 150 * SECOND_US
+# A notice of the first kind makes a queued one of the second kind obsolete.
+ANSWERED_NOTICE_KINDS = {NoticeKind.RECEIPT: NoticeKind.QUERY, NoticeKind.LOST: NoticeKind.MISSING}
 
 
 class Relaying:
@@ -50,24 +54,29 @@ class Relaying:
     def add_own_entry(self, entry: Entry, now_us: int) -> None:
         self._state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, UNTIL_ACKNOWLEDGED)
 
-    def release_acknowledged_entries(self) -> None:
-        state = self._state
-        for item, task in list(state.backlog.items.items()):
-            if (
-                task.remaining_count > ENTRY_GATHER_COUNT
-                and isinstance(item, Entry)
-                and not state.outbox.is_pending(item.id)
-            ):
-                is_needed = state.router.is_relay and (state.router.is_root or not state.schedule)
+    def release_acknowledged_entries(self, now_us: int) -> None:
+        state, backlog = self._state, self._state.backlog
+        is_needed = state.router.is_relay and (state.router.is_root or not state.schedule)
+        is_released = False
+        for task in backlog.list_unacknowledged_tasks():
+            if isinstance(task.item, Entry) and not state.outbox.is_pending(task.item.id):
+                is_released = True
                 task.remaining_count = self._get_entry_send_count() * is_needed - task.send_count
                 if task.remaining_count <= 0:
-                    del state.backlog.items[item]
+                    del backlog.items[task.item]
+        if is_released and state.schedule is None:  # The link works, so the backoff ends.
+            for task in backlog.list_unacknowledged_tasks():
+                task.send_count = min(task.send_count, 1)
+                delay_us = self._context.draw_delay_us(0.1, 0.5) * (1 + 3 * task.send_count)
+                task.due_us = min(task.due_us, now_us + delay_us)
 
-    def originate_item(self, item: Item, due_us: int, now_us: int) -> None:
+    def originate_item(self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL) -> None:
         """Queue a control item that is to reach the whole mesh."""
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
-        self._state.backlog.add_item(item, Priority.NORMAL, due_us, now_us, CONTROL_SEND_COUNT)
+        is_supply = isinstance(item, Entry) and self._state.schedule is None
+        count = 1 if is_supply and priority is not Priority.URGENT else CONTROL_SEND_COUNT
+        self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
     def expire_history(self, now_us: int) -> None:
         since_us = now_us - self._context.scale_delay_us(SERIAL_MEMORY_S)
@@ -104,11 +113,22 @@ class Relaying:
         if now_us - self._control_us.get(item, DISTANT_PAST_US) < interval_us:
             return False
         self._control_us[item] = now_us
+        if self._state.schedule is None and self._is_destination(item):
+            return True
         count = CONTROL_SEND_COUNT if self._state.schedule is None else 1
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
         return True
+
+    def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
+        address = self._context.address
+        if not isinstance(item, Notice):
+            return item.address == address
+        if item.kind is NoticeKind.QUERY:
+            entry = self._state.rings.get_whole_entry(item.id)
+            return entry is not None and entry.recipient == address
+        return False
 
     def _echo_row(self, record: Record, session_id: int, now_us: int) -> None:
         """An owner repeats its row until it hears it, although this node may already hold it."""
@@ -242,10 +262,12 @@ class Relaying:
 
     def _drop_overheard_item(self, frame: Frame, item: Item, now_us: int) -> None:
         state, role = self._state, frame.header.role
+        if isinstance(item, Notice) and item.kind in ANSWERED_NOTICE_KINDS:
+            state.backlog.items.pop(Notice(ANSWERED_NOTICE_KINDS[item.kind], item.id), None)
         if state.schedule is None or state.router.is_root:
             task = state.backlog.items.get(item)
-            if task is not None and task.priority is not Priority.URGENT:
-                if not state.router.is_relay:
+            if task is not None and not (state.router.is_relay or task.awaits_acknowledgement):
+                if not (isinstance(item, Notice) and item.kind is NoticeKind.HELD):
                     del state.backlog.items[item]
             return
         if isinstance(item, Notice) and item.kind is NoticeKind.HELD and role.is_downlink:

@@ -19,7 +19,7 @@ class Replicator:
         self.intake = Intake(state)
         self.liveness = LivenessTracker(state)
         self.relaying = Relaying(state)
-        self.control = Control(state, self.relaying)
+        self.control = Control(state, self.intake, self.relaying)
         self.requester = Requester(state, self.intake)
         self.server = Server(state, self.intake)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
@@ -52,7 +52,7 @@ class Replicator:
             is_new = self.intake.merge_item(item, frame.sender, now_us)
             has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
-                self.control.answer_notice(item, now_us)
+                self.control.answer_notice(item, now_us, sender)
         if has_progress:
             sender.failure_count = 0
             self.requester.note_progress(now_us)
@@ -60,7 +60,7 @@ class Replicator:
             self.intake.is_own_data_confirmed = False
             sender.failure_count = 0
         if content.items and state.backlog.items:
-            self.relaying.release_acknowledged_entries()
+            self.relaying.release_acknowledged_entries(now_us)
         self.liveness.note_frame(frame, sent_us, now_us)
         is_reference = sender is state.router.parent and (
             state.schedule is None or role is Role.REPLY

@@ -98,7 +98,9 @@ class Requester:
     def get_entry_source(self) -> int | None:
         """Return the neighbour that told of an entry that is missing, on every other attempt."""
         missing = self._list_missing_entries()
-        if not missing or missing[0].request_count % 2:
+        state = self._state
+        starts_with_parent = state.schedule is None and not state.router.is_relay
+        if not missing or (missing[0].request_count + starts_with_parent) % 2:
             return None
         return self._intake.head_sources.get(missing[0].id.sender)
 

@@ -9,8 +9,8 @@ from cellmesh.protocol.replication.neighbours import Neighbour, Neighbours
 from cellmesh.protocol.wire.frames import MAX_COST, MAX_SCORE, Route
 
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
-LINK_COSTS = ((11, 2), (7, 3), (4, 6), (2, 10))
-WEAK_LINK_COST = 18
+LINK_COSTS = ((11, 2), (7, 3), (4, 6), (2.5, 12), (0, 24), (-2, 36))
+WEAK_LINK_COST = 50
 FAILURE_COST = 2
 RADIO_FORWARDING_COST = 2
 # These bias the choice of a parent, but are not advertised.
