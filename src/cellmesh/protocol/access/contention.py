@@ -9,7 +9,15 @@ from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, EpochFloor, Header, Notice, NoticeKind, Role, Topic
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    EpochFloor,
+    Header,
+    Notice,
+    NoticeKind,
+    Role,
+    Topic,
+)
 
 SENSE_COUNT = 3  # One carrier sense can miss a frame.
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
@@ -47,7 +55,7 @@ def is_receipt(task: Task) -> bool:
 def unblocks_neighbour(task: Task) -> bool:
     """Return whether a neighbour retries in vain until it gets the task's item."""
     item = task.item
-    return isinstance(item, EpochFloor) or isinstance(item, Notice) and item.kind is NoticeKind.HELD
+    return isinstance(item, EpochFloor) or (isinstance(item, Notice) and item.kind is NoticeKind.HELD)
 
 
 class ContentionAccess:
@@ -226,7 +234,10 @@ class ContentionAccess:
         self._drop_repeats(now_us)
 
     def _get_starvation_timeout_us(self) -> int:
-        return max(self._context.scale_delay_us(STARVATION_TIMEOUT_S), 2 * self._state.publisher.report_delay_us)
+        return max(
+            self._context.scale_delay_us(STARVATION_TIMEOUT_S),
+            2 * self._state.publisher.report_delay_us,
+        )
 
     @staticmethod
     def _add_own_entries(packer: Packer, tasks: list[Task]) -> None:
@@ -258,7 +269,9 @@ class ContentionAccess:
         packer.add_items(is_due)
         packer.max_size_bytes += reserve_bytes
         packer.add_rows(is_unsent)
-        self._are_rows_starved = bool(packer.content.items) and not (self._are_rows_starved or packer.content.records)
+        self._are_rows_starved = bool(packer.content.items) and not (
+            self._are_rows_starved or packer.content.records
+        )
         limit_bytes, packer.max_size_bytes = packer.max_size_bytes, REPEAT_SIZE_BYTES
         if now_us >= self._repeat_rest_us or not packer.content.items:
             packer.add_rows(is_due)
@@ -299,7 +312,9 @@ class ContentionAccess:
         for item, task in tasks.items():
             count = urgent_count if task.priority is Priority.URGENT else len(tasks)
             is_expired = task.priority is not Priority.URGENT and task.since_us < expired_us
-            if is_expired or (task.send_count and (is_exhausted or count > MAX_REPEATED_ITEM_COUNT)):
+            if is_expired or (
+                task.send_count and (is_exhausted or count > MAX_REPEATED_ITEM_COUNT)
+            ):
                 del items[item]
 
     def _add_request(self, packer: Packer, now_us: int) -> None:

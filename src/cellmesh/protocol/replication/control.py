@@ -119,7 +119,9 @@ class Control:
                             and self._context.rng.random() * len(state.neighbours.table) < 1,
                         )
 
-    def _volunteer_item(self, item: Item, now_us: int, is_needed: bool = False, priority: Priority = Priority.NORMAL) -> None:
+    def _volunteer_item(
+        self, item: Item, now_us: int, is_needed: bool = False, priority: Priority = Priority.NORMAL
+    ) -> None:
         """Queue an item that many nodes could send, so that few of them do."""
         state, context = self._state, self._context
         crowd_size = len(state.neighbours.table)
@@ -157,7 +159,9 @@ class Control:
             is_lost = notice.kind is NoticeKind.LOST
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
-            self._volunteer_item(replace(entry, is_backfill=True), now_us, is_own or is_lost, priority)
+            self._volunteer_item(
+                replace(entry, is_backfill=True), now_us, is_own or is_lost, priority
+            )
         return is_held
 
     def _is_presumed_lost(self, message_id: MessageId, now_us: int) -> bool:

@@ -56,7 +56,7 @@ class Publisher:
     @property
     def is_urgent(self) -> bool:
         row, base = self._owner.row, self._base_row
-        return row.is_ended and base is None or base is not None and row.has_urgent_change(base)
+        return (row.is_ended and base is None) or (base is not None and row.has_urgent_change(base))
 
     def note_write(self, kind: int, now_us: int) -> None:
         if kind in (POSITION, TELEMETRY):

@@ -70,7 +70,9 @@ class Relaying:
                 delay_us = self._context.draw_delay_us(0.1, 0.5) * (1 + 3 * task.send_count)
                 task.due_us = min(task.due_us, now_us + delay_us)
 
-    def originate_item(self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL) -> None:
+    def originate_item(
+        self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL
+    ) -> None:
         """Queue a control item that is to reach the whole mesh."""
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))

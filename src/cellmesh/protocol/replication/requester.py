@@ -93,7 +93,7 @@ class Requester:
     @property
     def lacks_messages(self) -> bool:
         mismatch = self._mismatches.get(Topic.HEADS)
-        return bool(mismatch and mismatch.is_confirmed or self._list_missing_entries())
+        return bool((mismatch and mismatch.is_confirmed) or self._list_missing_entries())
 
     def get_entry_source(self) -> int | None:
         """Return the neighbour that told of an entry that is missing, on every other attempt."""
