@@ -1,4 +1,4 @@
-"""Round trips of every wire structure. `repr` compares them, because rows compare by identity."""
+"""Round trips of every wire structure. `repr` compares them, because records compare by identity."""
 
 import contextlib
 import random
@@ -7,31 +7,25 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cellmesh.protocol.cells.rows import (
-    CELL_KINDS,
-    MAX_TICK,
-    SUBTICK_BITS,
-    Cell,
-    apply_delta,
-    compute_delta,
-    update_row,
-)
-from cellmesh.protocol.wire.batch_codec import read_batch
+from cellmesh.protocol.cells.records import Form, describe_row
+from cellmesh.protocol.cells.rows import MAX_COORDINATE, Cell, create_row
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import decode_body
-from cellmesh.protocol.wire.frames import FrameType
+from cellmesh.protocol.wire.frame_codec import Body, decode_body
+from cellmesh.protocol.wire.frames import Role
+from cellmesh.protocol.wire.header_codec import encode_header, read_header
 from cellmesh.protocol.wire.item_codec import decode_preface, encode_item, encode_preface, read_item
-from cellmesh.protocol.wire.row_codec import (
-    ROW_AGE_UNIT_US,
-    encode_delta,
-    encode_row,
-    read_age,
-    read_delta,
-    read_row,
-    write_age,
+from cellmesh.protocol.wire.record_codec import (
+    encode_own_record,
+    encode_records,
+    read_own_record,
+    read_records,
 )
-from cellmesh.protocol.wire.schedule_codec import read_schedule, write_schedule
+from cellmesh.protocol.wire.value_codec import ROW_AGE_UNIT_US, read_age, write_age
+from tests.support.valley import Sender, get_author
 from tests.support.wire_generator import WireGenerator
+
+COUNTER = 1000
+AUTHOR = get_author(0, 0, COUNTER)
 
 property_settings = settings(max_examples=60, deadline=None, derandomize=True, database=None)
 random_generators = st.randoms(use_true_random=True)
@@ -73,30 +67,43 @@ def test_age_rounds_up_and_saturates(age_us):
     assert expected_us <= read_whole(writer, read_age) < expected_us + ROW_AGE_UNIT_US
 
 
-@property_settings
+@settings(property_settings, max_examples=200)
 @given(rng=random_generators)
-def test_row_round_trips(network, rng):
-    aged_row = WireGenerator(rng, network).draw_row()
-    decoded = read_whole(encode_row(network, aged_row), read_row, network, aged_row.row.address)
-    assert repr(decoded) == repr(aged_row)
-
-
-@settings(property_settings, max_examples=300)
-@given(rng=random_generators)
-def test_delta_rebuilds_the_later_row_from_its_base(network, rng):
+def test_records_round_trip(network, rng):
     generator = WireGenerator(rng, network)
-    base = generator.draw_row().row
-    base = update_row(network, base, base.tick, base.cells, is_ended=False)
-    tick = base.tick + generator.draw_integer(MAX_TICK - base.tick)
-    cells = list(base.cells)
-    for kind in rng.sample(CELL_KINDS, rng.randint(0, 2)):
-        sequence = max(rng.randint(base.tick, tick) << SUBTICK_BITS, base.order[2 + kind] + 1)
-        if sequence >> SUBTICK_BITS <= tick:
-            origin = generator.draw_optional(generator.draw_stamp, 0.2)
-            cells[kind] = Cell(sequence, generator.draw_value(kind), origin)
-    row = update_row(network, base, tick, tuple(cells), generator.draw_flag(0.2))
-    delta = read_whole(encode_delta(compute_delta(base, row)), read_delta, row.address)
-    assert repr(apply_delta(network, base, delta)) == repr(row)
+    records = generator.draw_records(12) or (generator.draw_record(0),)
+    assert repr(read_whole(encode_records(network, records), read_records, network)) == repr(
+        records
+    )
+
+
+@property_settings
+@given(rng=random_generators, frame_tick=st.integers(0, 140_000))
+def test_own_record_round_trips(network, rng, frame_tick):
+    record = WireGenerator(rng, network).draw_own_record((9, 1))
+    writer = encode_own_record(network, record, frame_tick)
+    assert repr(read_whole(writer, read_own_record, network, 9, frame_tick)) == repr(record)
+
+
+@property_settings
+@given(rng=random_generators, ages_us=st.lists(st.integers(0, 10**10), min_size=1, max_size=8))
+def test_no_record_arrives_younger_than_it_was_sent(network, rng, ages_us):
+    generator = WireGenerator(rng, network)
+    records = [generator.draw_record(0) for _ in ages_us]
+    for address, (record, age_us) in enumerate(zip(records, ages_us, strict=True)):
+        record.address, record.age_us = address, age_us
+    decoded = read_whole(encode_records(network, records), read_records, network)
+    assert all(each.age_us >= age_us for each, age_us in zip(decoded, ages_us, strict=True))
+
+
+def test_position_difference_that_leaves_the_coordinate_range_is_malformed(network):
+    rows = [
+        create_row(network, address, 1, 1, 0, (None, Cell(0, (east, 0)), None, None))
+        for address, east in enumerate((MAX_COORDINATE, MAX_COORDINATE + 1))
+    ]
+    writer = encode_records(network, [describe_row(row, Form.FIX) for row in rows])
+    with pytest.raises(MalformedFrameError):
+        read_whole(writer, read_records, network)
 
 
 @settings(property_settings, max_examples=200)
@@ -118,44 +125,56 @@ def test_preface_round_trips(network, rng):
     assert decode_preface(network, 9, encode_preface(network, preface)) == preface
 
 
-@property_settings
-@given(rng=random_generators, max_size_bytes=st.integers(1, 255))
-def test_batch_round_trips_within_its_size(network, rng, max_size_bytes):
-    batch, builder = WireGenerator(rng, network).draw_batch(max_size_bytes)
-    writer = builder.encode()
-    assert writer.size_bits == builder.size_bits <= 8 * max_size_bytes
-    assert repr(read_whole(writer, read_batch, network)) == repr(batch)
+@settings(property_settings, max_examples=200)
+@given(rng=random_generators, role=st.sampled_from(Role))
+def test_header_round_trips(network, rng, role):
+    header = WireGenerator(rng, network).draw_header(role)
+    assert read_whole(encode_header(network, header), read_header, network) == header
 
 
+def draw_body(network, rng, role):
+    """Return a body of the sender `AUTHOR`, and its bytes."""
+    generator = WireGenerator(rng, network)
+    epoch, header = generator.draw_integer(), generator.draw_header(role)
+    content = generator.draw_content(role, AUTHOR[:2])
+    data = Sender(network, *AUTHOR[:2], epoch).encode_body(COUNTER, header, content)
+    return Body(epoch, header, content), data
+
+
+@pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
 @property_settings
 @given(rng=random_generators)
-def test_schedule_round_trips(network, rng):
-    schedule = WireGenerator(rng, network).draw_schedule()
-    write_schedule(writer := BitWriter(), schedule)
-    assert read_whole(writer, read_schedule) == schedule
+def test_body_round_trips(network, role, rng):
+    body, data = draw_body(network, rng, role)
+    assert repr(decode_body(network, AUTHOR, data)) == repr(body)
 
 
-@pytest.mark.parametrize("frame_type", FrameType, ids=lambda frame_type: frame_type.name)
-@property_settings
-@given(rng=random_generators)
-def test_frame_body_round_trips(network, frame_type, rng):
-    body, writer = WireGenerator(rng, network).draw_body(frame_type, 0, 0)
-    assert repr(decode_body(network, frame_type, 0, 0, writer.to_bytes())) == repr(body)
-
-
-@pytest.mark.parametrize("frame_type", [each for each in FrameType if each is not FrameType.PARITY])
-def test_truncated_or_extended_body_is_malformed(network, frame_type):
-    """A parity frame's data has no length of its own, so only the tag protects its end."""
-    generator = WireGenerator(random.Random(1), network)
+@pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
+def test_truncated_or_extended_body_is_malformed(network, role):
+    rng = random.Random(1)
     for _ in range(10):
-        data = generator.draw_body(frame_type, 0, 0)[1].to_bytes()
-        for damaged in (data + b"\0", data[:-1], data[: len(data) // 2], b""):
+        data = draw_body(network, rng, role)[1]
+        for damaged in (data + b"\0", data + b"\x80", *(data[:end] for end in range(len(data)))):
             with pytest.raises(MalformedFrameError):
-                decode_body(network, frame_type, 0, 0, damaged)
+                decode_body(network, AUTHOR, damaged)
 
 
 @settings(property_settings, max_examples=500)
-@given(frame_type=st.sampled_from(FrameType), data=st.binary(max_size=248))
-def test_decoder_raises_no_other_error(network, frame_type, data):
+@given(data=st.binary(max_size=243))
+def test_decoder_raises_no_other_error(network, data):
     with contextlib.suppress(MalformedFrameError):
-        assert decode_body(network, frame_type, 0, 0, data) is not None
+        assert decode_body(network, AUTHOR, data) is not None
+
+
+@settings(property_settings, max_examples=300)
+@given(rng=random_generators, role=st.sampled_from(Role))
+def test_altered_body_is_malformed_or_can_be_encoded_again(network, rng, role):
+    """A relay encodes what it has decoded."""
+    data = draw_body(network, rng, role)[1]
+    data = (int.from_bytes(data) ^ 1 << rng.randrange(8 * len(data))).to_bytes(len(data))
+    try:
+        epoch, header, content = decode_body(network, AUTHOR, data)
+    except MalformedFrameError:
+        return
+    data = Sender(network, *AUTHOR[:2], epoch).encode_body(COUNTER, header, content)
+    assert decode_body(network, AUTHOR, data).header == header

@@ -2,9 +2,9 @@
 
 import pytest
 
-from cellmesh.protocol.access.budget import QuietPeriods, Ration
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.values import CellKind
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -71,25 +71,13 @@ def test_a_chain_catches_up_after_its_middle_repeaters_return(tmp_path):
     mesh.wait_until(lambda: read_texts(mesh, "north") == ["sent across the gap"], 180)
 
 
-def test_a_ration_allows_a_burst_and_then_only_its_share():
-    ration, now_us, airtime_us = Ration(burst_us=SECOND_US), 0, 0
+def test_a_budget_allows_a_burst_and_then_only_its_share():
+    budget, now_us, airtime_us = AirtimeBudget(share=0.01, burst_us=SECOND_US), 0, 0
     while now_us < 1000 * SECOND_US:
-        ration.charge_airtime(SECOND_US // 4, 0.01, now_us)
+        budget.charge_airtime(SECOND_US // 4, now_us)
         airtime_us += SECOND_US // 4
         if now_us == 0:
             burst_us = airtime_us
-        now_us = max(now_us, ration.available_us)
+        now_us = max(now_us, budget.get_refill_us())
     assert burst_us == pytest.approx(SECOND_US, abs=SECOND_US // 4)
     assert airtime_us - burst_us == pytest.approx(10 * SECOND_US, abs=SECOND_US // 4)
-
-
-@pytest.mark.parametrize("block_start_s", [0, 15, 45])
-def test_no_frame_starts_while_a_block_is_expected_or_relayed(block_start_s):
-    quiet = QuietPeriods()
-    quiet.note_block(SECOND_US, 15 * SECOND_US, offset_share=0.5, now_us=SECOND_US)
-    start_us = block_start_s * SECOND_US
-    for due_us in (start_us - SECOND_US, start_us + 2 * SECOND_US):
-        deferred_us = quiet.defer_frame(due_us, max(due_us, SECOND_US))
-        assert start_us + 3 * SECOND_US <= deferred_us < start_us + 13 * SECOND_US
-    open_us = start_us + 8 * SECOND_US
-    assert quiet.defer_frame(open_us, open_us) == open_us

@@ -1,17 +1,18 @@
 """Nonces, forgeries and replays."""
 
+from dataclasses import replace
+
 import pytest
 
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.wire import envelope
-from cellmesh.protocol.wire.bits import BitWriter
 from cellmesh.protocol.wire.crypto import encrypt_data
-from cellmesh.protocol.wire.frames import FrameType
+from cellmesh.protocol.wire.frames import Content, Header, Role
 from tests.support.detached_node import DetachedNode
 from tests.support.valley import Sender, get_node_state
 
-EMPTY_BATCH = bytes([0b10010000])
+EMPTY_FRAME = Header(Role.OFFER), Content()
 
 
 @pytest.fixture
@@ -27,11 +28,8 @@ def nonces(monkeypatch):
     return collected
 
 
-def seal_empty_batch(node, is_short=False):
-    body = BitWriter()
-    body.write_bytes(EMPTY_BATCH)
-    sealer = get_node_state(node.node).envelope
-    return sealer.seal_frame(node.now_us, FrameType.ENTRIES, body, is_short).payload
+def seal_empty_frame(node):
+    return get_node_state(node.node).envelope.seal_frame(node.now_us, *EMPTY_FRAME).payload
 
 
 def record_traffic(mesh):
@@ -56,45 +54,56 @@ def test_nonces_never_repeat_across_reboots_wipes_and_restores(start_mesh, nonce
     assert len(set(nonces)) == len(nonces)
 
 
-def test_burst_gets_distinct_nonces_and_then_needs_long_headers(start_mesh, nonces):
-    node = DetachedNode(start_mesh(), "ana")
-    assert get_node_state(node.node).can_use_short_header(node.now_us)
-    for _ in range(2000):
-        seal_empty_batch(node)
+def test_burst_gets_distinct_nonces_and_is_accepted_in_order(start_mesh, nonces):
+    mesh = start_mesh()
+    sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
+    payloads = [seal_empty_frame(sender) for _ in range(2000)]
     assert len(set(nonces)) == len(nonces)
-    assert not get_node_state(node.node).can_use_short_header(node.now_us)
+    assert all(map(receiver.receive_frame, payloads[::2]))
+    receiver.assert_ignored(payloads[:-1])
 
 
 def test_session_is_renewed_before_its_counter_overflows(start_mesh, nonces):
     node = DetachedNode(start_mesh(), "ana")
     previous = get_node_state(node.node).owner.row
-    node.now_us = envelope.MAX_SESSION_COUNTER * envelope.COUNTER_UNIT_US
-    node.advance(60)
-    seal_empty_batch(node)
+    node.now_us = envelope.MAX_SESSION_COUNTER * SECOND_US
+    node.advance(90)
+    seal_empty_frame(node)
     row = get_node_state(node.node).owner.row
     assert row.epoch == previous.epoch + 1
     assert nonces[-1][1] == row.session_id != previous.session_id
     assert nonces[-1][2] < 1000
 
 
-def test_short_header_opens_after_its_counter_wrapped_but_not_one_period_late(start_mesh):
+def test_frame_opens_at_a_node_that_has_never_heard_its_sender(start_mesh):
     mesh = start_mesh()
     sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
-    assert receiver.receive_frame(seal_empty_batch(sender))
-    period_us = envelope.COUNTER_UNIT_US << envelope.SHORT_COUNTER_BITS
-    for node in (sender, receiver):
-        node.now_us += 3 * period_us + SECOND_US
-    payload, late_receiver = seal_empty_batch(sender, is_short=True), receiver.clone()
-    assert receiver.receive_frame(payload)
-    late_receiver.now_us += period_us
-    late_receiver.assert_ignored([payload])
+    sender.now_us += 30 * 86_400 * SECOND_US
+    receiver.records.clear()
+    receiver.reboot()
+    assert receiver.receive_frame(seal_empty_frame(sender))
+
+
+def test_frame_is_on_time_only_if_its_counter_matches_the_time_since_the_previous_one(start_mesh):
+    node = DetachedNode(start_mesh(), "ben")
+    sender, opener = Sender(node.network, 900, 5, 1), get_node_state(node.node).envelope
+    steps = (
+        (0, 0, False),
+        (100, 100, True),
+        (200, 260, False),
+        (300, 360, True),
+        (400, 361, False),
+    )
+    for counter, arrival_s, expected in steps:
+        frame = opener.open_frame(arrival_s * SECOND_US, sender.seal_frame(counter, *EMPTY_FRAME))
+        assert frame.is_on_time == expected
 
 
 def test_altered_truncated_and_extended_frames_change_nothing(start_mesh):
     mesh = start_mesh()
     node = DetachedNode(mesh, "ben")
     frames = record_traffic(mesh)
-    assert {frame.payload[0] >> 7 for frame in frames} == {0, 1}
+    assert len(frames) >= 4
     for frame in frames:
         payload, node.now_us = (
             frame.payload,
@@ -114,12 +123,22 @@ def test_altered_truncated_and_extended_frames_change_nothing(start_mesh):
 def test_frame_under_another_key_or_with_the_own_address_changes_nothing(start_mesh):
     mesh = start_mesh()
     node = DetachedNode(mesh, "ben")
-    sender = Sender(node.network.key, address=900, session_id=5, epoch=1)
-    node.assert_ignored(
-        each.seal_frame(FrameType.ENTRIES, 0, EMPTY_BATCH)
-        for each in (sender._replace(key=bytes(32)), sender._replace(address=mesh.get_index("ben")))
+    sender = Sender(node.network, address=900, session_id=5, epoch=1)
+    impostors = (
+        sender._replace(network=replace(node.network, key=bytes(32))),
+        sender._replace(address=mesh.get_index("ben")),
     )
-    assert node.receive_frame(sender.seal_frame(FrameType.ENTRIES, 0, EMPTY_BATCH))
+    node.assert_ignored(each.seal_frame(0, *EMPTY_FRAME) for each in impostors)
+    assert node.receive_frame(sender.seal_frame(0, *EMPTY_FRAME))
+
+
+def test_frame_of_another_wire_version_changes_nothing(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
+    with monkeypatch.context() as patch:
+        patch.setattr(envelope, "ASSOCIATED_DATA", bytes([envelope.WIRE_VERSION + 1]))
+        payload = seal_empty_frame(sender)
+    receiver.assert_ignored([payload])
 
 
 def test_replayed_frames_change_nothing(start_mesh):
@@ -133,7 +152,7 @@ def test_replayed_frames_change_nothing(start_mesh):
 
 def test_frame_of_an_earlier_session_is_refused_and_proves_no_liveness(start_mesh):
     mesh = start_mesh()
-    payload = seal_empty_batch(DetachedNode(mesh, "ana"))
+    payload = seal_empty_frame(DetachedNode(mesh, "ana"))
     for action in ("crash", "start"):
         mesh.apply_action(action, ["ana"])
     mesh.advance(90)

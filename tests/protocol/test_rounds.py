@@ -1,34 +1,31 @@
-"""Rounds on a generated valley, with each option and with other modem settings."""
+"""Rounds on a generated valley, with faults, with radios that join, and with other modem settings."""
 
-import typing
+from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.options import Options
+from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.values import CellKind
-from cellmesh.protocol.wire.frames import FrameType
+from cellmesh.protocol.wire.frames import Role
 from tests.support.inbox import read_texts
 from tests.support.valley import (
-    find_sequencer,
+    decode_frame,
+    find_root,
     generate_valley,
-    get_frame_type,
-    get_node_state,
+    get_scheduled_share,
     list_nodes,
     start_valley,
 )
 
-SECOND_PASSES = typing.get_args(typing.get_type_hints(Options)["second_pass"])
-
-
-def get_polled_share(mesh):
-    radios = list_nodes(mesh, is_repeater=False)
-    return sum(get_node_state(mesh.get_node(each)).pace.is_polled for each in radios) / len(radios)
+# (radio count, repeater count): one turn in each slot, and several.
+VALLEY_SIZES = [(42, 6), (80, 7)]
 
 
 def deliver_writes(mesh, text, timeout_s):
-    """Wait until every radio has a message and a status from the first radio."""
-    sender, *readers = list_nodes(mesh, is_repeater=False)
+    """Wait until every running radio has a message and a status from the first one."""
+    sender, *readers = (each for each in list_nodes(mesh, False) if mesh.get_host(each).node)
     mesh.send_message(sender, "#all", text)
     copy = mesh.write_cell(sender, StatusWrite(text))
 
@@ -39,35 +36,104 @@ def deliver_writes(mesh, text, timeout_s):
     mesh.wait_until(lambda: all(map(has_writes, readers)), timeout_s, step_s=5)
 
 
-def test_valley_enters_rounds_delivers_and_survives_the_sequencer(tmp_path):
+def test_valley_enters_rounds_delivers_and_survives_the_root(tmp_path):
     mesh = start_valley(generate_valley(duration_s=780), tmp_path / "run")
-    assert get_polled_share(mesh) > 0.9
+    assert get_scheduled_share(mesh) > 0.9
     deliver_writes(mesh, "before", timeout_s=120)
-    sequencer = find_sequencer(mesh)
-    mesh.apply_action("crash", [sequencer])
+    root = find_root(mesh)
+    mesh.apply_action("crash", [root])
     deliver_writes(mesh, "after", timeout_s=180)
-    assert find_sequencer(mesh) != sequencer
-    assert get_polled_share(mesh) > 0.9
+    assert find_root(mesh) != root
+    assert get_scheduled_share(mesh) > 0.9
     summary = mesh.finish().summary
     assert summary["safety_violation_count"] == 0
     assert summary["message_delivery_ratio"] == 1
 
 
-@pytest.mark.parametrize("second_pass", SECOND_PASSES)
-def test_each_second_pass_delivers(second_pass):
-    mesh = start_valley(generate_valley(42, 6), settling_time_s=240, second_pass=second_pass)
+def test_rounds_use_broadcasts_passes_and_gathering():
+    mesh = start_valley(generate_valley(), settling_time_s=240)
     frames = mesh.capture_frames()
-    mesh.advance(30)
     deliver_writes(mesh, "hello", timeout_s=180)
-    assert get_polled_share(mesh) > 0.9
-    has_parity = FrameType.PARITY in {get_frame_type(frame.payload) for frame in frames}
-    assert has_parity == (second_pass in ("alternate", "parity"))
+    mesh.advance(60)
+    network = mesh.provisionings[0].network
+    roles = {decode_frame(network, frame.payload).header.role for frame in frames}
+    assert roles >= {Role.OFFER, Role.GATHER, Role.BROADCAST, Role.PASS}
+
+
+@pytest.fixture(params=VALLEY_SIZES, ids=str)
+def valley(request):
+    return generate_valley(*request.param, duration_s=1800)
+
+
+def start_rounds(scenario):
+    mesh = start_valley(scenario, settling_time_s=300)
+    assert get_scheduled_share(mesh) > 0.9
+    return mesh
+
+
+def test_shutdown_of_a_radio_and_of_the_root_is_reported_within_two_minutes(valley):
+    mesh = start_rounds(valley)
+    radio, *readers = list_nodes(mesh, is_repeater=False)
+    for owner in (radio, find_root(mesh)):
+        mesh.apply_action("shutdown", [owner])
+        mesh.advance(120)
+        states = {reader: mesh.get_owner(reader, owner).state for reader in readers}
+        assert [reader for reader in readers if states[reader] is not OwnerState.GONE] == []
+    deliver_writes(mesh, "after", timeout_s=180)
+
+
+def test_late_joiner_gets_earlier_messages_and_every_row(valley):
+    mesh = start_valley(valley, settling_time_s=1)
+    sender, *others, joiner = list_nodes(mesh, is_repeater=False)
+    mesh.apply_action("crash", [joiner])
+    mesh.advance(400)
+    mesh.send_message(sender, "#all", "before the join")
+    copy = mesh.write_cell(sender, StatusWrite("on scene"))
+    mesh.advance(200)
+    mesh.apply_action("start", [joiner])
+    mesh.wait_until(lambda: "before the join" in read_texts(mesh, joiner), 300, step_s=5)
+    mesh.wait_until(
+        lambda: all(view.state is OwnerState.ALIVE for view in mesh.list_owners(joiner)), 600, 5
+    )
+    assert mesh.read_cell(joiner, sender, CellKind.STATUS) == copy
+    assert all(mesh.read_cell(each, joiner, CellKind.POSITION) for each in others)
+
+
+def exchange_messages(mesh, first, second, timeout_s):
+    """Require that two radios get each other's position, direct message and receipt."""
+    for sender, reader in ((first, second), (second, first)):
+        name = mesh.provisionings[reader].member.name
+        mesh.wait_until(partial(mesh.read_cell, sender, reader, CellKind.POSITION), timeout_s, 5)
+        message_id = mesh.send_message(sender, name, f"for {name}")
+        mesh.wait_until(partial(is_delivered, mesh, message_id), timeout_s, 5)
+        assert f"for {name}" in read_texts(mesh, reader)
+
+
+def is_delivered(mesh, message_id):
+    return mesh.get_message_state(message_id) is WriteState.DELIVERED
+
+
+def test_walk_in_radio_exchanges_direct_messages(valley):
+    *nodes, walk_in = valley.nodes
+    mesh = start_rounds(replace(valley, nodes=(*nodes, replace(walk_in, on_roster=False))))
+    exchange_messages(mesh, len(nodes), list_nodes(mesh, is_repeater=False)[0], timeout_s=300)
+
+
+def test_radio_that_no_repeater_hears_works_through_other_radios(valley):
+    mesh = start_valley(valley, settling_time_s=1)
+    reader, *_, remote = list_nodes(mesh, is_repeater=False)
+    for repeater in list_nodes(mesh, is_repeater=True):
+        mesh.set_link_blocked(remote, repeater, True)
+        mesh.set_link_blocked(repeater, remote, True)
+    mesh.advance(300)
+    assert get_scheduled_share(mesh) > 0.9
+    exchange_messages(mesh, remote, reader, timeout_s=300)
 
 
 def test_contention_option_delivers_without_rounds():
     mesh = start_valley(generate_valley(42, 6), settling_time_s=300, access="contention")
     deliver_writes(mesh, "hello", timeout_s=300)
-    assert get_polled_share(mesh) == 0
+    assert get_scheduled_share(mesh) == 0
 
 
 @pytest.mark.parametrize("spreading_factor", [7, 12])
@@ -79,7 +145,7 @@ def test_other_spreading_factors_deliver(spreading_factor):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("access", ["rounds", "contention"])
-@pytest.mark.parametrize("modem", [(7, 500, 5), (12, 125, 8)], ids=str)
+@pytest.mark.parametrize("modem", [(7, 500, 5), (7, 125, 8), (12, 125, 8)], ids=str)
 def test_fastest_and_slowest_modem_settings_are_safe(modem, access, tmp_path):
     settings = dict(zip(("spreading_factor", "bandwidth_khz", "coding_rate"), modem, strict=True))
     mesh = start_valley(generate_valley(42, 6, 600, **settings), tmp_path / "run", access=access)

@@ -6,25 +6,36 @@ from dataclasses import replace
 import pytest
 
 from cellmesh.node.writes import DisplayNameWrite, StatusWrite
+from cellmesh.protocol.cells.records import Form, describe_row
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Stamp, create_row
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.provisioning import Member, NodeKind
-from cellmesh.protocol.replication.replicator import MAX_BLOCK_SIZE_BYTES
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     CellKind,
+    MessageId,
     pack_telemetry,
 )
-from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.frame_codec import encode_block_header
-from cellmesh.protocol.wire.frames import AgedRow, BlockHeader, BlockId
+from cellmesh.protocol.wire import frames
+from cellmesh.protocol.wire.frames import Content, Entry, Header, Role
+from cellmesh.protocol.wire.item_codec import MAX_BODY_SIZE_BYTES, encode_preface
 from cellmesh.scenario import limits
 from tests.support.inbox import read_texts
-from tests.support.valley import generate_valley, get_node_state, list_nodes, start_valley
+from tests.support.valley import (
+    Sender,
+    generate_valley,
+    get_scheduled_share,
+    list_nodes,
+    start_valley,
+)
+from tests.support.wire_generator import WireGenerator
+
+NOMINAL_MODEM = (11, 250)
+LARGEST_REPEATER_COUNT = 64
 
 
 def create_raw_text(size_bytes):
@@ -44,13 +55,36 @@ def create_walk_in(node):
 
 @pytest.mark.parametrize(
     ("radio_count", "repeater_count", "access"),
-    [(10, 2, "contention"), (42, 6, "rounds")],
+    [
+        (10, 2, "contention"),
+        (42, 6, "rounds"),
+        pytest.param(80, 7, "rounds", marks=pytest.mark.slow),
+    ],
 )
-def test_largest_row_and_message_of_a_rebooted_walk_in_arrive(radio_count, repeater_count, access):
-    scenario = generate_valley(radio_count, repeater_count, duration_s=3000)
+@pytest.mark.parametrize(
+    "modem",
+    [
+        NOMINAL_MODEM,
+        *(pytest.param(each, marks=pytest.mark.slow) for each in [(7, 125), (12, 125)]),
+    ],
+    ids=str,
+)
+def test_largest_row_and_message_of_a_rebooted_walk_in_arrive(
+    radio_count, repeater_count, access, modem
+):
+    """The sensitivity is unchanged, so that only the timing differs."""
+    time_scale = 4 if modem == (12, 125) else 1  # The ratio of the symbol times.
+    timeout_s = 900 * time_scale
+    scenario = generate_valley(
+        radio_count,
+        repeater_count,
+        duration_s=4 * timeout_s,
+        spreading_factor=modem[0],
+        bandwidth_khz=modem[1],
+    )
     *nodes, walk_in = scenario.nodes
     scenario = replace(scenario, nodes=(*nodes, create_walk_in(walk_in)), messages=())
-    mesh = start_valley(scenario, settling_time_s=300, access=access)
+    mesh = start_valley(scenario, settling_time_s=300 * time_scale, access=access)
     sender, reader = len(nodes), list_nodes(mesh, is_repeater=False)[0]
     name, status = map(create_raw_text, (MAX_DISPLAY_NAME_SIZE_BYTES, MAX_STATUS_SIZE_BYTES))
     text = create_raw_text(MAX_MESSAGE_SIZE_BYTES)
@@ -60,23 +94,23 @@ def test_largest_row_and_message_of_a_rebooted_walk_in_arrive(radio_count, repea
     for action in ("crash", "start"):  # Every cell now carries the stamp of its original write.
         mesh.apply_action(action, [sender])
     message_id = mesh.send_message(sender, nodes[reader].name, text)
-    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 900)
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, timeout_s)
     assert read_texts(mesh, reader) == ["before the reboot", text]
-    mesh.wait_until(lambda: mesh.read_cell(reader, sender, CellKind.STATUS), 900)
+    mesh.wait_until(lambda: mesh.read_cell(reader, sender, CellKind.STATUS), timeout_s)
     view = mesh.get_owner(reader, sender)
     assert view.member == mesh.provisionings[sender].member
     assert view.cells[CellKind.IDENTITY].copy.value == name
     assert view.cells[CellKind.STATUS].copy.value == status
-    assert get_node_state(mesh.get_node(reader)).pace.is_polled == (access == "rounds")
+    assert (get_scheduled_share(mesh) > 0.9) == (access == "rounds")
 
     mesh.apply_action("crash", [reader])  # A wiped reader needs both through repair.
     for action in ("wipe", "start"):
         mesh.apply_action(action, [reader])
-    mesh.wait_until(lambda: mesh.read_cell(reader, sender, CellKind.STATUS), 900)
-    mesh.wait_until(lambda: text in read_texts(mesh, reader), 900)
+    mesh.wait_until(lambda: mesh.read_cell(reader, sender, CellKind.STATUS), timeout_s)
+    mesh.wait_until(lambda: text in read_texts(mesh, reader), timeout_s)
 
 
-def test_largest_row_of_the_longest_scenario_fits_a_block(network):
+def create_largest_row(network):
     """The owner has rewritten position and telemetry since its boot, but not its texts."""
     tick = limits.MAX_DURATION_S * SECOND_US // TICK_US
     sequence = tick << SUBTICK_BITS
@@ -90,7 +124,37 @@ def test_largest_row_of_the_longest_scenario_fits_a_block(network):
     channels = ("#" + create_raw_text(13), *["#crew"] * (limits.MAX_CHANNELS_PER_NODE - 1))
     name = create_raw_text(limits.MAX_NAME_SIZE_BYTES)
     member = Member(9, name, NodeKind.HANDHELD, channels, bytes(32))
-    row = create_row(network, 9, 101, 2, tick, cells, member=member)
-    header = BlockHeader(BlockId(1, 1), None, 0, 9, 1, False, False, False, 1500 * SECOND_US)
-    size_bits = 8 * MAX_BLOCK_SIZE_BYTES - encode_block_header(header).size_bits
-    assert BatchBuilder(network, size_bits).add_row(AgedRow(row, 900 * SECOND_US), None)
+    return create_row(network, 999, 101, 2, tick, cells, member=member)
+
+
+def create_largest_contents(network):
+    row = create_largest_row(network)
+    links = (frames.StreamHead(1, 100_000),) * frames.MAX_HEAD_COUNT
+    preface = encode_preface(network, frames.Preface(links, row.member))
+    message = Entry(MessageId(999, 2, 100_000), 1, bytes(MAX_BODY_SIZE_BYTES - 1))
+    return {
+        "row": Content(records=(describe_row(row, Form.COMPLETE, 900 * SECOND_US),)),
+        "message": Content(items=(message,)),
+        "preface": Content(items=(Entry(MessageId(999, 2, 1), frames.PREFACE_RECIPIENT, preface),)),
+    }
+
+
+@pytest.mark.parametrize("name", ["row", "message", "preface"])
+@pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
+def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, name):
+    addresses = tuple(range(10, 10 + LARGEST_REPEATER_COUNT))
+    repeaters = {each: Member(each, str(each), NodeKind.REPEATER, (), b"") for each in addresses}
+    network = replace(network, roster={0: network.roster[0], **repeaters})
+    passes = (addresses[:3],) * 2 if role is Role.BROADCAST else ()
+    schedule = WireGenerator(random.Random(1), network).draw_schedule()
+    header = Header(
+        role,
+        frames.POWER_STEP_DB * (not role.is_downlink),
+        frames.Route(10, 200, 10 * SECOND_US, 2, None if role.is_downlink else 11, True),
+        schedule._replace(polled=10, core=addresses[:25], passes=passes),
+        score=200,
+    )
+    payload = Sender(network, 10, 1, 100).seal_frame(
+        0, header, create_largest_contents(network)[name]
+    )
+    assert len(payload) <= frames.MAX_FRAME_SIZE_BYTES

@@ -1,5 +1,7 @@
 """Fixed bytes of wire version 1. docs/wire-format.md takes these examples apart."""
 
+from cellmesh.protocol.wire.batch_codec import reencode_batch
+from cellmesh.protocol.wire.row_codec import encode_delta
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from cellmesh.protocol.cells.rows import POSITION, CellChange, RowDelta
@@ -7,7 +9,6 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import MessageId
-from cellmesh.protocol.wire.batch_codec import reencode_batch
 from cellmesh.protocol.wire.frame_codec import (
     decode_block,
     decode_body,
@@ -23,7 +24,6 @@ from cellmesh.protocol.wire.frames import (
     Request,
     RequestKind,
 )
-from cellmesh.protocol.wire.row_codec import encode_delta
 from tests.support.valley import Sender
 
 STEP = RowDelta(5, 1, (CellChange(POSITION, 0, 0, (2, -1)),), is_compact=True)

@@ -5,6 +5,7 @@ import copy
 import io
 import pickle
 import random
+from types import FunctionType
 
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.interface import BootContext
@@ -17,7 +18,7 @@ MAX_TIMER_COUNT_PER_INSTANT = 1000
 
 
 def _is_sensing(node):
-    return node._access.get_deadline_us(node._now_us) == NEVER_US
+    return node._access.get_deadline_us() == NEVER_US
 
 
 class DetachedNode:
@@ -32,13 +33,14 @@ class DetachedNode:
         self.payloads = []  # What the node has transmitted.
         self._options = mesh.setup.options
         self._sense_end_us = None
+        self._shared_objects = {}  # By id: what all copies share, because it is immutable.
         self.node = self.clone().node
 
     def clone(self):
         clone = copy.copy(self)
         clone.records, clone.payloads = dict(self.records), []
         unpickler = pickle.Unpickler(io.BytesIO(self._serialize_node()))
-        unpickler.persistent_load = lambda _: self.network
+        unpickler.persistent_load = self._shared_objects.__getitem__
         clone.node = unpickler.load()
         return clone
 
@@ -106,8 +108,14 @@ class DetachedNode:
             assert sum(effects.transmission.purpose_sizes_bytes.values()) == len(payload)
             self.payloads.append(payload)
 
+    def _share_object(self, value):
+        if not isinstance(value, Network | FunctionType):
+            return None
+        self._shared_objects[id(value)] = value
+        return id(value)
+
     def _serialize_node(self):
         pickler = pickle.Pickler(buffer := io.BytesIO())
-        pickler.persistent_id = lambda value: 0 if isinstance(value, Network) else None
+        pickler.persistent_id = self._share_object
         pickler.dump(self.node)
         return buffer.getvalue()

@@ -1,19 +1,21 @@
 """Generated valleys under the cells protocol, and the frames that they put on the air."""
 
 import statistics
-import struct
 from dataclasses import replace
 from typing import NamedTuple
 
+from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.wire.bits import BitWriter
-from cellmesh.protocol.wire.crypto import encrypt_data
-from cellmesh.protocol.wire.frames import FrameType
+from cellmesh.protocol.wire.crypto import decrypt_data, encrypt_data
+from cellmesh.protocol.wire.frame_codec import Author, decode_body, encode_content
+from cellmesh.protocol.wire.header_codec import encode_header
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import NodeKind
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 
 SETTLING_TIME_S = 480
+ASSOCIATED_DATA = b"\2"
 
 
 def generate_valley(radio_count=80, repeater_count=7, duration_s=900, **radio_settings):
@@ -52,34 +54,60 @@ def get_node_state(node):
     return node._state
 
 
-def find_sequencer(mesh):
-    """Return the sequencer of the log that most running nodes follow."""
+def list_running_states(mesh):
     hosts = map(mesh.get_host, range(len(mesh.provisionings)))
-    logs = [get_node_state(host.node).follower.log for host in hosts if host.node is not None]
-    return statistics.mode(log.newest_header.sequencer for log in logs if log is not None)
+    return [get_node_state(host.node) for host in hosts if host.node is not None]
 
 
-def get_frame_type(payload):
-    return FrameType(payload[0] >> 4 & 7)
+def find_root(mesh):
+    """Return the root that most running nodes follow."""
+    return statistics.mode(state.router.root for state in list_running_states(mesh))
+
+
+def get_scheduled_share(mesh):
+    """Return the share of the running nodes that follow rounds."""
+    return statistics.fmean(state.schedule is not None for state in list_running_states(mesh))
+
+
+def get_author(address, session_id, counter):
+    return Author(address, session_id, counter // 30)
+
+
+def decrypt_frame(network, payload):
+    """Return (address, session id, counter, body)."""
+    address, counter = divmod(int.from_bytes(payload[:4]), 1 << 22)
+    nonce = address, int.from_bytes(payload[4:8]), counter
+    return *nonce, decrypt_data(network.key, *nonce, payload[8:], ASSOCIATED_DATA)
+
+
+def decode_frame(network, payload):
+    *nonce, body = decrypt_frame(network, payload)
+    return decode_body(network, get_author(*nonce), body)
 
 
 class Sender(NamedTuple):
-    """Seals frames with long headers as docs/wire-format.md specifies, without an `Envelope`."""
+    """Seals frames as docs/wire-format.md specifies, without an `Envelope`."""
 
-    key: bytes
+    network: Network
     address: int
     session_id: int
     epoch: int
 
-    def seal_frame(self, frame_type, counter, body, report_base=None):
-        fields = ((8 | frame_type) << 10 | self.address) << 26 | counter
-        header = (fields << 32 | self.session_id).to_bytes(9)
-        associated = header
-        if report_base is not None:
-            associated += struct.pack(">I6q", report_base.session_id, *report_base.order)
-        epoch = BitWriter()
-        epoch.write_unsigned(self.epoch, 7)
-        plaintext = epoch.to_bytes() + body
-        return header + encrypt_data(
-            self.key, self.address, self.session_id, counter, plaintext, associated
+    def encode_body(self, counter, header, content):
+        writer, author = BitWriter(), get_author(self.address, self.session_id, counter)
+        writer.write_unsigned(self.epoch, 1)
+        writer.append_writer(encode_header(self.network, header))
+        if header.role.is_downlink:
+            writer.write_bits(0, -writer.size_bits % 8)
+            author = None
+        writer.append_writer(encode_content(self.network, content, author))
+        return writer.to_bytes()
+
+    def seal_body(self, counter, body):
+        envelope = (self.address << 22 | counter).to_bytes(4) + self.session_id.to_bytes(4)
+        return envelope + encrypt_data(
+            self.network.key, self.address, self.session_id, counter, body, ASSOCIATED_DATA
         )
+
+    def seal_frame(self, counter, header, content):
+        return self.seal_body(counter, self.encode_body(counter, header, content))

@@ -1,5 +1,6 @@
 """Random well-formed wire structures, biased toward extreme and toward given field values."""
 
+from cellmesh.protocol.cells.records import Form, describe_row
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     IDENTITY,
@@ -8,41 +9,37 @@ from cellmesh.protocol.cells.rows import (
     SUBTICK_BITS,
     SUBTICK_MASK,
     TELEMETRY,
+    TICK_US,
     Cell,
-    CellChange,
-    RowDelta,
     Stamp,
     create_row,
 )
-from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, NodeKind
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import MessageId, pack_telemetry
-from cellmesh.protocol.wire import frame_codec, frames
-from cellmesh.protocol.wire.batch_codec import BatchBuilder
-from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitWriter
-from cellmesh.protocol.wire.frames import FrameType, NoticeKind, RequestKind
-from cellmesh.protocol.wire.item_codec import MAX_BODY_SIZE_BYTES, encode_preface, write_heads
-from cellmesh.protocol.wire.row_codec import (
-    COMPACT_FORMS,
-    ROW_AGE_UNIT_US,
-    encode_delta,
-    encode_row,
-)
+from cellmesh.protocol.wire import frames, header_codec
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED
+from cellmesh.protocol.wire.frame_codec import MAX_BUCKET_COUNT
+from cellmesh.protocol.wire.frames import NoticeKind, Role, Topic
+from cellmesh.protocol.wire.item_codec import MAX_BODY_SIZE_BYTES, encode_preface
+from cellmesh.protocol.wire.record_codec import SHORT_AGE_UNIT_US
+from cellmesh.protocol.wire.value_codec import ROW_AGE_UNIT_US
 
 TEXTS = ("", "ok", "on scene", "<b>é\x1b</b>", "火", "\x01" * 32)
 
 
 class WireGenerator:
-    """`draw_body` and the other methods for framed structures return (structure, writer)."""
+    """Every value is one that the wire holds exactly, so that it survives a round trip."""
 
-    def __init__(self, rng, network, sessions=(), block_ids=()):
-        """`sessions` are (address, session id) pairs that the receiver knows."""
+    def __init__(self, rng, network, sessions=(), root=None, tick=0):
+        """The receiver knows `sessions`, (address, session id) pairs at about `tick`, and `root`."""
         self._rng = rng
         self._network = network
         self._sessions = [*sessions, (0, 0), (MAX_NODE_COUNT - 1, (1 << 32) - 1)]
-        self._block_ids = [*block_ids, frames.BlockId(1, 0)]
+        self._root = root
+        self._tick = tick
+        self._repeaters = header_codec.list_roster_repeaters(network)
 
     def draw_flag(self, probability=0.5):
         return self._rng.random() < probability
@@ -52,6 +49,9 @@ class WireGenerator:
         if self.draw_flag(0.08):
             return max(0, maximum - self._rng.randint(0, 1))
         return self._rng.randint(0, limit)
+
+    def draw_bits(self, width):
+        return self.draw_integer((1 << width) - 1)
 
     def draw_signed(self):
         return self._rng.choice((-1, 1)) * self.draw_integer(MAX_UNSIGNED >> 1)
@@ -74,12 +74,6 @@ class WireGenerator:
     def draw_addresses(self, max_count):
         return sorted(set(self.draw_list(self.draw_address, max_count)))
 
-    def draw_block_id(self):
-        log_id, number = self._rng.choice(self._block_ids)
-        if self.draw_flag(0.25):
-            return frames.BlockId(self._rng.randint(0, 3), self.draw_integer(1023))
-        return frames.BlockId(log_id, (number + self._rng.choice((-2, 0, 1, 1, 1, 2, 70))) % 1024)
-
     def draw_stamp(self):
         sequence = self.draw_integer(MAX_TICK) << SUBTICK_BITS | self.draw_integer(SUBTICK_MASK)
         return Stamp(self.draw_integer(), self.draw_session()[1], sequence)
@@ -100,32 +94,38 @@ class WireGenerator:
     def draw_row(self, session=None):
         address, session_id = session or self.draw_session()
         tick = self.draw_integer(MAX_TICK)
+        if self.draw_flag():
+            tick = self._tick + self._rng.randint(0, 2)
+        is_plain = self.draw_flag()
 
         def draw_cell(kind):
-            sequence = self.draw_integer(tick) << SUBTICK_BITS | self.draw_integer(SUBTICK_MASK)
+            sequence = tick - self.draw_integer(tick) << SUBTICK_BITS
+            if is_plain:
+                return Cell(sequence, self.draw_value(kind))
+            sequence |= self.draw_integer(SUBTICK_MASK)
             return Cell(sequence, self.draw_value(kind), self.draw_optional(self.draw_stamp, 0.3))
 
         cells = tuple(draw_cell(kind) if self.draw_flag() else None for kind in CELL_KINDS)
         member = self.draw_member(address) if self.draw_flag(0.2) else None
         epoch, is_ended = self.draw_integer(), self.draw_flag(0.15)
-        row = create_row(self._network, address, epoch, session_id, tick, cells, is_ended, member)
-        return frames.AgedRow(row, self.draw_integer() * ROW_AGE_UNIT_US)
+        return create_row(self._network, address, epoch, session_id, tick, cells, is_ended, member)
 
-    def draw_delta(self, address):
-        is_compact = self.draw_flag()
-        kinds = [kind for kind in CELL_KINDS if self.draw_flag()]
-        changes = tuple(
-            CellChange(
-                kind,
-                self.draw_integer(MAX_TICK),
-                self.draw_integer(SUBTICK_MASK),
-                (self.draw_signed(), self.draw_signed()) if is_compact else self.draw_value(kind),
-                None if is_compact else self.draw_optional(self.draw_stamp, 0.3),
-            )
-            for kind in (self._rng.choice(COMPACT_FORMS) if is_compact else kinds)
-        )
-        is_ended = not is_compact and self.draw_flag(0.2)
-        return RowDelta(address, self.draw_integer(MAX_TICK), changes, is_compact, is_ended)
+    def draw_record(self, short_age_us, session=None):
+        row, form = self.draw_row(session), self._rng.choice(list(Form))
+        if form is Form.FIX and row.cells[POSITION] is None:
+            form = Form.BRIEF
+        age_us = self.draw_integer() * ROW_AGE_UNIT_US if form is Form.COMPLETE else short_age_us
+        return describe_row(row, form, age_us, has_texts=self.draw_flag())
+
+    def draw_records(self, max_count):
+        short_age_us = self.draw_integer() * SHORT_AGE_UNIT_US
+        records = self.draw_list(lambda: self.draw_record(short_age_us), max_count)
+        return tuple(sorted(records, key=lambda record: record.address))
+
+    def draw_own_record(self, session):
+        record = self.draw_record(0, session)
+        record.age_us, record.session = 0, None  # The envelope supplies both.
+        return record
 
     def draw_heads(self):
         return self.draw_list(
@@ -155,155 +155,87 @@ class WireGenerator:
         return frames.Entry(message_id, recipient, body, is_backfill)
 
     def draw_item(self):
-        address, session_id = self.draw_session()
+        (address, session_id), serial = self.draw_session(), self.draw_bits(frames.SERIAL_BITS)
         match self._rng.randrange(7):
             case 0:
-                return frames.EpochFloor(address, self.draw_integer(), session_id)
+                return frames.EpochFloor(address, self.draw_integer(), session_id, serial)
             case 1:
-                kind = self._rng.choice(CELL_KINDS)
-                return frames.Correction(address, kind, self.draw_stamp(), self.draw_value(kind))
+                kind, stamp = self._rng.choice(CELL_KINDS), self.draw_stamp()
+                return frames.Correction(address, kind, stamp, self.draw_value(kind), serial)
             case 2 | 3:
+                kind = self._rng.choice(list(NoticeKind))
                 message_id = MessageId(address, session_id, self.draw_integer() + 1)
-                return frames.Notice(self._rng.choice(list(NoticeKind)), message_id)
+                serial *= kind not in frames.LOCAL_NOTICE_KINDS
+                return frames.Notice(kind, message_id, serial)
         return self.draw_entry()
 
-    def draw_batch(self, max_size_bytes, implied=None):
-        """Return (batch, builder). The batch has the records that fitted."""
-        builder = BatchBuilder(self._network, 8 * max_size_bytes, implied)
-        items = [item for item in self.draw_list(self.draw_item, 4) if builder.add_item(item)]
-        rows = [row for row in self.draw_list(self.draw_row, 2) if builder.add_row(row, None)]
-        age_us = self.draw_integer() * ROW_AGE_UNIT_US
-        deltas = [self.draw_delta(address) for address in self.draw_addresses(4)]
-        deltas = [delta for delta in deltas if builder.add_delta(delta, age_us)]
-        batch = frames.Batch(tuple(deltas), age_us if deltas else 0, tuple(rows), tuple(items))
-        return batch, builder
+    def draw_route(self):
+        if self._root is not None and self.draw_flag(0.6):
+            root, age_us = self._root, 0
+        else:
+            root, age_us = self.draw_address(), self.draw_integer() * header_codec.ROOT_AGE_UNIT_US
+        score, cost = self.draw_integer(frames.MAX_SCORE), self.draw_integer(frames.MAX_COST)
+        parent = self.draw_optional(self.draw_address)
+        return frames.Route(root, score, age_us, cost, parent, self.draw_flag())
+
+    def draw_repeater(self):
+        return self._rng.choice(self._repeaters)
 
     def draw_schedule(self):
-        rng = self._rng
-        slot_count = rng.randint(9, 63)
-        message_slot = rng.randint(2, slot_count - 7)
+        symbol_us = self._network.radio.symbol_us
+        period_unit_us = header_codec.PERIOD_UNIT_SYMBOLS * symbol_us
         return frames.Schedule(
-            slot_count=slot_count,
-            message_slot=message_slot,
-            wide_slot_count=self.draw_integer((message_slot - 1) // 2),
-            is_polled=True,
-            gather_end_slot=rng.randint(message_slot + 2, slot_count - 1),
-            repair_slot_count=self.draw_integer(15),
-            repair_period=rng.randint(1, 4),
-            repair_countdown=rng.randint(0, 3),
-            retry_round_count=rng.randint(1, 8),
-            relays=self.draw_list(lambda: (self.draw_address(), *self.draw_addresses(2)), 2),
-            polls=self.draw_list(
-                lambda: frames.Poll(self.draw_address(), rng.choice(frames.POLL_SIZES_BYTES)), 4
+            start_offset_us=self.draw_bits(header_codec.OFFSET_BITS) * (symbol_us // 2),
+            period_us=max(1, self.draw_bits(header_codec.PERIOD_BITS)) * period_unit_us,
+            first_turn=self.draw_bits(header_codec.TURN_BITS),
+            turn_count=self.draw_bits(header_codec.TURN_COUNT_BITS),
+            repair_level=self.draw_integer(frames.MAX_LEVEL),
+            gather_level=self.draw_integer(frames.MAX_LEVEL),
+            polled=self.draw_optional(self.draw_repeater),
+            core=tuple(each for each in self._repeaters if self.draw_flag()),
+            passes=self.draw_list(
+                lambda: (self.draw_repeater(), *self.draw_list(self.draw_repeater, 4)),
+                header_codec.MAX_PASS_COUNT,
             ),
-            phase=self.draw_integer(8191),
         )
 
-    def draw_block(self, max_size_bytes):
-        block_id = self.draw_block_id()
-        header = frames.BlockHeader(
-            id=block_id,
-            parent=None if block_id.number else self.draw_optional(self.draw_block_id),
-            sequencer=self.draw_address(),
-            weight=self._rng.randint(0, 15),
-            deputy=self.draw_optional(self.draw_address),
-            is_handover=self.draw_flag(0.3),
-            requests_echo=self.draw_flag(),
-            is_blank=self.draw_flag(0.2),
-            report_delay_us=self.draw_integer(750) * frame_codec.REPORT_DELAY_UNIT_US,
+    def draw_header(self, role):
+        has_schedule = role not in (Role.OFFER, Role.GATHER) and self.draw_flag(0.8)
+        return frames.Header(
+            role,
+            self.draw_bits(header_codec.POWER_BITS) * frames.POWER_STEP_DB,
+            self.draw_optional(self.draw_route, 0.8),
+            self.draw_schedule() if has_schedule else None,
+            self.draw_integer(frames.MAX_SCORE) if role is Role.GATHER else 0,
         )
-        batch, builder = self.draw_batch(max_size_bytes)
-        writer = frame_codec.encode_block_header(header)
-        writer.append_writer(builder.encode())
-        return frames.Block(header, batch, writer.to_bytes())
 
-    def draw_body(self, frame_type, sender, session_id):
-        match frame_type:
-            case FrameType.REPORT | FrameType.LATE_REPORT:
-                delta = self.draw_delta(sender)
-                return delta, encode_delta(delta)
-            case FrameType.OFFER:
-                return self._draw_offer((sender, session_id))
-            case FrameType.BLOCK:
-                return self._draw_block_frame()
-            case FrameType.REQUEST:
-                return self._draw_request()
-            case FrameType.SNAPSHOT:
-                return self._draw_snapshot()
-            case FrameType.ENTRIES:
-                batch, builder = self.draw_batch(235)
-                return batch, builder.encode()
-        return self._draw_parity_frame()
+    def draw_summary(self):
+        count = self.draw_integer(MAX_BUCKET_COUNT - 1) + 1
+        hashes = tuple(self._rng.getrandbits(frames.BUCKET_HASH_BITS) for _ in range(count))
+        topic, salt = self._rng.choice(list(Topic)), self.draw_bits(frames.SALT_BITS)
+        return frames.Summary(topic, salt, hashes)
 
-    def _draw_offer(self, implied):
-        header = frames.OfferHeader(
-            rank=self.draw_integer(frames.MAX_RANK),
-            score=self.draw_integer(frames.MAX_SCORE),
-            next_hop=self.draw_optional(self.draw_address),
-            is_escalated=self.draw_flag(),
-            has_repair_demand=self.draw_flag(),
+    def draw_request(self):
+        ranges = tuple(
+            frames.MissingRange(sender, session_id % 256, self.draw_integer() + 1)
+            for sender, session_id in self.draw_list(self.draw_session, 4)
         )
-        batch, builder = self.draw_batch(228, implied)
-        base = self._rng.choice(self._block_ids) if batch.deltas else None
-        backlog_bytes = self.draw_integer(frame_codec.MAX_BACKLOG) * frame_codec.BACKLOG_UNIT_BYTES
-        builder.refused_size_bits = 8 * backlog_bytes
-        offer = frames.Offer(header, base, batch, backlog_bytes)
-        return offer, frame_codec.encode_offer(header, builder, base)
+        addresses, summaries = tuple(self.draw_addresses(6)), self.draw_list(self.draw_summary, 2)
+        return frames.Request(self.draw_address(), addresses, ranges, summaries, self.draw_flag())
 
-    def _draw_prefix(self):
-        rank, age_us = self.draw_integer(frames.MAX_RANK), self.draw_integer() * SECOND_US
-        return rank, age_us, self.draw_optional(self.draw_schedule)
+    def draw_liveness(self):
+        bounds = sorted(set(self.draw_list(lambda: self.draw_integer(MAX_NODE_COUNT), 40)))
+        spans = tuple(map(range, bounds[::2], bounds[1::2]))
+        return frames.Liveness(self.draw_integer() * TICK_US, spans)
 
-    def _draw_block_frame(self):
-        role, (rank, age_us, schedule) = (
-            self._rng.choice(list(frames.BlockRole)),
-            self._draw_prefix(),
+    def draw_content(self, role, session):
+        """`session` is the (address, session id) of the frame's sender."""
+        has_own_record = not role.is_downlink and self.draw_flag(0.4)
+        return frames.Content(
+            self.draw_own_record(session) if has_own_record else None,
+            self.draw_records(self._rng.choice((0, 2, 4))),
+            self.draw_list(self.draw_item, self._rng.choice((0, 2, 4))),
+            tuple(self.draw_optional(lambda: self.draw_bits(frames.DIGEST_BITS)) for _ in Topic),
+            self.draw_optional(self.draw_liveness, 0.3),
+            self.draw_optional(self.draw_request, 0.3),
         )
-        earlier_blocks = self.draw_list(
-            lambda: frames.AgedBlock(self.draw_block(20), self.draw_integer() * SECOND_US),
-            2 if schedule is None else 0,
-        )
-        block = self.draw_block(self._rng.choice((100, 225)))
-        writer = frame_codec.encode_block_prefix(role, rank, age_us, schedule, earlier_blocks)
-        writer.write_bytes(block.data)
-        return frames.BlockFrame(role, rank, age_us, schedule, block, earlier_blocks), writer
-
-    def _draw_parity_frame(self):
-        prefix, block_id = self._draw_prefix(), self.draw_block_id()
-        offsets = range(1, min(block_id.number + 1, frames.PARITY_WINDOW_SIZE))
-        numbers = (block_id.number, *(block_id.number - k for k in offsets if self.draw_flag()))
-        data = self._rng.randbytes(self.draw_integer(200))
-        writer = frame_codec.encode_block_prefix(frames.BlockRole.SECOND_PASS, *prefix)
-        writer.append_writer(frame_codec.encode_parity(block_id, numbers, data))
-        return frames.ParityFrame(*prefix, block_id, numbers, data), writer
-
-    def _draw_request(self):
-        server, kind = self.draw_address(), self._rng.choice(list(RequestKind))
-        if kind is RequestKind.ENTRIES:
-            sessions = dict(self.draw_list(self.draw_session, 5))
-            ranges = tuple(
-                frames.MissingRange(sender, session_id % 256, self.draw_integer() + 1)
-                for sender, session_id in sorted(sessions.items())
-            )
-            request = frames.Request(server, kind, ranges=ranges, needs_all_bodies=self.draw_flag())
-        else:
-            log_id, number = self.draw_block_id()
-            flags = (self.draw_flag() for _ in range(3))
-            request = frames.Request(server, kind, log_id % 64, number, *flags)
-        return request, frame_codec.encode_request(request)
-
-    def _draw_snapshot(self):
-        kind = self._rng.choice((RequestKind.ROWS, RequestKind.HEADS))
-        sessions = dict(sorted(dict(self.draw_list(self.draw_session, 3)).items()))
-        start = max(0, min(sessions, default=0) - self.draw_integer(40))
-        end = self._rng.randint(max(sessions, default=start) + 1, MAX_NODE_COUNT)
-        rows, heads, records = (), (), {}
-        if kind is RequestKind.ROWS:
-            rows = tuple(self.draw_row(session) for session in sessions.items())
-            records = {aged.row.address: encode_row(self._network, aged) for aged in rows}
-        else:
-            heads = tuple((address, self.draw_heads()) for address in sessions)
-            for address, sender_heads in heads:
-                write_heads(records.setdefault(address, BitWriter()), sender_heads)
-        snapshot = frames.Snapshot(kind, self.draw_block_id(), start, end, rows, heads)
-        return snapshot, frame_codec.encode_snapshot(kind, snapshot.id, start, end, records)
