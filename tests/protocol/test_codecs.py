@@ -1,4 +1,4 @@
-"""Round trips of every wire structure. `repr` compares them, because records compare by identity."""
+"""Round trips of every wire structure. `repr` compares them, because some compare by identity."""
 
 import contextlib
 import random

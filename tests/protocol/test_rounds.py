@@ -1,4 +1,4 @@
-"""Rounds on a generated valley, with faults, with radios that join, and with other modem settings."""
+"""Rounds on a generated valley, with faults, radios that join, and other modem settings."""
 
 from dataclasses import replace
 from functools import partial

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from cellmesh.node.writes import DisplayNameWrite, StatusWrite
+from cellmesh.protocol.access.relay_planning import MAX_RELAY_COUNT
 from cellmesh.protocol.cells.records import Form, describe_row
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Stamp, create_row
 from cellmesh.protocol.context import SECOND_US
@@ -35,7 +36,7 @@ from tests.support.valley import (
 from tests.support.wire_generator import WireGenerator
 
 NOMINAL_MODEM = (11, 250)
-LARGEST_REPEATER_COUNT = 64
+LARGEST_REPEATER_COUNT = 60  # Of the bundled scenarios.
 
 
 def create_raw_text(size_bytes):
@@ -58,7 +59,7 @@ def create_walk_in(node):
     [
         (10, 2, "contention"),
         (42, 6, "rounds"),
-        pytest.param(80, 7, "rounds", marks=pytest.mark.slow),
+        pytest.param(100, LARGEST_REPEATER_COUNT, "rounds", marks=pytest.mark.slow),
     ],
 )
 @pytest.mark.parametrize(
@@ -145,7 +146,7 @@ def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, nam
     addresses = tuple(range(10, 10 + LARGEST_REPEATER_COUNT))
     repeaters = {each: Member(each, str(each), NodeKind.REPEATER, (), b"") for each in addresses}
     network = replace(network, roster={0: network.roster[0], **repeaters})
-    passes = (addresses[:3],) * 2 if role is Role.BROADCAST else ()
+    passes = (addresses[:MAX_RELAY_COUNT],) * 2 if role is Role.BROADCAST else ()
     schedule = WireGenerator(random.Random(1), network).draw_schedule()
     header = Header(
         role,

@@ -33,7 +33,7 @@ class WireGenerator:
     """Every value is one that the wire holds exactly, so that it survives a round trip."""
 
     def __init__(self, rng, network, sessions=(), root=None, tick=0):
-        """The receiver knows `sessions`, (address, session id) pairs at about `tick`, and `root`."""
+        """The receiver knows `root`, and `sessions`: (address, session id) pairs near `tick`."""
         self._rng = rng
         self._network = network
         self._sessions = [*sessions, (0, 0), (MAX_NODE_COUNT - 1, (1 << 32) - 1)]

@@ -8,6 +8,13 @@ class PlantedBug(NamedTuple):
     path: str
     original: str  # Every occurrence is replaced.
     replacement: str
+    # (path, original, replacement) of a second check that would hide the defect.
+    second_edit: tuple[str, str, str] | None = None
+
+    @property
+    def edits(self) -> list[tuple[str, str, str]]:
+        first_edit = (self.path, self.original, self.replacement)
+        return [first_edit] if self.second_edit is None else [first_edit, self.second_edit]
 
 
 PLANTED_BUGS = (
@@ -19,21 +26,35 @@ PLANTED_BUGS = (
     ),
     PlantedBug(
         "acknowledge a cell that no other node holds",
-        "cells/owner.py",
-        "elif is_held_by_peer:",
-        "else:",
+        "replication/publisher.py",
+        "self._sent_rows.append(self._owner.row)",
+        "self._sent_rows.append(row := self._owner.row); "
+        "self._owner.acknowledge_copy(row.copies[POSITION])",
     ),
     PlantedBug(
         "forget the version floor within a session",
         "cells/replica.py",
-        "if row.order <= previous.order:",
-        "if row.order == previous.order:",
+        "row.order <= (",
+        "row.order == (",
+        ("replication/intake.py", "base is not None and is_record_outdated(record, base)", "False"),
     ),
     PlantedBug(
         "show a copy from before the reader's boot",
         "cells/replica.py",
-        "            record.evidence_us >= 0\n            and not record.row.is_ended",
-        "            not record.row.is_ended",
+        "record.whole_evidence_us >= 0",
+        "True",
+    ),
+    PlantedBug(
+        "let a fix vouch for the whole row after the reader's boot",
+        "cells/replica.py",
+        "record.whole_evidence_us >= 0",
+        "record.evidence_us >= 0",
+    ),
+    PlantedBug(
+        "use a short record without proof of its session",
+        "replication/intake.py",
+        " or not held.is_same_session(record.tick, evidence_us, now_us)",
+        "",
     ),
     PlantedBug(
         "trust a higher epoch without proof of order",
@@ -43,9 +64,9 @@ PLANTED_BUGS = (
     ),
     PlantedBug(
         "refresh the age of a relayed row",
-        "replication/state.py",
-        "AgedRow(record.row, now_us - record.evidence_us)",
-        "AgedRow(record.row, 0)",
+        "replication/announcements.py",
+        "now_us - held.whole_evidence_us",
+        "0",
     ),
     PlantedBug(
         "report an owner gone one minute late",
@@ -92,25 +113,19 @@ PLANTED_BUGS = (
     PlantedBug(
         "do not link a session's messages to the previous session's",
         "mail/outbox.py",
-        "Preface(self._rings.list_heads(context.address),",
+        "Preface(self._rings.list_heads(context.address)[-MAX_HEAD_COUNT:],",
         "Preface((),",
     ),
     PlantedBug(
         "accept a replayed frame",
         "wire/envelope.py",
         "counter <= peer.counter",
-        "counter < peer.counter - COUNTER_LEAD",
+        "False",
     ),
     PlantedBug(
-        "leave the frame header unauthenticated",
-        "wire/envelope.py",
-        "header + _identify_row(",
-        "_identify_row(",
-    ),
-    PlantedBug(
-        "never offer messages that the log lacks",
-        "replication/audit.py",
-        "self._audit_entries(now_us)",
-        "pass",
+        "ignore a difference between digests",
+        "replication/requester.py",
+        "if pair[0] == pair[1]:",
+        "if True:",
     ),
 )

@@ -20,16 +20,17 @@ from tools.planted_bugs.bugs import PLANTED_BUGS, PlantedBug
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
 
 
-def get_target_path(source_directory: Path, bug: PlantedBug) -> Path:
-    return source_directory / "cellmesh" / "protocol" / bug.path
+def get_target_path(source_directory: Path, path: str) -> Path:
+    return source_directory / "cellmesh" / "protocol" / path
 
 
 def plant_bug(source_directory: Path, bug: PlantedBug) -> None:
-    path = get_target_path(source_directory, bug)
-    text = path.read_text(encoding="utf-8")
-    if bug.original not in text:
-        raise click.ClickException(f"{bug.path} does not contain {bug.original!r}")
-    path.write_text(text.replace(bug.original, bug.replacement), encoding="utf-8")
+    for path, original, replacement in bug.edits:
+        target_path = get_target_path(source_directory, path)
+        text = target_path.read_text(encoding="utf-8")
+        if original not in text:
+            raise click.ClickException(f"{path} does not contain {original!r}")
+        target_path.write_text(text.replace(original, replacement), encoding="utf-8")
 
 
 def find_first_failure(
