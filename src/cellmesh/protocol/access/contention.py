@@ -44,7 +44,7 @@ PROBE_ENTRY_COUNT = 2
 MAX_REPEATED_ITEM_COUNT = 5  # With more items queued, each is sent only once.
 ITEM_TIMEOUT_S = 60  # An unsent reply or control item this old is probably obsolete.
 DIGESTS_SIZE_BYTES = 5
-SERVING_SHARE_FACTOR = 3  # Multiplies the ration of a leaf that has repair to send in a small mesh.
+SERVING_SHARE_FACTOR = 3  # Multiplies the ration of a leaf with queued items in a small mesh.
 
 
 def is_receipt(task: Task) -> bool:
@@ -55,7 +55,9 @@ def is_receipt(task: Task) -> bool:
 def unblocks_neighbour(task: Task) -> bool:
     """Return whether a neighbour retries in vain until it gets the task's item."""
     item = task.item
-    return isinstance(item, EpochFloor) or (isinstance(item, Notice) and item.kind is NoticeKind.HELD)
+    return isinstance(item, EpochFloor) or (
+        isinstance(item, Notice) and item.kind is NoticeKind.HELD
+    )
 
 
 class ContentionAccess:
@@ -102,8 +104,12 @@ class ContentionAccess:
             burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
         elif any(not task.awaits_acknowledgement for task in state.backlog.items.values()):
             share = min(SERVING_SHARE_FACTOR * share, LEAF_CHANNEL_SHARE / 2)
-        if not state.duty.has_reserve(now_us):
+        has_reserve = state.duty.has_reserve(now_us)
+        if not has_reserve:
             share = min(share, state.duty.share)
+        is_recovered = state.duty.get_balance_us(now_us) > state.duty.burst_us // 2
+        if not context.is_repeater and (is_recovered or not has_reserve):
+            state.router.is_exhausted = not has_reserve
         self._ration.charge_airtime(0, now_us)
         self._ration.share, self._ration.burst_us = share, context.scale_delay_us(burst_s)
 

@@ -52,10 +52,12 @@ class OwnerRecord:
     def is_same_session(self, tick: int, evidence_us: int, now_us: int) -> bool:
         """Return whether a session that reached `tick` after `evidence_us` must be this one.
 
-        It started before this one was last running, and was running after this one started.
+        It started before this one was last running, and was running after this one started. The
+        bounds of the two starts must overlap too, because a replayed frame overstates evidence.
         """
+        started_by_us = now_us - tick * MIN_TICK_US
         return (
-            now_us - tick * MIN_TICK_US <= self.evidence_us
+            self.evidence_us - self.row.tick * MAX_TICK_US <= started_by_us <= self.evidence_us
             and evidence_us > self.started_by_us
             and evidence_us - tick * MAX_TICK_US <= self.started_by_us
         )

@@ -79,14 +79,15 @@ class Inbox:
         ranges: list[MissingEntry] = []
         blocking_count = 0
         for stream in streams:
-            first_index, expected_number = len(ranges), stream.cursor + 1
+            expected_number = stream.cursor + 1
             for number in (*self._list_sufficient_numbers(stream), stream.entry_count + 1):
                 if expected_number > 1 or stream.preface == b"":
                     expected_number = max(expected_number, stream.last_evictable_number + 1)
                 if expected_number < number:
                     message_id = stream.get_id(expected_number)
                     missing = previous.get(message_id) or MissingEntry(message_id, now_us)
-                    missing.is_first_in_stream = len(ranges) == first_index
+                    is_bounded = number <= stream.entry_count
+                    missing.entry_count = number - expected_number if is_bounded else 0
                     ranges.append(missing)
                 expected_number = number + 1
                 entry = stream.entries.get(number)

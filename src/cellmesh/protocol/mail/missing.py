@@ -19,7 +19,7 @@ REPEAT_INTERVAL_US = 45 * SECOND_US
 IDLE_INTERVAL_US = 600 * SECOND_US
 IDLE_AGE_US = 2 * 3600 * SECOND_US
 PRESUMED_LOST_ANNOUNCEMENT_COUNT = 5
-ABANDON_ANNOUNCEMENT_COUNT = 3
+ABANDON_ANNOUNCEMENT_COUNT = 4
 ESCALATION_REQUEST_COUNT = 2
 MAX_UNANSWERED_REQUEST_COUNT = 4
 
@@ -28,7 +28,7 @@ MAX_UNANSWERED_REQUEST_COUNT = 4
 class MissingEntry:
     id: MessageId  # The first entry of the range.
     since_us: int
-    is_first_in_stream: bool = True  # A reply to a request covers the stream's later ranges too.
+    entry_count: int = 0  # 0 if the range reaches the end of the stream.
     is_announceable: bool = True  # False until the sender's first range goes unanswered.
     request_count: int = 0
     requested_us: int = DISTANT_PAST_US
@@ -43,10 +43,7 @@ class MissingEntry:
 
     @property
     def should_request(self) -> bool:
-        is_left_to_log = (
-            self.request_count >= MAX_UNANSWERED_REQUEST_COUNT and self.announcement_count >= 2
-        )
-        return self.is_first_in_stream and not is_left_to_log
+        return self.request_count < MAX_UNANSWERED_REQUEST_COUNT or self.announcement_count < 2
 
     @property
     def is_unanswered(self) -> bool:
@@ -54,10 +51,8 @@ class MissingEntry:
 
     def is_announcement_due(self, now_us: int, is_root: bool) -> bool:
         """The sequencer's interval is the shortest, which saves the others an uplink."""
-        is_left_to_neighbours = (
-            self.is_first_in_stream
-            and self.request_count < ESCALATION_REQUEST_COUNT
-            and not (self.is_lost or is_root)
+        is_left_to_neighbours = self.request_count < ESCALATION_REQUEST_COUNT and not (
+            self.is_lost or is_root
         )
         if is_left_to_neighbours or not self.is_announceable:
             return False

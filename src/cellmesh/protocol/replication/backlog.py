@@ -1,6 +1,6 @@
 """The rows and items that wait to be sent. A row is encoded when it is sent, so changes merge."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from cellmesh.protocol.cells.records import Form
@@ -26,6 +26,7 @@ class Task:
     send_count: int = 0
     form: Form = Form.FIX  # The least form in which a row must be sent.
     item: Item | None = None
+    holders: set[int] = field(default_factory=set)  # The neighbours heard to send the item.
 
     @property
     def awaits_acknowledgement(self) -> bool:

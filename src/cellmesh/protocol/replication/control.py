@@ -6,6 +6,7 @@ from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
@@ -16,6 +17,8 @@ from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
 MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
 MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
 BACKFILL_STALL_S = 8  # No search starts while repair of the ring has progressed within this time.
+SEARCH_COST_PER_MEMBER_S = 0.2  # The mean interval between searches, under carrier sense.
+SEARCH_BURST_S = 30
 MAX_QUERY_COUNT = 4  # In one query interval.
 QUERY_INTERVAL_S = 30
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
@@ -31,6 +34,10 @@ class Control:
         self._relaying = relaying
         self._correction_us = 0
         self._query_us = 0
+        self._search_cost_us = self._context.scale_delay_us(
+            SEARCH_COST_PER_MEMBER_S * len(self._context.network.roster)
+        )
+        self._search_budget = AirtimeBudget(1, self._context.scale_delay_us(SEARCH_BURST_S))
 
     def send_replies(self, now_us: int) -> None:
         """Queue the receipts and epoch floors that merging produced."""
@@ -52,6 +59,8 @@ class Control:
         ]
         overdue.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue[:MAX_ANNOUNCEMENT_COUNT]:
+            if state.schedule is None and not self._reserve_search(missing.is_blocking, now_us):
+                break
             notice = Notice(NoticeKind.LOST if missing.is_lost else NoticeKind.MISSING, missing.id)
             if state.router.is_root and state.neighbours.table:
                 self.answer_notice(notice, now_us)
@@ -69,6 +78,8 @@ class Control:
         if notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
+            if source is not None:
+                self._search_budget.charge_airtime(self._search_cost_us, now_us)
             is_own = notice.id.sender == self._context.address
             # A relay that lacks the entry repeats a leaf's notice; only then do leaves answer.
             is_left_to_relay = (
@@ -90,6 +101,15 @@ class Control:
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
             state.inbox.note_announcement(notice, now_us)
+
+    def _reserve_search(self, is_blocking: bool, now_us: int) -> bool:
+        """Every search floods the mesh, so all nodes' searches draw on one budget."""
+        budget = self._search_budget
+        is_preferred = is_blocking or self._state.router.is_root
+        if budget.get_balance_us(now_us) <= (0 if is_preferred else budget.burst_us // 2):
+            return False
+        budget.charge_airtime(self._search_cost_us, now_us)
+        return True
 
     def _send_queries(self, now_us: int) -> None:
         """A receipt is the least urgent data, so its queries wait while other items are queued."""

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
@@ -33,6 +33,7 @@ CONTROL_SEND_COUNT = 2
 # How often a repeater offers something that the root does not broadcast.
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
+DENSE_NEIGHBOUR_COUNT = 12  # With more neighbours, one relay's repair serves those of another.
 UNCOLLECTED_WAIT_ROUNDS = 20
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
@@ -101,6 +102,32 @@ class Relaying:
     def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         """Return whether `item` is a control item that this node has not yet heard."""
         self._drop_overheard_item(frame, item, now_us)
+        is_unheard = self._queue_item(frame, item, is_new, now_us)
+        state = self._state
+        if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
+            self._reduce_repeats(item, task, frame.sender)
+        return is_unheard
+
+    def _reduce_repeats(self, item: Item, task: Task, holder: int) -> None:
+        """Each further relay that sends an item stands in for one of this relay's repeats."""
+        state, router = self._state, self._state.router
+        if task.awaits_acknowledgement or holder in task.holders:
+            return
+        task.holders.add(holder)
+        if len(task.holders) == 1 or not router.is_relay:
+            return
+        if router.is_root or (router.parent is not None and router.parent.address in task.holders):
+            is_redundant = (
+                task.priority is Priority.REPAIR
+                and len(state.neighbours.table) > DENSE_NEIGHBOUR_COUNT
+            )
+            task.remaining_count = max(
+                task.remaining_count - 1, not (task.send_count or is_redundant)
+            )
+            if task.remaining_count <= 0:
+                del state.backlog.items[item]
+
+    def _queue_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         if isinstance(item, Entry):
             self._note_entry(frame, item, is_new, now_us)
             return False
@@ -195,7 +222,10 @@ class Relaying:
         state, router = self._state, self._state.router
         if entry.body is None:
             return
-        priority = Priority.REPAIR if entry.is_backfill else Priority.URGENT
+        # A reader is about to abandon an entry that was reported lost.
+        is_found = state.schedule is None and Notice(NoticeKind.LOST, entry.id) in self._control_us
+        is_repair = entry.is_backfill and not is_found
+        priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
         if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
@@ -209,11 +239,11 @@ class Relaying:
                 )
                 if entry in state.backlog.items and frame.sender == entry.id.sender:
                     backlogs = [state.backlog]
-        if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
+        if is_repair and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
-            if entry.is_backfill or backlog is state.replies:
-                count = 1 if entry.is_backfill else 2
+            if is_repair or backlog is state.replies:
+                count = 1 if is_repair else 2
             elif state.schedule is None or router.is_root:
                 count = self._get_entry_send_count()
             else:

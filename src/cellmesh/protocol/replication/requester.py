@@ -106,8 +106,13 @@ class Requester:
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
         ranges = tuple(
-            MissingRange(sender, session_id % (1 << SESSION_TAG_BITS), number)
-            for sender, session_id, number in (each.id for each in self._list_missing_entries())
+            MissingRange(
+                each.id.sender,
+                each.id.session_id % (1 << SESSION_TAG_BITS),
+                each.id.number,
+                each.entry_count,
+            )
+            for each in self._list_missing_entries()
         )
         summaries = tuple(
             self._summarize(topic)

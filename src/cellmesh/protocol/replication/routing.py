@@ -13,6 +13,7 @@ LINK_COSTS = ((11, 2), (7, 3), (4, 6), (2.5, 12), (0, 24), (-2, 36))
 WEAK_LINK_COST = 50
 FAILURE_COST = 2
 RADIO_FORWARDING_COST = 2
+EXHAUSTED_COST = 8
 # These bias the choice of a parent, but are not advertised.
 IDLE_NEIGHBOUR_COST = 3
 SILENT_RELAY_COST = 10
@@ -24,6 +25,7 @@ MAX_ROOT_TIMEOUT_S = 200
 ADOPTION_MARGIN_S = 15  # A root that is this close to its timeout is not adopted.
 RELAY_SILENCE_S = 45
 CHALLENGE_SCORE_MARGIN = 16
+EXHAUSTED_SCORE = 0  # It asks another radio to take over as root.
 MIN_BEACON_INTERVAL_S = 14
 BEACON_INTERVAL_PER_NEIGHBOUR_S = 3
 MAX_BEACON_INTERVAL_S = 400
@@ -40,6 +42,7 @@ class Router:
         self.parent: Neighbour | None = None
         self.cost = MAX_COST
         self.children: dict[int, int] = {}  # When each last named this node as its parent.
+        self.is_exhausted = False  # A radio whose duty cycle limits its relaying.
         self.has_news = False  # The neighbours should soon hear this node's route.
         member_count = len(context.network.roster)
         self._timeout_us = context.scale_delay_us(
@@ -79,13 +82,13 @@ class Router:
         if self.root is None:
             return None
         if self.is_root:
-            self.root_score, self.root_heard_us = self._neighbours.compute_score(), now_us
+            self.root_score, self.root_heard_us = self._compute_score(), now_us
         parent = None if self.parent is None else self.parent.address
         age_us = now_us - self.root_heard_us
         return Route(self.root, self.root_score, age_us, self.cost, parent, self.is_relay)
 
     def become_root(self, now_us: int) -> None:
-        self.follow_root(self._context.address, self._neighbours.compute_score(), now_us, now_us)
+        self.follow_root(self._context.address, self._compute_score(), now_us, now_us)
         self.has_news = True
         self.choose_parent(now_us)
 
@@ -133,10 +136,17 @@ class Router:
         return True
 
     def challenge_root(self, now_us: int) -> None:
-        if self._context.is_repeater and self.root is not None and not self.is_root:
-            score = self._neighbours.compute_score()
-            if score > min(self.root_score + CHALLENGE_SCORE_MARGIN, MAX_SCORE):
+        if self.root is None or self.is_root:
+            return
+        if self._context.is_repeater:
+            if self._compute_score() > min(self.root_score + CHALLENGE_SCORE_MARGIN, MAX_SCORE):
                 self.become_root(now_us)
+        elif (
+            self.root_score == EXHAUSTED_SCORE
+            and not self.is_exhausted
+            and self._context.rng.random() * len(self._neighbours.table) < 1
+        ):
+            self.become_root(now_us)
 
     def expire_children(self, now_us: int) -> None:
         since_us = now_us - 4 * self.get_beacon_interval_us()
@@ -167,7 +177,11 @@ class Router:
                 key += SILENT_RELAY_COST * (now_us - each.heard_us) / (now_us - silent_us)
             if key < best_key:
                 best_key, self.parent, self.cost = key, each, min(cost, MAX_COST)
+        self.cost = min(self.cost + EXHAUSTED_COST * self.is_exhausted, MAX_COST)
         if self.is_root:
             self.cost = 0
         elif self.parent is not previous and self.parent and self.parent.route:
             self.has_news |= not self.parent.route.is_relay or bool(self.children)
+
+    def _compute_score(self) -> int:
+        return EXHAUSTED_SCORE if self.is_exhausted else self._neighbours.compute_score()

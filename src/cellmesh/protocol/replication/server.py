@@ -68,7 +68,8 @@ class Server:
         entries = []
         for stream in self._state.rings.list_streams(missing.sender):
             if stream.session_id % (1 << SESSION_TAG_BITS) == missing.session_tag:
-                numbers = sorted(n for n in {1, *stream.entries} if n >= missing.first_number)
+                end = missing.first_number + (missing.entry_count or stream.entry_count)
+                numbers = sorted(n for n in {1, *stream.entries} if missing.first_number <= n < end)
                 for number in numbers[:MAX_RANGE_ENTRY_COUNT]:
                     if (entry := stream.get_entry_or_stub(number)) is not None:
                         if entry.recipient >= 0 or entry.body or stream.last_evictable_number >= 1:

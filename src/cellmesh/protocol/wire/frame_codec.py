@@ -73,6 +73,7 @@ def encode_request(network: Network, request: Request) -> BitWriter:
         writer.write_bits(missing.sender, ADDRESS_BITS)
         writer.write_bits(missing.session_tag, SESSION_TAG_BITS)
         writer.write_unsigned(missing.first_number - 1)
+        writer.write_unsigned(missing.entry_count)
     writer.write_unsigned(len(request.summaries))
     for summary in request.summaries:
         writer.write_bits(summary.topic, 1)
@@ -103,6 +104,7 @@ def _read_request(reader: BitReader, network: Network) -> Request:
             reader.read_bits(ADDRESS_BITS),
             reader.read_bits(SESSION_TAG_BITS),
             reader.read_unsigned() + 1,
+            reader.read_unsigned(),
         )
         for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT))
     )

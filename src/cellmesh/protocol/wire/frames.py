@@ -152,6 +152,7 @@ class MissingRange(NamedTuple):
     sender: int
     session_tag: int  # The low bits of the session id.
     first_number: int
+    entry_count: int = 0  # 0 asks for all entries from `first_number` on.
 
 
 class Summary(NamedTuple):
