@@ -8,6 +8,7 @@ from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
+from cellmesh.protocol.replication.repeats import drop_redundant_tasks
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
@@ -24,6 +25,8 @@ FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
 REPEAT_SIZE_BYTES = 100  # Repeats of rows fill a frame only up to this size.
 CHANNEL_SHARE = 0.75  # What a relay and the relays within two hops of it use together, at most.
 LEAF_CHANNEL_SHARE = 0.4  # What all leaves use together, at most.
+REPEAT_CHANNEL_LOAD = 0.3  # Rows are repeated only while the load that a relay hears is lower.
+LOAD_WINDOW_S = 2
 RELAY_BURST_S = 1.6
 LEAF_BURST_S = 2.5
 RELAY_BEACON_INTERVAL_S = 12
@@ -33,6 +36,7 @@ STABLE_ROWS_S = 3
 STABLE_ROWS_PER_MEMBER_S = 0.2
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 1.2
+BATCH_SHARE = 0.08  # A relay's interval between frames of rows, as a share of the report delay.
 MAX_REPORT_DELAY_US = 360 * SECOND_US
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
 BOOT_SILENCE_PER_MEMBER_S = 0.15
@@ -41,8 +45,6 @@ STARVATION_TIMEOUT_S = 20
 # After this many unacknowledged frames, a sender retries only its oldest entries.
 PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
-MAX_REPEATED_ITEM_COUNT = 5  # With more items queued, each is sent only once.
-ITEM_TIMEOUT_S = 60  # An unsent reply or control item this old is probably obsolete.
 DIGESTS_SIZE_BYTES = 5
 SERVING_SHARE_FACTOR = 3  # Multiplies the ration of a leaf with queued items in a small mesh.
 
@@ -69,7 +71,12 @@ class ContentionAccess:
         self._idle_count = 0
         self._backoff_us = 0
         self._ration = AirtimeBudget(LEAF_CHANNEL_SHARE, self._context.scale_delay_us(LEAF_BURST_S))
+        # It is charged for every frame that this node sends or accepts.
+        self._spare_airtime = AirtimeBudget(
+            REPEAT_CHANNEL_LOAD, self._context.scale_delay_us(LOAD_WINDOW_S)
+        )
         self._silence_us = 0
+        self._batch_us = 0  # Until then, rows only go along with other data.
         self._starvation_us = NEVER_US
         self._are_rows_starved = False  # Items filled the last frame, so rows go first in the next.
         self._beacon_us = NEVER_US
@@ -81,7 +88,7 @@ class ContentionAccess:
         self._state.publisher.uses_fixes = False
         self.review_load(now_us)
         self._beacon_us = now_us + self._state.router.get_beacon_interval_us()
-        if not context.is_repeater:
+        if now_us == 0 and not context.is_repeater:
             member_count = max(0, len(context.network.roster) - PROMPT_CROWD_SIZE)
             silence_s = BOOT_SILENCE_PER_MEMBER_S * member_count
             self._silence_us = now_us + context.draw_delay_us(silence_s, 3 * silence_s)
@@ -120,7 +127,13 @@ class ContentionAccess:
 
     @property
     def _repeat_rest_us(self) -> int:
-        return self._ration.get_refill_us(self._ration.burst_us)
+        return max(
+            self._ration.get_refill_us(self._ration.burst_us), self._spare_airtime.get_refill_us()
+        )
+
+    @property
+    def _batch_interval_us(self) -> int:
+        return int(BATCH_SHARE * self._state.publisher.report_delay_us)
 
     def _count_relays(self, now_us: int) -> int:
         since_us = now_us - self._context.scale_delay_us(5 * RELAY_BEACON_INTERVAL_S)
@@ -128,6 +141,9 @@ class ContentionAccess:
             each.route is not None and each.route.is_relay and each.heard_us > since_us
             for each in self._state.neighbours.table.values()
         )
+
+    def note_airtime(self, airtime_us: int, now_us: int) -> None:
+        self._spare_airtime.charge_airtime(airtime_us, now_us)
 
     def note_route(self, is_lesser: bool, now_us: int) -> None:
         """Take a neighbour's route, after the router has."""
@@ -192,11 +208,14 @@ class ContentionAccess:
             background_us = min(background_us, requester.get_due_us())
         if requester.mutual_request is not None:
             background_us = 0
-        for task in state.backlog.list_tasks():
-            if task.send_count and task.item is None:
-                due_us = min(due_us, max(task.due_us, self._repeat_rest_us))
+        for task in state.backlog.items.values():
+            background_us = min(background_us, task.due_us)
+        repeat_us = max(self._repeat_rest_us, self._batch_us)
+        for task in state.backlog.rows.values():
+            if task.send_count:
+                due_us = min(due_us, max(task.due_us, repeat_us))
             else:
-                background_us = min(background_us, task.due_us)
+                background_us = min(background_us, max(task.due_us, self._batch_us))
         return min(due_us, max(background_us, self._rest_us))
 
     def _send_frame(self, now_us: int) -> None:
@@ -237,7 +256,7 @@ class ContentionAccess:
         self._transmit_frame(packer, now_us)
         for task in own_tasks[1:]:
             task.due_us = own_tasks[0].due_us
-        self._drop_repeats(now_us)
+        drop_redundant_tasks(state, now_us)
 
     def _get_starvation_timeout_us(self) -> int:
         return max(
@@ -298,6 +317,9 @@ class ContentionAccess:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         if (record := packer.content.own_record) is not None:
             state.publisher.note_sent(record, now_us + airtime_us + self._draw_row_timeout_us())
+        if packer.content.records:
+            interval_us = self._batch_interval_us * self._context.rng.uniform(0.6, 1.4)
+            self._batch_us = now_us + int(interval_us)
         if (request := packer.content.request) is not None:
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
             requester.note_request_sent(request, interval_us + airtime_us, now_us)
@@ -307,21 +329,6 @@ class ContentionAccess:
             packer.seal_frame(lambda task: airtime_us + self._draw_repeat_delay_us(task)), now_us
         )
         self._rest_after_frame(airtime_us, now_us)
-
-    def _drop_repeats(self, now_us: int) -> None:
-        """Under load, requests recover a missed item for less airtime than repeats of all items."""
-        items = self._state.backlog.items
-        expired_us = now_us - self._context.scale_delay_us(ITEM_TIMEOUT_S)
-        is_exhausted = not self._state.duty.has_reserve(now_us)
-        tasks = {item: task for item, task in items.items() if not task.awaits_acknowledgement}
-        urgent_count = sum(task.priority is Priority.URGENT for task in tasks.values())
-        for item, task in tasks.items():
-            count = urgent_count if task.priority is Priority.URGENT else len(tasks)
-            is_expired = task.priority is not Priority.URGENT and task.since_us < expired_us
-            if is_expired or (
-                task.send_count and (is_exhausted or count > MAX_REPEATED_ITEM_COUNT)
-            ):
-                del items[item]
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
         state, requester = self._state, self._replicator.requester
@@ -338,6 +345,7 @@ class ContentionAccess:
     def _rest_after_frame(self, airtime_us: int, now_us: int) -> None:
         context, router = self._context, self._state.router
         end_us = now_us + airtime_us
+        self.note_airtime(airtime_us, now_us)
         self.review_load(now_us)
         self._ration.charge_airtime(int(airtime_us * context.rng.uniform(0.8, 1.2)), now_us)
         # The next hop forwards now, and its receivers may be hidden from this node.
@@ -355,6 +363,7 @@ class ContentionAccess:
         backoff = min(1 + publisher.attempt_count / 4, 4)
         timeout_us = self._context.draw_delay_us(4 * backoff, 7 * backoff)
         timeout_us += int(backoff * publisher.report_delay_us / 4 * self._context.rng.random())
+        timeout_us += 2 * self._batch_interval_us
         return timeout_us // 2 if self._state.owner.row.is_ended else timeout_us
 
     def _draw_repeat_delay_us(self, task: Task) -> int:

@@ -75,7 +75,8 @@ class Access:
     def note_frame(self, frame: Frame, sender: Neighbour, start_us: int, arrival_us: int) -> None:
         """`start_us` is the time of the frame's first symbol."""
         state, route = self._state, frame.header.route
-
+        if state.schedule is None:
+            self._contention.note_airtime(arrival_us - start_us, arrival_us)
         if route is not None:
             schedule, router = state.schedule, state.router
             stale_us = NEVER_US

@@ -26,7 +26,7 @@ class Task:
     send_count: int = 0
     form: Form = Form.FIX  # The least form in which a row must be sent.
     item: Item | None = None
-    holders: set[int] = field(default_factory=set)  # The neighbours heard to send the item.
+    holders: set[int] = field(default_factory=set)  # The neighbours heard to send the same.
 
     @property
     def awaits_acknowledgement(self) -> bool:
@@ -50,6 +50,7 @@ class Backlog:
         else:
             task.form, task.priority = max(task.form, form), min(task.priority, priority)
             task.due_us = min(task.due_us, due_us)
+            task.holders.clear()
             task.remaining_count = max(task.remaining_count, count)
 
     def add_item(

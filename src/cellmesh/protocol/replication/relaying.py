@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
@@ -30,10 +30,12 @@ ENTRY_SEND_COUNT = 3
 MAX_REPEATING_MEMBER_COUNT = 250  # Larger rounds have no room to repeat a message.
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
+# Under carrier sense these are limits: `repeats.py` ends the repeats once they are redundant.
+MAX_ENTRY_SEND_COUNT = 5
+MAX_CONTROL_SEND_COUNT = 3
 # How often a repeater offers something that the root does not broadcast.
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
-DENSE_NEIGHBOUR_COUNT = 12  # With more neighbours, one relay's repair serves those of another.
 UNCOLLECTED_WAIT_ROUNDS = 20
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
@@ -77,8 +79,10 @@ class Relaying:
         """Queue a control item that is to reach the whole mesh."""
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
-        is_supply = isinstance(item, Entry) and self._state.schedule is None
-        count = 1 if is_supply and priority is not Priority.URGENT else CONTROL_SEND_COUNT
+        is_supply = isinstance(item, Entry) and priority is not Priority.URGENT
+        count = CONTROL_SEND_COUNT
+        if self._state.schedule is None and not is_supply:
+            count = MAX_CONTROL_SEND_COUNT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
     def expire_history(self, now_us: int) -> None:
@@ -98,6 +102,8 @@ class Relaying:
                 self._add_row(backlog, record, is_urgent, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
             self._echo_row(content.own_record, frame.session[1], now_us)
+        if state.schedule is None and state.backlog.rows:
+            self._note_row_holder(frame)
 
     def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         """Return whether `item` is a control item that this node has not yet heard."""
@@ -105,27 +111,8 @@ class Relaying:
         is_unheard = self._queue_item(frame, item, is_new, now_us)
         state = self._state
         if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
-            self._reduce_repeats(item, task, frame.sender)
+            task.holders.add(frame.sender)
         return is_unheard
-
-    def _reduce_repeats(self, item: Item, task: Task, holder: int) -> None:
-        """Each further relay that sends an item stands in for one of this relay's repeats."""
-        state, router = self._state, self._state.router
-        if task.awaits_acknowledgement or holder in task.holders:
-            return
-        task.holders.add(holder)
-        if len(task.holders) == 1 or not router.is_relay:
-            return
-        if router.is_root or (router.parent is not None and router.parent.address in task.holders):
-            is_redundant = (
-                task.priority is Priority.REPAIR
-                and len(state.neighbours.table) > DENSE_NEIGHBOUR_COUNT
-            )
-            task.remaining_count = max(
-                task.remaining_count - 1, not (task.send_count or is_redundant)
-            )
-            if task.remaining_count <= 0:
-                del state.backlog.items[item]
 
     def _queue_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         if isinstance(item, Entry):
@@ -144,11 +131,23 @@ class Relaying:
         self._control_us[item] = now_us
         if self._state.schedule is None and self._is_destination(item):
             return True
-        count = CONTROL_SEND_COUNT if self._state.schedule is None else 1
+        count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
         return True
+
+    def _note_row_holder(self, frame: Frame) -> None:
+        state = self._state
+        for record in filter(None, (frame.content.own_record, *frame.content.records)):
+            task = state.backlog.rows.get(record.address)
+            held = state.replica.records[record.address]
+            if (
+                task
+                and held
+                and (record.tick, record.is_ended) == (held.row.tick, held.row.is_ended)
+            ):
+                task.holders.add(frame.sender)
 
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
@@ -186,12 +185,10 @@ class Relaying:
         return header.route is not None and header.route.parent == address
 
     def _get_entry_send_count(self) -> int:
-        if (
-            self._state.schedule is None
-            or len(self._context.network.roster) <= MAX_REPEATING_MEMBER_COUNT
-        ):
-            return ENTRY_SEND_COUNT
-        return 1
+        if self._state.schedule is None:
+            return MAX_ENTRY_SEND_COUNT
+        is_repeated = len(self._context.network.roster) <= MAX_REPEATING_MEMBER_COUNT
+        return ENTRY_SEND_COUNT if is_repeated else 1
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
@@ -294,6 +291,9 @@ class Relaying:
 
     def _drop_overheard_item(self, frame: Frame, item: Item, now_us: int) -> None:
         state, role = self._state, frame.header.role
+        if state.schedule is None and isinstance(item, Entry) and item.body is not None:
+            for kind in (NoticeKind.MISSING, NoticeKind.LOST):
+                state.backlog.items.pop(Notice(kind, item.id), None)
         if isinstance(item, Notice) and item.kind in ANSWERED_NOTICE_KINDS:
             state.backlog.items.pop(Notice(ANSWERED_NOTICE_KINDS[item.kind], item.id), None)
         if state.schedule is None or state.router.is_root:

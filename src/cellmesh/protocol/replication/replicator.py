@@ -6,6 +6,7 @@ from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.liveness import LivenessTracker
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
+from cellmesh.protocol.replication.repeats import drop_redundant_tasks
 from cellmesh.protocol.replication.requester import Requester
 from cellmesh.protocol.replication.server import Server
 from cellmesh.protocol.replication.state import NodeState
@@ -61,6 +62,8 @@ class Replicator:
             sender.failure_count = 0
         if content.items and state.backlog.items:
             self.relaying.release_acknowledged_entries(now_us)
+        if state.schedule is None and state.backlog:
+            drop_redundant_tasks(state, now_us)
         self.liveness.note_frame(frame, sent_us, now_us)
         is_reference = sender is state.router.parent and (
             state.schedule is None or role is Role.REPLY

@@ -20,6 +20,7 @@ MAX_RANGE_COUNT = 10
 MAX_BUCKET_COUNTS = (32, 48)  # By topic.
 OWNERS_PER_BUCKET = (3, 1)
 MAX_BACKOFF_FACTOR = 6
+MAX_RELAY_BACKOFF_FACTOR = 2  # Under carrier sense, a whole subtree waits for a relay.
 
 
 @dataclass(slots=True)
@@ -146,7 +147,9 @@ class Requester:
                 self._mismatches[summary.topic].is_confirmed = False
         self.attempt_count += 1
         self._jitter = self._context.rng.random()
-        factor = min(self.attempt_count, MAX_BACKOFF_FACTOR) * (0.75 + self._jitter / 2)
+        is_backbone = self._state.schedule is None and self._state.router.is_relay
+        max_factor = MAX_RELAY_BACKOFF_FACTOR if is_backbone else MAX_BACKOFF_FACTOR
+        factor = min(self.attempt_count, max_factor) * (0.75 + self._jitter / 2)
         self._next_request_us = now_us + int(interval_us * factor)
 
     def _list_missing_entries(self) -> list[MissingEntry]:

@@ -16,6 +16,7 @@ RADIO_FORWARDING_COST = 2
 EXHAUSTED_COST = 8
 # These bias the choice of a parent, but are not advertised.
 IDLE_NEIGHBOUR_COST = 3
+IDLE_COST_PER_NEIGHBOUR = 0.25  # In a crowd, each further relay loads many nodes.
 SILENT_RELAY_COST = 10
 PARENT_ADVANTAGE = 2.5
 
@@ -62,6 +63,14 @@ class Router:
     @property
     def is_relay(self) -> bool:
         return bool(self.children) or self.is_root
+
+    def list_adjacent_relays(self) -> set[int]:
+        """Return the parent and the children that have children."""
+        children = filter(None, map(self._neighbours.table.get, self.children))
+        relays = {each.address for each in children if each.route and each.route.is_relay}
+        if self.parent is not None and not self.is_root:
+            relays.add(self.parent.address)
+        return relays
 
     def get_beacon_interval_us(self) -> int:
         """Return the longest silence of a leaf. It keeps all beacons near a tenth of the air."""
@@ -157,6 +166,7 @@ class Router:
         context, previous = self._context, self.parent
         silent_us = now_us - context.scale_delay_us(RELAY_SILENCE_S)
         expired_us = now_us - 4 * self.get_beacon_interval_us() - self._timeout_us // 2
+        idle_cost = IDLE_NEIGHBOUR_COST + IDLE_COST_PER_NEIGHBOUR * len(self._neighbours.table)
         best_key, self.parent, self.cost = float("inf"), None, MAX_COST
         for each in self._neighbours.table.values():
             route = each.route
@@ -172,7 +182,7 @@ class Router:
                 cost += RADIO_FORWARDING_COST * (route.cost > 0 and not each.is_repeater)
             key = cost - PARENT_ADVANTAGE * (each is previous)
             if not route.is_relay:
-                key += IDLE_NEIGHBOUR_COST
+                key += idle_cost
             elif each.heard_us < silent_us:
                 key += SILENT_RELAY_COST * (now_us - each.heard_us) / (now_us - silent_us)
             if key < best_key:
