@@ -1,4 +1,4 @@
-"""Measure the repair airtime when 10, 50 and 200 radios of one mesh miss the same blocks.
+"""Measure the repair airtime when 10, 50 and 200 radios of one mesh miss the same rounds.
 
 Each case continues from one settled mesh: it pauses a random set of radios, resumes them together,
 and counts the frames that repair costs. A case that pauses no radio gives the background.
@@ -10,6 +10,7 @@ import math
 import multiprocessing
 import random
 import statistics
+import struct
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -20,8 +21,12 @@ from matplotlib.figure import Figure
 
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.effects import Effects, Purpose
+from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import CellKind
-from cellmesh.protocol.wire.frames import FrameType
+from cellmesh.protocol.wire.crypto import decrypt_data
+from cellmesh.protocol.wire.envelope import ASSOCIATED_DATA, COUNTER_BITS, COUNTERS_PER_TICK
+from cellmesh.protocol.wire.frame_codec import Author, Body, decode_body
+from cellmesh.protocol.wire.frames import Role
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import NodeKind
 from cellmesh.simulation.setup import RunSetup
@@ -36,6 +41,8 @@ PAUSE_DURATION_S = 60
 WINDOW_S = 300
 POLL_INTERVAL_S = 5
 CATCH_UP_LIMIT_S = 120
+ENVELOPE_FORMAT = struct.Struct(">II")
+REPAIR_PURPOSES = (Purpose.REPAIR, Purpose.SUMMARIES)  # The latter: digests and complete records.
 
 
 class Result(NamedTuple):
@@ -52,26 +59,40 @@ class Result(NamedTuple):
         return statistics.fmean(on_time) if on_time else math.nan
 
 
+def decode_frame(network: Network, payload: bytes) -> Body:
+    prefix, session_id = ENVELOPE_FORMAT.unpack_from(payload)
+    sender, counter = divmod(prefix, 1 << COUNTER_BITS)
+    ciphertext = payload[ENVELOPE_FORMAT.size :]
+    data = decrypt_data(network.key, sender, session_id, counter, ciphertext, ASSOCIATED_DATA)
+    assert data is not None
+    return decode_body(network, Author(sender, session_id, counter // COUNTERS_PER_TICK), data)
+
+
 class RepairMeter:
-    """Collects requests and replies. The off-air ledger marks a reply's content as repair."""
+    """A reply counts whole. Any other frame counts by repair's share of its content."""
 
     def __init__(self, mesh: Simulation) -> None:
-        self._airtime_us = mesh.provisionings[0].network.radio.airtime_us
+        self._network = mesh.provisionings[0].network
         self.intervals_us: list[tuple[int, int]] = []
-        self.request_count = 0
+        self.request_count = self.reply_count = 0
         for index in range(len(mesh.provisionings)):
             mesh.get_host(index).effects_observer = self._note_effects
 
     def _note_effects(self, time_us: int, effects: Effects) -> None:
         if (transmission := effects.transmission) is None:
             return
-        frame_type = transmission.payload[0] >> 4 & 7
-        purposes = set(transmission.purpose_sizes_bytes) - {Purpose.OVERHEAD, Purpose.SCHEDULING}
-        if purposes == {Purpose.REPAIR} and frame_type != FrameType.PARITY:
-            self.intervals_us.append(
-                (time_us, time_us + self._airtime_us[len(transmission.payload)])
-            )
-            self.request_count += frame_type == FrameType.REQUEST
+        _, header, content = decode_frame(self._network, transmission.payload)
+        has_request = content.request is not None and header.role is not Role.PASS
+        self.request_count += has_request
+        is_repair = header.role is Role.REPLY
+        self.reply_count += is_repair and bool(content.records or content.items)
+        sizes_bytes = dict(transmission.purpose_sizes_bytes)
+        for purpose in (Purpose.OVERHEAD, Purpose.SCHEDULING):
+            sizes_bytes.pop(purpose, None)
+        repair_size_bytes = sum(sizes_bytes.get(purpose, 0) for purpose in REPAIR_PURPOSES)
+        share = 1 if is_repair else repair_size_bytes / max(1, sum(sizes_bytes.values()))
+        airtime_us = self._network.radio.airtime_us[len(transmission.payload)]
+        self.intervals_us.append((time_us, time_us + int(share * airtime_us)))
 
     def measure_channel_time_us(self) -> int:
         total_us = covered_us = 0
@@ -108,7 +129,7 @@ def run_case(mesh: Simulation, paused_count: int) -> Result:
         sum(end_us - start_us for start_us, end_us in meter.intervals_us) / 1e6,
         meter.measure_channel_time_us() / 1e6,
         meter.request_count,
-        len(meter.intervals_us) - meter.request_count,
+        meter.reply_count,
         sorted(catch_up_times_s.values()),
     )
 
@@ -168,7 +189,7 @@ def draw_chart(results_by_seed: dict[int, list[Result]], protocol: str) -> None:
         for seed, results in results_by_seed.items():
             values = [getattr(result, field) for result in results]
             axes.plot(PAUSED_COUNTS, values, marker="o", label=f"seed {seed}")
-        axes.set(title=title, xlabel="Radios that missed the same blocks", xticks=PAUSED_COUNTS[1:])
+        axes.set(title=title, xlabel="Radios that missed the same rounds", xticks=PAUSED_COUNTS[1:])
         axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
         axes.grid(alpha=0.3)
         axes.legend()
@@ -185,7 +206,7 @@ def main() -> None:
         results = executor.map(partial(measure_seed, protocol=arguments.protocol), arguments.seeds)
         results_by_seed = dict(zip(arguments.seeds, results, strict=True))
     print(
-        "| Seed | Paused radios | Requests | Replies | Transmit time (s) | Channel time (s) "
+        "| Seed | Paused radios | Requests | Local replies | Transmit time (s) | Channel time (s) "
         f"| Median catch-up (s) | Within {CATCH_UP_LIMIT_S} s | Behind after {WINDOW_S} s |"
     )
     print("|---" * 9 + "|")

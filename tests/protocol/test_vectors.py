@@ -1,79 +1,179 @@
-"""Fixed bytes of wire version 1. docs/wire-format.md takes these examples apart."""
+"""Fixed bits of wire version 2, written out from docs/wire-format.md."""
 
-from cellmesh.protocol.wire.batch_codec import reencode_batch
-from cellmesh.protocol.wire.row_codec import encode_delta
+import struct
+import zlib
+from dataclasses import replace
+
+import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from cellmesh.protocol.cells.rows import POSITION, CellChange, RowDelta
+from cellmesh.protocol.cells.records import Form, Record
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Stamp
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE
+from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.text import compress_text
-from cellmesh.protocol.values import MessageId
-from cellmesh.protocol.wire.frame_codec import (
-    decode_block,
-    decode_body,
-    encode_block_header,
-    encode_request,
-)
-from cellmesh.protocol.wire.frames import (
-    Batch,
-    BlockHeader,
-    BlockId,
-    Entry,
-    FrameType,
-    Request,
-    RequestKind,
-)
-from tests.support.valley import Sender
+from cellmesh.protocol.values import MessageId, pack_telemetry
+from cellmesh.protocol.wire import frames
+from cellmesh.protocol.wire.frame_codec import Body, decode_body
+from cellmesh.protocol.wire.frames import Content, Header, Notice, NoticeKind, Role, Topic
+from tests.support.valley import Sender, get_author, get_node_state
 
-STEP = RowDelta(5, 1, (CellChange(POSITION, 0, 0, (2, -1)),), is_compact=True)
-REQUEST_BITS = "0000000011 00 010110 0000101001 0 0 0"
+ADDRESS, SESSION_ID, EPOCH, COUNTER = 5, 0xDEADBEEF, 2, 1000
+SESSION_BITS = f"{SESSION_ID:032b}"
+TEXT = "Copy, on our way."
+TEXT_BITS = f"{0x2C6FB939:032b}"
+HALF_SYMBOL_US = 4096
+
+
+def create_cell(tick, value, subtick=0, origin=None):
+    return Cell(tick << SUBTICK_BITS | subtick, value, origin)
+
+
+def create_fix(address, tick, point, age_us=0):
+    return Record(address, Form.FIX, tick, (None, create_cell(tick, point), None, None), age_us)
+
+
+REPORT = (
+    Header(Role.OFFER),
+    Content(own_record=create_fix(ADDRESS, 33, (2, -1))),
+    "0100 1 0 0  1 0 1 1 1 1000000100 1000000001  0 0 1",
+)
+BROADCAST = (
+    Header(
+        Role.BROADCAST,
+        route=frames.Route(4, 130, 0, 0, None, True),
+        schedule=frames.Schedule(
+            start_offset_us=700 * HALF_SYMBOL_US,
+            period_us=26 * 64 * HALF_SYMBOL_US,
+            first_turn=77,
+            turn_count=3,
+            repair_level=1,
+            gather_level=2,
+            polled=3,
+            core=(2,),
+            passes=((2, 3),),
+        ),
+    ),
+    Content(
+        records=(
+            create_fix(0, 40, (2, -1), 32 * SECOND_US),
+            Record(
+                1,
+                Form.BRIEF,
+                41,
+                (
+                    None,
+                    create_cell(40, (5, -2)),
+                    create_cell(39, pack_telemetry(80, 21)),
+                    create_cell(41, None),
+                ),
+                32 * SECOND_US,
+            ),
+        ),
+        items=(frames.Entry(MessageId(6, SESSION_ID, 2), FIRST_CHANNEL_CODE, compress_text(TEXT)),),
+        digests=(0xABCD, None),
+        liveness=frames.Liveness(450 * SECOND_US, (range(0, 2), range(3, 40))),
+    ),
+    "0100 011 0  1 0000000100 10000010 1000 100 0 1"  # Epoch, role, power, route.
+    f"1 {700:012b} 011010 0011 {77:013b} 001 010 1 01 100 010 11 00 01 |"  # Schedule, pad.
+    "1 101 1101000 0000 1010"  # Two records near tick 40, at most 32 s old.
+    "1 0 1  1 1 1000000100 1000000001"  # The fix.
+    "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0"  # The brief record.
+    f"1 1 {0xABCD:016b} 0  1 010111 011 0 1 10001 010 0110100  0"  # Digest, liveness.
+    f"01 0 0000000110 {SESSION_BITS} 11 0 1 100 1 10100 {TEXT_BITS}  1",  # The entry.
+)
+REPLY = (
+    Header(Role.REPLY, power_reduction_db=8),
+    Content(
+        records=(
+            Record(
+                9,
+                Form.COMPLETE,
+                3,
+                (
+                    None,
+                    None,
+                    None,
+                    create_cell(0, TEXT, 1, Stamp(1, SESSION_ID, 7 << SUBTICK_BITS)),
+                ),
+                8 * SECOND_US,
+                (2, 1),
+                is_ended=True,
+                member=Member(9, TEXT, NodeKind.VEHICLE, ("#crew",), bytes(32)),
+            ),
+        ),
+        request=frames.Request(
+            3,
+            (1, 4),
+            (frames.MissingRange(6, 0xEF, 2),),
+            (frames.Summary(Topic.ROWS, 9, (0x12, 0x34)),),
+            is_mutual=True,
+        ),
+    ),
+    "0100 00101 1 0010 0 0  0"  # Epoch, role, power, no route, schedule or own record.
+    f"1 100 1000011 0000 1000  01011 11 1 0100 {1:032b} 1010"  # One complete record.
+    f"0 1  0 0 0 1 1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
+    f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
+    "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010"  # The request.
+    "010 1 1001 1001 00010010 00110100 1  1",
+)
+GATHER = (
+    Header(Role.GATHER, score=140),
+    Content(
+        items=(
+            Notice(NoticeKind.HELD, MessageId(ADDRESS, SESSION_ID, 1)),
+            Notice(NoticeKind.RECEIPT, MessageId(ADDRESS, SESSION_ID, 3), serial=5),
+            frames.EpochFloor(6, 2, SESSION_ID, serial=6),
+            frames.Correction(6, 2, Stamp(1, SESSION_ID, 1), pack_telemetry(80, 21), serial=7),
+        )
+    ),
+    "0100 010 0 0 1 10001100  0 0 0"
+    "001 001 1 10"
+    "001 01 1 0100 000101"
+    f"0001 0000000110 011 {SESSION_BITS} 000110"
+    f"00001 0000000110 10 010 {SESSION_BITS} 10000 010 1010000 10001 000111  1",
+)
+VECTORS = {"report": REPORT, "broadcast": BROADCAST, "reply": REPLY, "gather": GATHER}
 
 
 def pack_bits(text):
-    bits = text.replace(" ", "")
-    return int(bits + "0" * (-len(bits) % 8), 2).to_bytes((len(bits) + 7) // 8)
+    """A bar stands for padding."""
+    parts = [bits + "0" * (-len(bits) % 8) for bits in text.replace(" ", "").split("|")]
+    return b"".join(int(bits, 2).to_bytes(len(bits) // 8) for bits in parts)
 
 
-def test_report_body(network):
-    data = pack_bits("1 101 1 01 110 011")
-    assert encode_delta(STEP).to_bytes() == data == bytes.fromhex("db98")
-    assert repr(decode_body(network, FrameType.REPORT, 5, 0, data)) == repr(STEP)
+@pytest.mark.parametrize("name", VECTORS)
+def test_body(network, name):
+    header, content, bits = VECTORS[name]
+    data = Sender(network, ADDRESS, SESSION_ID, EPOCH).encode_body(COUNTER, header, content)
+    assert data.hex() == pack_bits(bits).hex()
+    decoded = decode_body(network, get_author(ADDRESS, SESSION_ID, COUNTER), data)
+    assert repr(decoded) == repr(Body(EPOCH, header, content))
 
 
-def test_request_body(network):
-    request = Request(server=3, kind=RequestKind.BLOCKS, log_tag=0x16, start=41)
-    assert (
-        encode_request(request).to_bytes() == pack_bits(REQUEST_BITS) == bytes.fromhex("00c58290")
-    )
-    assert decode_body(network, FrameType.REQUEST, 5, 0, pack_bits(REQUEST_BITS)) == request
-
-
-def test_block(network):
-    header = BlockHeader(BlockId(0x123456, 41), None, 3, 6, 4, False, False, False, 10 * SECOND_US)
-    entry = Entry(
-        MessageId(5, 0xDEADBEEF, 2), FIRST_CHANNEL_CODE, compress_text("Copy, on our way.")
-    )
-    batch = Batch((STEP,), 8 * SECOND_US, items=(entry,))
-    data = pack_bits(
-        f"{0x123456:024b} 0000101001 0000000011 0110 1 0000000100 0 0 0 1101"
-        "101 1010 001 0011 1 101 1 01 110 011"
-        f"001 0 0000000101 {0xDEADBEEF:032b} 11 0 1 100 1 10100 {0x2C6FB939:032b} 1"
-    )
-    writer = encode_block_header(header)
-    writer.append_writer(reencode_batch(network, batch))
-    assert writer.to_bytes() == data
-    assert data.hex() == "1234560a403680836d13db9900bbd5b7ddfb342c6fb93980"
-    block = decode_block(network, data)
-    assert repr((block.header, block.batch)) == repr((header, batch))
-
-
-def test_frame_with_a_long_header():
+def test_frame(network):
     """test_envelope.py shows that a node accepts the frames of `Sender`."""
-    key = bytes(range(32))
-    header = pack_bits(f"1 011 0000000101 {1000:026b} {0xDEADBEEF:032b}")
+    key, (header, content, bits) = bytes(range(32)), REPORT
     nonce = bytes.fromhex("01 0005 deadbeef 000003e8")
-    expected = header + AESCCM(key, 4).encrypt(nonce, b"\x82" + pack_bits(REQUEST_BITS), header)
-    sender = Sender(key, address=5, session_id=0xDEADBEEF, epoch=2)
-    assert sender.seal_frame(FrameType.REQUEST, 1000, pack_bits(REQUEST_BITS)) == expected
-    assert expected.hex() == "b0140003e8deadbeefff7bd64a279f4dd70a"
+    expected = pack_bits(f"{ADDRESS:010b} {COUNTER:022b} {SESSION_BITS}")
+    expected += AESCCM(key, 4).encrypt(nonce, pack_bits(bits), b"\2")
+    sender = Sender(replace(network, key=key), ADDRESS, SESSION_ID, EPOCH)
+    assert sender.seal_frame(COUNTER, header, content) == expected
+    assert expected.hex() == "014003e8deadbeef340301c9978f8c8bf7"
+
+
+def test_digests(start_mesh):
+    mesh = start_mesh()
+    message_id = mesh.send_message("ana", "#all", TEXT)
+    state = get_node_state(mesh.get_node("ana"))
+    total = zlib.crc32(struct.pack(">HII", *message_id))
+    assert state.digests.compute_digest(Topic.HEADS) == total * 0x9E3779B1 % 2**32 >> 16
+    totals = [0, 0]
+    for view in mesh.list_owners("ana"):
+        copies = {kind: cell.copy for kind, cell in view.cells.items()}
+        sequences = [copies[kind].sequence if kind in copies else -1 for kind in range(4)]
+        address, session_id = view.member.address, next(iter(copies.values())).session_id
+        totals[address % 2] += zlib.crc32(struct.pack(">HI4q", address, session_id, *sequences))
+    expected = tuple(total * 0x9E3779B1**4 % 2**32 >> 24 for total in totals)
+    assert state.digests.summarize(Topic.ROWS, salt=3, bucket_count=2).hashes == expected
