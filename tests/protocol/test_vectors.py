@@ -112,7 +112,7 @@ REPLY = (
         ),
     ),
     "0100 00101 1 0010 0 0  0"  # Epoch, role, power, no route, schedule or own record.
-    f"1 100 1000011 0000 1000  01011 11 1 0100 {1:032b} 1010"  # One complete record.
+    f"1 100 1000011 0000 1000  001011 11 1 0100 {1:032b} 1010"  # One complete record.
     f"0 1  0 0 0 1 1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
     f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
     "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010"  # The request.
