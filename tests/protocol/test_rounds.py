@@ -27,11 +27,15 @@ def deliver_writes(mesh, text, timeout_s):
     """Wait until every running radio has a message and a status from the first one."""
     sender, *readers = (each for each in list_nodes(mesh, False) if mesh.get_host(each).node)
     mesh.send_message(sender, "#all", text)
-    copy = mesh.write_cell(sender, StatusWrite(text))
+    wait_for_writes(mesh, readers, mesh.write_cell(sender, StatusWrite(text)), timeout_s)
+
+
+def wait_for_writes(mesh, readers, copy, timeout_s):
+    """Wait until each reader has the status `copy` and a message with the same text."""
 
     def has_writes(reader):
-        status = mesh.read_cell(reader, sender, CellKind.STATUS)
-        return status == copy and text in read_texts(mesh, reader)
+        status = mesh.read_cell(reader, copy.owner, CellKind.STATUS)
+        return status == copy and copy.value in read_texts(mesh, reader)
 
     mesh.wait_until(lambda: all(map(has_writes, readers)), timeout_s, step_s=5)
 
@@ -97,6 +101,18 @@ def test_late_joiner_gets_earlier_messages_and_every_row(valley):
     )
     assert mesh.read_cell(joiner, sender, CellKind.STATUS) == copy
     assert all(mesh.read_cell(each, joiner, CellKind.POSITION) for each in others)
+
+
+@pytest.mark.parametrize("pause_s", [60, 400])
+def test_paused_radios_get_the_status_and_the_message_that_they_missed(valley, pause_s):
+    mesh = start_rounds(valley)
+    sender, *readers = list_nodes(mesh, is_repeater=False)
+    mesh.apply_action("pause", readers[::8])
+    mesh.send_message(sender, "#all", "missed")
+    copy = mesh.write_cell(sender, StatusWrite("missed"))
+    mesh.advance(pause_s)
+    mesh.apply_action("resume", readers[::8])
+    wait_for_writes(mesh, readers, copy, timeout_s=300)
 
 
 def exchange_messages(mesh, first, second, timeout_s):

@@ -106,7 +106,7 @@ REPLY = (
         request=frames.Request(
             3,
             (1, 4),
-            (frames.MissingRange(6, 0xEF, 2),),
+            (frames.MissingRange(6, 0xEF, 2, 3),),
             (frames.Summary(Topic.ROWS, 9, (0x12, 0x34)),),
             is_mutual=True,
         ),
@@ -115,7 +115,7 @@ REPLY = (
     f"1 100 1000011 0000 1000  001011 11 1 0100 {1:032b} 1010"  # One complete record.
     f"0 1  0 0 0 1 1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
     f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
-    "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010"  # The request.
+    "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010 00100"  # The request.
     "010 1 1001 1001 00010010 00110100 1  1",
 )
 GATHER = (

@@ -217,7 +217,9 @@ class WireGenerator:
 
     def draw_request(self):
         ranges = tuple(
-            frames.MissingRange(sender, session_id % 256, self.draw_integer() + 1)
+            frames.MissingRange(
+                sender, session_id % 256, self.draw_integer() + 1, self.draw_integer()
+            )
             for sender, session_id in self.draw_list(self.draw_session, 4)
         )
         addresses, summaries = tuple(self.draw_addresses(6)), self.draw_list(self.draw_summary, 2)
