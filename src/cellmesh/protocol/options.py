@@ -18,7 +18,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sends: int = 1
     rp: float = 0.1
     ep: float = 0.03
-    a: float = 3.2
+    a: float = 3.6
     b: float = 80
     c: float = 0
 

@@ -22,6 +22,8 @@ MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
 MIN_AUDIBLE_NODE_COUNT = 60
 
+# Repeaters first beacon under carrier sense, so that they can compare their links.
+ACQUAINTANCE_PER_REPEATER_S = 1.6
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
 INITIAL_PERIOD_S = 7
@@ -40,8 +42,8 @@ MAX_BULK_COUNT = 3
 FULL_WAITING_COUNT = 55  # With this many rows at the root, only messages are gathered.
 MEMBERS_PER_GATHERED_ROW = 80
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
-MIN_CORE_MARGIN_DB = 12
-MAX_CORE_SIZE = 25
+MIN_CORE_MARGIN_DB = 6
+MAX_CORE_SIZE = 60
 UNHEARD_POLL_DELAY_US = 200 * SECOND_US
 MIN_RELAY_MARGIN_DB = 7
 RELAY_MEMORY_S = 400
@@ -75,6 +77,10 @@ class Conductor:
         if context.options.access != "rounds" or not state.can_collect:
             return False
         table, heard_us = state.neighbours.table, state.replica.heard_us
+        if state.schedule is None and now_us < context.scale_delay_us(
+            ACQUAINTANCE_PER_REPEATER_S * len(self._repeaters)
+        ):
+            return False
         hysteresis = 1 if state.schedule is None else 0.5
         if self._is_star(hysteresis):
             return True
@@ -161,9 +167,7 @@ class Conductor:
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
     def _choose_core(self) -> tuple[int, ...]:
-        return tuple(
-            sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[: self._context.options.polls])
-        )
+        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]))
 
     def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
         candidates = [each for each in self._repeaters if each not in core]

@@ -13,7 +13,7 @@ from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
 from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_FRAME_SIZE_BYTES, MAX_LEVEL, Header, Role
 
 GATHER_SIZE_BYTES = 130
-GATHER_DURATION_S = 2.8  # After it, only messages are gathered.
+GATHER_DURATION_S = 3.2  # After it, only messages are gathered.
 MAX_WAIT_ROUNDS = 8
 ROW_RETRY_ROUNDS = 6
 EVIDENCE_SIZE_BYTES = 2

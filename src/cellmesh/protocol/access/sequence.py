@@ -15,7 +15,7 @@ ROOT_SENSE_COUNT = 4
 CLOCK_ERROR_US = 7_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.
 MAX_DURATION_S = 8
-MIN_AUDIBLE_MARGIN_DB = 6
+MIN_AUDIBLE_MARGIN_DB = 4
 # A member that this node has never heard counts as audible for this many rounds.
 ACQUAINTANCE_ROUNDS = 14
 

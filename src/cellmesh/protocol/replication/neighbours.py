@@ -14,7 +14,7 @@ STALE_SMOOTHING = 0.8
 REPEATER_POWER_ADVANTAGE_DB = 5
 MAX_RADIO_SCORE = 31
 REPEATER_BASE_SCORE = 64
-MAX_SCORED_MARGIN_DB = 28
+MAX_SCORED_MARGIN_DB = 22
 
 
 @dataclass(slots=True, eq=False)
@@ -56,7 +56,7 @@ class Neighbours:
         self.table = {
             address: each
             for address, each in self.table.items()
-            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else 1)
+            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else 0.4)
         }
         for neighbour in self.table.values():
             neighbour.failure_count //= 2
@@ -81,4 +81,4 @@ class Neighbours:
             min(each.margin_db, MAX_SCORED_MARGIN_DB) if each.is_repeater else 1
             for each in self.table.values()
         )
-        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(4.3 * max(margins_db, 0) ** 0.5))
+        return min(MAX_SCORE, REPEATER_BASE_SCORE + int(5 * max(margins_db, 0) ** 0.5))
