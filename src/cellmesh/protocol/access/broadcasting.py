@@ -19,7 +19,7 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-LIVENESS_INTERVAL_ROUNDS = 3
+LIVENESS_INTERVAL_ROUNDS = 2
 
 REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
 

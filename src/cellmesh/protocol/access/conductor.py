@@ -29,17 +29,13 @@ PERIOD_SMOOTHING = 0.1
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
 MAX_TURN_COUNT = 8
-INITIAL_CYCLE_PER_MEMBER_S = 0.45
+INITIAL_CYCLE_PER_MEMBER_S = 0.35
 MIN_CYCLE_S = 20
-MAX_CYCLE_US = 330 * SECOND_US
+MAX_CYCLE_US = 250 * SECOND_US
 CONTROL_GAIN = 0.025
 PRESSURE_SMOOTHING = 0.2
 TARGET_BACKLOG_COUNT = 10  # Rows that a broadcast leaves behind.
-BULK_NEW_COUNT = 10
-BULK_WAITING_COUNT = 20
-BULK_DURATION_S = 120
-MAX_BULK_COUNT = 3
-FULL_WAITING_COUNT = 55  # With this many rows at the root, only messages are gathered.
+FULL_WAITING_COUNT = 40  # With this many rows at the root, only messages are gathered.
 MEMBERS_PER_GATHERED_ROW = 80
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 MIN_CORE_MARGIN_DB = 6
@@ -66,9 +62,7 @@ class Conductor:
         )
         self._turn_credit = 0.0
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
-        self._planned_us = self._opened_us = 0
-        self._bulk_count = 0  # Bulk rounds in a row.
-        self._bulk_end_us = 0
+        self._planned_us = 0
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
 
     def is_mesh_suitable(self, now_us: int) -> bool:
@@ -110,17 +104,12 @@ class Conductor:
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""
         context, previous = self._context, self._state.schedule
+        if previous is not None and now_us - self._planned_us < 3 * self._period_us:
+            self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us = now_us
-        if self._needs_bulk_round(now_us):
-            turn_count = 0
-            self._bulk_count += 1
-        else:
-            if previous is not None and now_us - self._opened_us < 4 * self._period_us:
-                self._period_us += PERIOD_SMOOTHING * (now_us - self._opened_us - self._period_us)
-            self._opened_us, self._bulk_count = now_us, 0
-            self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
-            turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
-            self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
+        self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
+        turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
+        self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         member_count, core = len(context.network.roster), self._choose_core()
         row_count = max(1, member_count / context.options.b)
@@ -131,10 +120,10 @@ class Conductor:
             int(self._period_us),
             first_turn % (1 << TURN_BITS),
             turn_count,
-            min(round(repair_level + 3 * (now_us < self._bulk_end_us)), MAX_LEVEL),
+            min(round(repair_level + self._waiting_count / 15), MAX_LEVEL),
             MAX_LEVEL if is_full else min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL - 1),
             self._choose_polled(core, now_us)
-            if turn_count and not (previous and previous.polled is not None)
+            if not (previous and previous.polled is not None)
             else None,
             core,
             self._choose_relays(),
@@ -149,15 +138,6 @@ class Conductor:
         pressure = min(max(self._waiting_count / TARGET_BACKLOG_COUNT, self._gather_load**2), 3) - 1
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * pressure)
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
-
-    def _needs_bulk_round(self, now_us: int) -> bool:
-        """Bulk rounds list many new owners sooner, and meanwhile delay messages."""
-        state = self._state
-        waiting = [address for address, task in state.backlog.rows.items() if not task.send_count]
-        if sum(address not in state.announcements.table for address in waiting) >= BULK_NEW_COUNT:
-            self._bulk_end_us = now_us + self._context.scale_delay_us(BULK_DURATION_S)
-        is_loaded = len(waiting) >= BULK_WAITING_COUNT
-        return now_us < self._bulk_end_us and is_loaded and self._bulk_count < MAX_BULK_COUNT
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
         """Return the strongest first."""

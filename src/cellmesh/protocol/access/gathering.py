@@ -16,6 +16,7 @@ GATHER_SIZE_BYTES = 130
 GATHER_DURATION_S = 3.2  # After it, only messages are gathered.
 MAX_WAIT_ROUNDS = 8
 ROW_RETRY_ROUNDS = 6
+MAX_HURRIED_COUNT = 60  # While the root omits more owners than this, their evidence waits too.
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 HANDOVER_SCORE_MARGIN = 2
@@ -56,9 +57,16 @@ class Gathering:
             task.priority is Priority.URGENT for task in tasks
         ):
             return True
+        liveness = self._replicator.liveness
+        if (
+            liveness.overdue_addresses
+            and liveness.omitted_count < MAX_HURRIED_COUNT
+            and now_us <= self._closing_us
+        ):
+            return True
         if schedule is None or not self._is_open(now_us):
             return False
-        count = len(tasks) + EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_us)
+        count = len(tasks) + EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_addresses)
         count += is_own_due + self.should_request
         wait_share = (now_us - self._sent_us) / (MAX_WAIT_ROUNDS * self._period_us)
         is_unheard = is_own_due and not self._sent_us
@@ -108,6 +116,7 @@ class Gathering:
             self._add_request(packer, now_us)
             self._add_rows(packer, is_due, now_us)
             packer.add_items(is_due)
+        self._add_evidence(packer, now_us)
         if (record := packer.content.own_record) is not None:
             round_count = 1 if publisher.is_urgent else ROW_RETRY_ROUNDS
             publisher.note_sent(record, now_us + round_count * self._period_us)
@@ -129,12 +138,15 @@ class Gathering:
         self.should_request = False
 
     def _add_rows(self, packer: Packer, is_due: TaskFilter, now_us: int) -> None:
-        """Add rows, and the evidence of the owners that were heard without a new row."""
+        """Leave room for the evidence of the owners that were heard without a new row."""
         liveness, size_bytes = self._replicator.liveness, packer.max_size_bytes
-        count = sum(each not in self._state.backlog.rows for each in liveness.unreported_us)
-        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 3)
+        count = len(liveness.unreported_addresses)
+        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 4)
         packer.add_rows(is_due)
         packer.max_size_bytes = size_bytes
+
+    def _add_evidence(self, packer: Packer, now_us: int) -> None:
+        liveness = self._replicator.liveness
         liveness.note_gathered(record.address for record in packer.content.records)
         addresses = liveness.list_unreported_addresses()
         while addresses and not packer.add_fields(

@@ -44,7 +44,7 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    slot_count = schedule.turn_count and schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
+    slot_count = schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
     poll_us = 0 if schedule.polled is None else get_slot_us(context, POLL_SIZE_BYTES)
     return Layout(
         start_us, start_us + poll_us, get_slot_us(context), slot_count, schedule.period_us

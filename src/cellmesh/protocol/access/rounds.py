@@ -17,9 +17,10 @@ from cellmesh.protocol.access.layout import (
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.sequence import GatherSequence
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import get_cycle_us, is_small_mesh
+from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
@@ -103,7 +104,7 @@ class RoundAccess:
             self._repair.offer_schedule()
 
     def note_write(self, now_us: int) -> None:
-        if self._layout is not None and self._layout.slot_count and not self._state.can_collect:
+        if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
@@ -126,8 +127,7 @@ class RoundAccess:
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
-        if schedule.turn_count:
-            state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
+        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
         state.publisher.uses_fixes = not is_small_mesh(self._context.network)
 
     def _leave_rounds(self) -> None:
@@ -164,9 +164,6 @@ class RoundAccess:
             self._sequence.join_sequence(
                 order, layout.gather_us, lambda _: True, self._send_broadcast
             )
-            return
-        if not schedule.turn_count:
-            self._join_sequence(order, layout)
             return
         is_repairing = self._repair.plan_reply(layout, now_us)
         needs_server = (

@@ -8,6 +8,7 @@ that it cannot hear may be sending; the order rotates, so it gets another.
 from collections.abc import Callable
 
 from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
 
 SENSE_COUNT = 2
@@ -15,6 +16,7 @@ ROOT_SENSE_COUNT = 4
 CLOCK_ERROR_US = 7_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.
 MAX_DURATION_S = 8
+SILENCE_PROBABILITY = 0.9  # Of a hidden member. A message takes the risk in that proportion.
 MIN_AUDIBLE_MARGIN_DB = 4
 # A member that this node has never heard counts as audible for this many rounds.
 ACQUAINTANCE_ROUNDS = 14
@@ -98,7 +100,15 @@ class GatherSequence:
         is_root = self._rank == len(self._order)
         if self._send_frame is None or not self._has_data(now_us):
             return
-        if is_root or all(map(self._is_audible, self._order[self._next_rank : self._rank])):
+        hidden_count = sum(
+            not self._is_audible(each) for each in self._order[self._next_rank : self._rank]
+        )
+        is_urgent = self._state.backlog.get_due_us(Priority.URGENT) <= now_us
+        if (
+            is_root
+            or not hidden_count
+            or (is_urgent and self._context.rng.random() < SILENCE_PROBABILITY**hidden_count)
+        ):
             self._idle_count, self._needed_count = 0, ROOT_SENSE_COUNT if is_root else SENSE_COUNT
             self._context.effects.sense_carrier = self.is_sensing = True
 

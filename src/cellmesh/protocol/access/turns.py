@@ -8,16 +8,12 @@ weak radio does not meet the same competitors in every turn.
 import math
 from functools import lru_cache
 
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.wire.frames import Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
-SMALL_MEMBER_COUNT = 64  # Up to it there is one lane, so each owner has a slot of its own.
 LANES_PER_ROOT_REPEATER_COUNT = 0.95  # Repeaters capture about this many frames in one slot.
-
-
-def is_small_mesh(network: Network) -> bool:
-    return len(network.roster) <= SMALL_MEMBER_COUNT
 
 
 @lru_cache(maxsize=4)

@@ -5,8 +5,9 @@ import math
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, MESSAGE_SLOT_COUNT, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import find_turn_slot, is_small_mesh
+from cellmesh.protocol.access.turns import find_turn_slot
 from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
@@ -22,11 +23,9 @@ MIN_DIRECT_MARGIN_DB = 2
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
 
 BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
-RETRY_INTERVAL_US = 45 * SECOND_US
-EXPIRING_US = 170 * SECOND_US  # An owner that is omitted for this long uses the message slots.
-# The most frames in a round that all omitted owners send together, by path.
-RETRY_COUNT = 4
-EXPIRING_COUNT = 2
+RETRY_INTERVAL_US = 20 * SECOND_US
+RETRY_COUNT = 3  # Frames of omitted owners in one round.
+EXPIRING_US = 120 * SECOND_US  # An owner that is omitted for this long gets three times its share.
 MIN_OMITTED_COUNT = 5
 RETRY_WEIGHT = 16
 INTRODUCTION_PROBABILITY = 0.2
@@ -50,8 +49,9 @@ class Uplink:
         self._turn_slot: int | None = None
         self._turn_count = 0
         self._sent_us = 0
+        self._is_large = is_large_mesh(self._context.network)
         self._is_introducing = False
-        self._is_repair_round = self._is_retry_round = self._is_expiring = self._needs_beat = False
+        self._is_repair_round = self._is_retry_round = self._needs_beat = False
         self._is_message = False
         self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -77,7 +77,7 @@ class Uplink:
     def get_row_timeout_us(self, period_us: int) -> int:
         """Return how long the echo of a report may take."""
         publisher = self._state.publisher
-        if publisher.is_urgent:
+        if self._is_own_urgent:
             return period_us * (1 + 2 * min(publisher.attempt_count, 4)) // 2
         repeater_count = len(list_roster_repeaters(self._context.network))
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
@@ -97,7 +97,7 @@ class Uplink:
             and now_us - self._sent_us > BEAT_INTERVAL_US
             and not state.can_collect
         )
-        self._is_retry_round, self._is_expiring = self._is_small, False
+        self._is_retry_round = self._is_small
         # A repeater that the root has not confirmed speaks up, so that it can join the core.
         self._is_introducing = (
             state.can_collect
@@ -108,8 +108,7 @@ class Uplink:
         if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
             # The number of omitted owners limits their retries, which would otherwise feed themselves.
             draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
-            self._is_expiring = omitted_us > EXPIRING_US and draw < EXPIRING_COUNT
-            self._needs_beat |= draw < RETRY_COUNT
+            self._needs_beat |= draw < RETRY_COUNT * (1 + 2 * (omitted_us > EXPIRING_US))
         elif state.publisher.attempt_count and not self._is_small:
             self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
 
@@ -127,11 +126,13 @@ class Uplink:
 
     @property
     def _is_own_urgent(self) -> bool:
-        return self._is_expiring or self._state.publisher.is_urgent
+        """Whether the own row uses the message slots. A large mesh has no room there for statuses."""
+        state = self._state
+        return state.publisher.is_urgent and (state.owner.row.is_ended or not self._is_large)
 
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
-        if self._is_expiring or self._is_introducing:
+        if self._is_introducing:
             return 0
         if (
             self._context.is_repeater
@@ -139,7 +140,7 @@ class Uplink:
             and self._state.get_root_margin_db() > -math.inf
         ):
             return NEVER_US
-        if self._is_own_urgent or (
+        if publisher.is_urgent or (
             publisher.attempt_count and self._is_retry_round and self._turn_slot is None
         ):
             return publisher.get_due_us()
@@ -213,7 +214,7 @@ class Uplink:
         packer = self._fill_frame(now_us, now_us)
         if packer.is_empty and packer.header.route is None and not self._needs_beat:
             return
-        self._sent_us, self._needs_beat, self._is_expiring = now_us, False, False
+        self._sent_us, self._needs_beat = now_us, False
         if packer.header.route is not None:
             self.beacon_us = NEVER_US
         if (record := packer.content.own_record) is not None:
@@ -230,7 +231,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
 
-            backoff = min(max(0, task.send_count - 3), 6)
+            backoff = min(max(0, task.send_count - 2), 4)
             return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

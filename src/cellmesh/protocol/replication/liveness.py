@@ -13,8 +13,8 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Liveness, Role
 
-# A reader that loses contact needs evidence this fresh, or it reports an owner gone too early.
-BROADCAST_AGE_US = 450 * SECOND_US
+# A smaller age would leave out more owners, and so need more ranges.
+BROADCAST_AGE_US = 540 * SECOND_US
 REPORT_GAIN_US = 120 * SECOND_US  # Evidence is worth a report if it is this much newer.
 MAX_SPAN_COUNT = 14
 
@@ -31,9 +31,13 @@ class LivenessTracker:
         self._state = state
         self._address = state.context.address
         self._next_address = 0
+        self._omitted_addresses: set[int] = set()
         self._gathered_us: dict[int, int] = {}  # Evidence that the root probably has.
-        self.unreported_us: dict[int, int] = {}  # First-hand evidence that it lacks.
+        self.unreported_addresses: set[int] = set()  # First-hand evidence that it lacks.
         self.omitted_since_us = NEVER_US  # Since when the root's ranges leave this node out.
+        self.overdue_addresses: set[int] = (
+            set()
+        )  # Those of `unreported_addresses` that the root omits.
         self.omitted_count = 0  # An estimate for the whole mesh.
 
     def note_frame(self, frame: Frame, sent_us: int, now_us: int) -> None:
@@ -44,9 +48,12 @@ class LivenessTracker:
             return
         if role is Role.OFFER:
             if sent_us - self._gathered_us.get(frame.sender, DISTANT_PAST_US) > REPORT_GAIN_US:
-                self.unreported_us[frame.sender] = sent_us
+                self.unreported_addresses.add(frame.sender)
+            if frame.sender in self._omitted_addresses:
+                self.unreported_addresses.add(frame.sender)
+                self.overdue_addresses.add(frame.sender)
             for span in () if content.liveness is None else content.liveness.spans:
-                self.unreported_us.update(dict.fromkeys(span, sent_us))
+                self.unreported_addresses.update(span)
         elif role.is_downlink or role is Role.GATHER:
             addresses = [record.address for record in content.records]
             if role is Role.GATHER and content.liveness is not None:
@@ -56,12 +63,17 @@ class LivenessTracker:
     def note_gathered(self, addresses: Iterable[int]) -> None:
         for address in addresses:
             self._gathered_us[address] = self._state.replica.heard_us[address]
-            self.unreported_us.pop(address, None)
+            self.unreported_addresses.discard(address)
+            self.overdue_addresses.discard(address)
 
     def list_unreported_addresses(self) -> list[int]:
         """Return those with the oldest evidence at the root first."""
         return sorted(
-            self.unreported_us, key=lambda each: self._gathered_us.get(each, DISTANT_PAST_US)
+            sorted(self.unreported_addresses),
+            key=lambda each: (
+                each not in self.overdue_addresses,
+                self._gathered_us.get(each, DISTANT_PAST_US),
+            ),
         )
 
     def describe_evidence(self, addresses: list[int], now_us: int) -> Liveness:
@@ -94,5 +106,17 @@ class LivenessTracker:
         if spans[0].start <= self._address and (is_last or self._address < end):
             is_listed = any(self._address in span for span in spans)
             self.omitted_since_us = NEVER_US if is_listed else min(self.omitted_since_us, now_us)
+        if self._state.can_collect:
+            self._note_omissions(range(spans[0].start, end), spans, evidence_us)
         omitted_share = 1 - sum(map(len, spans)) / max(1, end - spans[0].start)
         self.omitted_count += round((omitted_share * member_count - self.omitted_count) / 3)
+
+    def _note_omissions(self, part: range, spans: tuple[range, ...], evidence_us: int) -> None:
+        """Report again an owner that the root omits although this node has heard it since."""
+        omitted = set(part).difference(*spans)
+        self._omitted_addresses = self._omitted_addresses.difference(part) | omitted
+        table = self._state.neighbours.table
+        for address in sorted(omitted & table.keys()):
+            if table[address].heard_us > evidence_us + REPORT_GAIN_US:
+                self.unreported_addresses.add(address)
+                self.overdue_addresses.add(address)

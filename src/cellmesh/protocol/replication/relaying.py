@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
@@ -25,7 +26,7 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
-MAX_REPEATING_MEMBER_COUNT = 250  # Larger rounds have no room to repeat a message.
+
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
 # How often a repeater offers something that the root does not broadcast.
@@ -137,10 +138,7 @@ class Relaying:
         return header.route is not None and header.route.parent == address
 
     def _get_entry_send_count(self) -> int:
-        if (
-            self._state.schedule is None
-            or len(self._context.network.roster) <= MAX_REPEATING_MEMBER_COUNT
-        ):
+        if self._state.schedule is None or not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
         return 1
 
@@ -157,6 +155,8 @@ class Relaying:
 
         if state.schedule and state.can_collect and not (state.is_core or state.router.is_root):
             is_urgent = False  # It waits for this repeater's poll.
+        elif state.schedule and not state.router.is_root and is_large_mesh(self._context.network):
+            is_urgent = record.is_ended  # A status is not worth a frame of its own.
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1

@@ -127,7 +127,7 @@ class Schedule(NamedTuple):
     period_us: int  # The recent mean length of a round.
 
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
-    turn_count: int  # 0 in a bulk round, which has no uplink.
+    turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     gather_level: int  # A core repeater sends its rows once it holds 1.5 ** level of them.
     polled: int | None  # A repeater outside the core.

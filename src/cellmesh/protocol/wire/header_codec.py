@@ -99,8 +99,8 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     start_offset_us = reader.read_bits(OFFSET_BITS) * (symbol_us // 2)
     period_us = reader.read_bits(PERIOD_BITS) * PERIOD_UNIT_SYMBOLS * symbol_us
     turn_count = reader.read_bits(TURN_COUNT_BITS)
-    if not period_us:
-        raise MalformedFrameError("the period of a round is 0")
+    if not period_us or not turn_count:
+        raise MalformedFrameError(f"empty round: {period_us=}, {turn_count=}")
     first_turn = reader.read_bits(TURN_BITS)
     repair_level = reader.read_bits(LEVEL_BITS)
     gather_level = reader.read_bits(LEVEL_BITS)
