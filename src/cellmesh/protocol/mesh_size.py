@@ -12,5 +12,5 @@ def is_small_mesh(network: Network) -> bool:
 
 
 def is_large_mesh(network: Network) -> bool:
-    """Return whether rounds have no room to repeat messages, or to hurry statuses."""
+    """Return whether rounds have no room to send a message three times, or to hurry statuses."""
     return len(network.roster) > MAX_MEDIUM_MEMBER_COUNT

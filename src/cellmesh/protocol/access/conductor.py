@@ -4,12 +4,13 @@ import math
 
 import numpy as np
 
+from cellmesh.protocol.access.polling import Polling
 from cellmesh.protocol.access.relay_planning import RelayPlanner
 from cellmesh.protocol.access.turns import get_lane_size
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_LEVEL, Schedule
+from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, Schedule
 from cellmesh.protocol.wire.header_codec import (
     TURN_BITS,
     list_roster_repeaters,
@@ -32,15 +33,14 @@ MAX_TURN_COUNT = 8
 INITIAL_CYCLE_PER_MEMBER_S = 0.35
 MIN_CYCLE_S = 20
 MAX_CYCLE_US = 250 * SECOND_US
-CONTROL_GAIN = 0.025
+CONTROL_GAIN = 0.03
 PRESSURE_SMOOTHING = 0.2
-TARGET_BACKLOG_COUNT = 10  # Rows that a broadcast leaves behind.
-FULL_WAITING_COUNT = 40  # With this many rows at the root, only messages are gathered.
-MEMBERS_PER_GATHERED_ROW = 80
+TARGET_BACKLOG_COUNT = 4  # Rows that a poll leaves behind.
+BROADCAST_ROW_COUNT = 50  # What the two frames of a round hold.
+ROW_SIZE_BYTES = 7
+POLL_ROOM_BYTES = 420
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 MIN_CORE_MARGIN_DB = 6
-MAX_CORE_SIZE = 60
-UNHEARD_POLL_DELAY_US = 200 * SECOND_US
 MIN_RELAY_MARGIN_DB = 7
 RELAY_MEMORY_S = 400
 
@@ -52,8 +52,8 @@ class Conductor:
         repeaters = list_roster_repeaters(context.network)
         self._repeaters = [each for each in repeaters if each != context.address]
         self._planner: RelayPlanner | None = None
-        self._polled_us: dict[int, int] = {}
-        self._waiting_count = self._gather_load = 0.0
+        self.polling = Polling(state, self._repeaters)
+        self._waiting_count = 0.0
 
         self.cycle_us = float(
             context.scale_delay_us(
@@ -111,32 +111,29 @@ class Conductor:
         turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
-        member_count, core = len(context.network.roster), self._choose_core()
-        row_count = max(1, member_count / context.options.b)
-        is_full = self._state.backlog.count_unsent_rows() >= FULL_WAITING_COUNT
-        repair_level = math.log2(max(1, member_count / MEMBERS_PER_FREE_REPAIR))
+        waiting_count = self._state.backlog.count_unsent_rows()
+        self._steer_report_rate(waiting_count)
+        repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
+        # What this round's broadcast cannot take leaves less room for the next polls.
+        room_bytes = POLL_ROOM_BYTES - ROW_SIZE_BYTES * max(0, waiting_count - BROADCAST_ROW_COUNT)
         return Schedule(
             0,
             int(self._period_us),
             first_turn % (1 << TURN_BITS),
             turn_count,
-            min(round(repair_level + self._waiting_count / 15), MAX_LEVEL),
-            MAX_LEVEL if is_full else min(round(math.log(row_count, GATHER_BASE)), MAX_LEVEL - 1),
-            self._choose_polled(core, now_us)
-            if not (previous and previous.polled is not None)
-            else None,
-            core,
-            self._choose_relays(),
+            min(round(repair_level), MAX_REPAIR_LEVEL),
+            self.polling.choose_polls(room_bytes),
+            tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB))),
         )
 
-    def steer_report_rate(self, gather_us: int) -> None:
-        """Follow the more loaded of the gather sequence and the broadcast that has just begun."""
-        waiting_count = self._state.backlog.count_unsent_rows()
+    def _steer_report_rate(self, waiting_count: int) -> None:
+        """Follow the more loaded of the polls and the broadcast."""
         self._waiting_count += PRESSURE_SMOOTHING * (waiting_count - self._waiting_count)
-        gather_load = min(gather_us / self._context.scale_delay_us(self._context.options.a), 2)
-        self._gather_load += PRESSURE_SMOOTHING * (gather_load - self._gather_load)
-        pressure = min(max(self._waiting_count / TARGET_BACKLOG_COUNT, self._gather_load**2), 3) - 1
-        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * pressure)
+        load = max(
+            (self._waiting_count / BROADCAST_ROW_COUNT) ** 2,
+            self.polling.backlog_count / TARGET_BACKLOG_COUNT,
+        )
+        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
         self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
@@ -146,20 +143,7 @@ class Conductor:
         audible.sort(key=lambda each: -each.margin_db)
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
-    def _choose_core(self) -> tuple[int, ...]:
-        return tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB)[:MAX_CORE_SIZE]))
-
-    def _choose_polled(self, core: tuple[int, ...], now_us: int) -> int | None:
-        candidates = [each for each in self._repeaters if each not in core]
-        address = min(candidates, key=lambda each: self._polled_us.get(each, 0), default=None)
-        if address is not None and self._polled_us.get(address, 0) > now_us:
-            return None
-        if address is not None:
-            is_heard = address in self._state.neighbours.table
-            self._polled_us[address] = now_us + UNHEARD_POLL_DELAY_US * (not is_heard)
-        return address
-
-    def _choose_relays(self) -> tuple[tuple[int, ...], ...]:
+    def choose_relays(self) -> tuple[tuple[int, ...], ...]:
         state, context = self._state, self._context
         own = state.owner.row.cells[POSITION]
         since_us = self._planned_us - context.scale_delay_us(RELAY_MEMORY_S)

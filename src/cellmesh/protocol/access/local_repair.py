@@ -15,11 +15,12 @@ from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
 NEAR_MEMORY_S = 400
 TARGET_MARGIN_DB = 22  # At the neighbour: above most reports of radios that are not in its crew.
 MAX_REPEATER_MARGIN_DB = 8  # At any repeater: below most reports that it captures.
-NEAR_ATTEMPT_COUNT = 3  # Of every four requests; the fourth goes to a repeater.
+NEAR_ATTEMPT_COUNT = 2  # Of every three requests; the third goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 
-REQUESTS_PER_ROUND = 4
+REQUESTS_PER_ROUND = 6
 MAX_TOKEN_COUNT = 4  # The last token is kept for messages.
+LATE_REFILL = 0.15  # In each round, for a late joiner that lacks messages.
 MESSAGE_WEIGHT = 4
 LATE_START_US = 180 * SECOND_US
 
@@ -69,6 +70,8 @@ class LocalRepair:
         refill = REQUESTS_PER_ROUND / member_count + (
             is_rewarded and self._has_asked and self._is_late_joiner(now_us)
         )
+        if requester.lacks_messages:
+            refill += LATE_REFILL if self._is_late_joiner(now_us) else refill
         self._has_asked &= not is_rewarded
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         if self._token_count < 1 or requester.get_due_us() > now_us:
@@ -89,7 +92,7 @@ class LocalRepair:
     def plan_request(self, layout: Layout, now_us: int) -> bool:
         """Return whether a near radio is asked in this round."""
         state, rng = self._state, self._context.rng
-        if self._replicator.requester.attempt_count % 4 >= NEAR_ATTEMPT_COUNT:
+        if self._replicator.requester.attempt_count % 3 >= NEAR_ATTEMPT_COUNT:
             return False
         since_us = now_us - self._context.scale_delay_us(NEAR_MEMORY_S)
         least_margin_db = TARGET_MARGIN_DB + self._get_least_reduction_db()
@@ -148,7 +151,7 @@ class LocalRepair:
             self._offers_schedule = False
             state.router.choose_parent(now_us)
             schedule = state.schedule._replace(
-                start_offset_us=now_us + radio.turnaround_us - layout.start_us, passes=()
+                start_offset_us=now_us + radio.turnaround_us - layout.start_us
             )
             header = Header(
                 Role.REPLY,

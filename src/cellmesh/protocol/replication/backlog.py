@@ -1,6 +1,6 @@
 """The rows and items that wait to be sent. A row is encoded when it is sent, so changes merge."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from cellmesh.protocol.cells.records import Form
@@ -26,6 +26,11 @@ class Task:
     send_count: int = 0
     form: Form = Form.FIX  # The least form in which a row must be sent.
     item: Item | None = None
+    holders: set[int] = field(default_factory=set)  # The neighbours heard to send the item.
+
+    @property
+    def awaits_acknowledgement(self) -> bool:
+        return self.remaining_count > UNTIL_ACKNOWLEDGED // 2
 
 
 class Backlog:
@@ -59,6 +64,10 @@ class Backlog:
 
     def list_tasks(self) -> list[Task]:
         return [*self.items.values(), *self.rows.values()]
+
+    def list_unacknowledged_tasks(self) -> list[Task]:
+        """Return the tasks of this node's own pending entries, in ring order."""
+        return [task for task in self.items.values() if task.awaits_acknowledgement]
 
     def get_due_us(self, lowest_priority: Priority = Priority.REPAIR) -> int:
         return min(

@@ -16,7 +16,7 @@ from cellmesh.protocol.wire.frames import Liveness, Role
 # A smaller age would leave out more owners, and so need more ranges.
 BROADCAST_AGE_US = 540 * SECOND_US
 REPORT_GAIN_US = 120 * SECOND_US  # Evidence is worth a report if it is this much newer.
-MAX_SPAN_COUNT = 14
+MAX_SPAN_COUNT = 16
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:

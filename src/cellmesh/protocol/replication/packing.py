@@ -37,10 +37,11 @@ class Packer:
         self._backlog = backlog
         self._now_us = now_us
         self._items: list[Item] = []
-        self._addresses: list[int] = []
+        self.addresses: list[int] = []
         self.header = header
         self.content = Content()
         self.max_size_bytes = size_bytes
+        self.can_overflow = True
 
         self.size_bytes = self.measure_content(self.content)
 
@@ -53,7 +54,7 @@ class Packer:
         """Set fields of the content if they fit. `can_overflow` exempts an empty frame's first."""
         content = replace(self.content, **fields)
         size_bytes = self.measure_content(content)
-        can_overflow &= self.is_empty
+        can_overflow &= self.can_overflow and self.is_empty
         if size_bytes > (MAX_FRAME_SIZE_BYTES if can_overflow else self.max_size_bytes):
             return False
         self.content, self.size_bytes = content, size_bytes
@@ -74,7 +75,7 @@ class Packer:
                 )
             else:
                 is_waiting = any(
-                    not task.send_count and address not in self._addresses
+                    not task.send_count and address not in self.addresses
                     for address, task in backlog.rows.items()
                 )
             if not is_waiting:
@@ -108,7 +109,7 @@ class Packer:
                 address,
             )
             for address, task in self._backlog.rows.items()
-            if is_selected(task) and address not in self._addresses
+            if is_selected(task) and address not in self.addresses
         )
         addresses = [key[-1] for key in tasks[:MAX_RECORD_COUNT]]
         groups = [self._describe_owner(address) for address in addresses]
@@ -123,7 +124,7 @@ class Packer:
                 high = middle - 1
         if not count and groups and len(groups[0]) > 1 and self.is_empty:
             count = self.add_fields(can_overflow=True, records=(groups[0][0],))
-        self._addresses += addresses[:count]
+        self.addresses += addresses[:count]
 
     def sync_entries(self) -> None:
         """An entry in a frame acknowledges it, so its body must be on this node's disk."""
@@ -137,7 +138,7 @@ class Packer:
         for item in self._items:
             if self._note_sent(backlog.items[item], get_repeat_delay_us):
                 del backlog.items[item]
-        for address in self._addresses:
+        for address in self.addresses:
             if self._note_sent(backlog.rows[address], get_repeat_delay_us):
                 del backlog.rows[address]
         if state.schedule is None or self.header.role is Role.BROADCAST:

@@ -9,14 +9,16 @@ from dataclasses import replace
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh
-from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
     SERIAL_BITS,
+    Correction,
     Entry,
+    EpochFloor,
     Item,
     Notice,
     NoticeKind,
@@ -32,11 +34,14 @@ CONTROL_SEND_COUNT = 2
 # How often a repeater offers something that the root does not broadcast.
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
+DENSE_NEIGHBOUR_COUNT = 12  # With more neighbours, one relay's repair serves those of another.
 UNCOLLECTED_WAIT_ROUNDS = 20
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
 CATCH_UP_DURATION_US = 150 * SECOND_US
+# A notice of the first kind makes a queued one of the second kind obsolete.
+ANSWERED_NOTICE_KINDS = {NoticeKind.RECEIPT: NoticeKind.QUERY, NoticeKind.LOST: NoticeKind.MISSING}
 
 
 class Relaying:
@@ -51,24 +56,31 @@ class Relaying:
     def add_own_entry(self, entry: Entry, now_us: int) -> None:
         self._state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, UNTIL_ACKNOWLEDGED)
 
-    def release_acknowledged_entries(self) -> None:
-        state = self._state
-        for item, task in list(state.backlog.items.items()):
-            if (
-                task.remaining_count > ENTRY_GATHER_COUNT
-                and isinstance(item, Entry)
-                and not state.outbox.is_pending(item.id)
-            ):
-                is_needed = state.router.is_relay and (state.router.is_root or not state.schedule)
+    def release_acknowledged_entries(self, now_us: int) -> None:
+        state, backlog = self._state, self._state.backlog
+        is_needed = state.router.is_relay and (state.router.is_root or not state.schedule)
+        is_released = False
+        for task in backlog.list_unacknowledged_tasks():
+            if isinstance(task.item, Entry) and not state.outbox.is_pending(task.item.id):
+                is_released = True
                 task.remaining_count = self._get_entry_send_count() * is_needed - task.send_count
                 if task.remaining_count <= 0:
-                    del state.backlog.items[item]
+                    del backlog.items[task.item]
+        if is_released and state.schedule is None:  # The link works, so the backoff ends.
+            for task in backlog.list_unacknowledged_tasks():
+                task.send_count = min(task.send_count, 1)
+                delay_us = self._context.draw_delay_us(0.1, 0.5) * (1 + 3 * task.send_count)
+                task.due_us = min(task.due_us, now_us + delay_us)
 
-    def originate_item(self, item: Item, due_us: int, now_us: int) -> None:
+    def originate_item(
+        self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL
+    ) -> None:
         """Queue a control item that is to reach the whole mesh."""
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
-        self._state.backlog.add_item(item, Priority.NORMAL, due_us, now_us, CONTROL_SEND_COUNT)
+        is_supply = isinstance(item, Entry) and self._state.schedule is None
+        count = 1 if is_supply and priority is not Priority.URGENT else CONTROL_SEND_COUNT
+        self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
     def expire_history(self, now_us: int) -> None:
         since_us = now_us - self._context.scale_delay_us(SERIAL_MEMORY_S)
@@ -91,6 +103,32 @@ class Relaying:
     def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         """Return whether `item` is a control item that this node has not yet heard."""
         self._drop_overheard_item(frame, item, now_us)
+        is_unheard = self._queue_item(frame, item, is_new, now_us)
+        state = self._state
+        if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
+            self._reduce_repeats(item, task, frame.sender)
+        return is_unheard
+
+    def _reduce_repeats(self, item: Item, task: Task, holder: int) -> None:
+        """Each further relay that sends an item stands in for one of this relay's repeats."""
+        state, router = self._state, self._state.router
+        if task.awaits_acknowledgement or holder in task.holders:
+            return
+        task.holders.add(holder)
+        if len(task.holders) == 1 or not router.is_relay:
+            return
+        if router.is_root or (router.parent is not None and router.parent.address in task.holders):
+            is_redundant = (
+                task.priority is Priority.REPAIR
+                and len(state.neighbours.table) > DENSE_NEIGHBOUR_COUNT
+            )
+            task.remaining_count = max(
+                task.remaining_count - 1, not (task.send_count or is_redundant)
+            )
+            if task.remaining_count <= 0:
+                del state.backlog.items[item]
+
+    def _queue_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         if isinstance(item, Entry):
             self._note_entry(frame, item, is_new, now_us)
             return False
@@ -105,11 +143,22 @@ class Relaying:
         if now_us - self._control_us.get(item, DISTANT_PAST_US) < interval_us:
             return False
         self._control_us[item] = now_us
+        if self._state.schedule is None and self._is_destination(item):
+            return True
         count = CONTROL_SEND_COUNT if self._state.schedule is None else 1
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
         return True
+
+    def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
+        address = self._context.address
+        if not isinstance(item, Notice):
+            return item.address == address
+        if item.kind is NoticeKind.QUERY:
+            entry = self._state.rings.get_whole_entry(item.id)
+            return entry is not None and entry.recipient == address
+        return False
 
     def _echo_row(self, record: Record, session_id: int, now_us: int) -> None:
         """An owner repeats its row until it hears it, although this node may already hold it."""
@@ -140,7 +189,7 @@ class Relaying:
     def _get_entry_send_count(self) -> int:
         if self._state.schedule is None or not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
-        return 1
+        return ENTRY_SEND_COUNT - 1
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
@@ -173,7 +222,10 @@ class Relaying:
         state, router = self._state, self._state.router
         if entry.body is None:
             return
-        priority = Priority.REPAIR if entry.is_backfill else Priority.URGENT
+        # A reader is about to abandon an entry that was reported lost.
+        is_found = state.schedule is None and Notice(NoticeKind.LOST, entry.id) in self._control_us
+        is_repair = entry.is_backfill and not is_found
+        priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
         if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
@@ -187,11 +239,11 @@ class Relaying:
                 )
                 if entry in state.backlog.items and frame.sender == entry.id.sender:
                     backlogs = [state.backlog]
-        if entry.is_backfill and now_us < CATCH_UP_DURATION_US:
+        if is_repair and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
-            if entry.is_backfill or backlog is state.replies:
-                count = 1 if entry.is_backfill else 2
+            if is_repair or backlog is state.replies:
+                count = 1 if is_repair else 2
             elif state.schedule is None or router.is_root:
                 count = self._get_entry_send_count()
             else:
@@ -242,10 +294,12 @@ class Relaying:
 
     def _drop_overheard_item(self, frame: Frame, item: Item, now_us: int) -> None:
         state, role = self._state, frame.header.role
+        if isinstance(item, Notice) and item.kind in ANSWERED_NOTICE_KINDS:
+            state.backlog.items.pop(Notice(ANSWERED_NOTICE_KINDS[item.kind], item.id), None)
         if state.schedule is None or state.router.is_root:
             task = state.backlog.items.get(item)
-            if task is not None and task.priority is not Priority.URGENT:
-                if not state.router.is_relay:
+            if task is not None and not (state.router.is_relay or task.awaits_acknowledgement):
+                if not (isinstance(item, Notice) and item.kind is NoticeKind.HELD):
                     del state.backlog.items[item]
             return
         if isinstance(item, Notice) and item.kind is NoticeKind.HELD and role.is_downlink:

@@ -93,19 +93,26 @@ class Requester:
     @property
     def lacks_messages(self) -> bool:
         mismatch = self._mismatches.get(Topic.HEADS)
-        return bool(mismatch and mismatch.is_confirmed or self._list_missing_entries())
+        return bool((mismatch and mismatch.is_confirmed) or self._list_missing_entries())
 
     def get_entry_source(self) -> int | None:
         """Return the neighbour that told of an entry that is missing, on every other attempt."""
         missing = self._list_missing_entries()
-        if not missing or missing[0].request_count % 2:
+        state = self._state
+        starts_with_parent = state.schedule is None and not state.router.is_relay
+        if not missing or (missing[0].request_count + starts_with_parent) % 2:
             return None
         return self._intake.head_sources.get(missing[0].id.sender)
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
         ranges = tuple(
-            MissingRange(sender, session_id % (1 << SESSION_TAG_BITS), number)
-            for sender, session_id, number in (each.id for each in self._list_missing_entries())
+            MissingRange(
+                each.id.sender,
+                each.id.session_id % (1 << SESSION_TAG_BITS),
+                each.id.number,
+                each.entry_count,
+            )
+            for each in self._list_missing_entries()
         )
         summaries = tuple(
             self._summarize(topic)

@@ -11,6 +11,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_SCORE,
     POWER_STEP_DB,
     Header,
+    Poll,
     Role,
     Route,
     Schedule,
@@ -24,10 +25,14 @@ TURN_BITS = 13
 LEVEL_BITS = 3
 OFFSET_BITS = 12  # In half symbols.
 PERIOD_BITS = 6
-PERIOD_UNIT_SYMBOLS = 32
+PERIOD_UNIT_SYMBOLS = 48
 TURN_COUNT_BITS = 4
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
+POLL_STEP_BITS = 5
+MIN_POLL_STEP_COUNT = 10
+MAX_POLL_STEP_COUNT = 32
+MAX_BACKLOG_COUNT = 31
 
 
 @lru_cache(maxsize=4)
@@ -81,17 +86,30 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(schedule.first_turn, TURN_BITS)
 
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
-    writer.write_bits(schedule.gather_level, LEVEL_BITS)
-    writer.write_flag(schedule.polled is not None)
-    if schedule.polled is not None:
-        _write_repeater(writer, network, schedule.polled)
+    writer.write_unsigned(len(schedule.polls), 2)
+    for poll in schedule.polls:
+        _write_repeater(writer, network, poll.address)
+        writer.write_bits(poll.step_count - MIN_POLL_STEP_COUNT, POLL_STEP_BITS)
     for address in list_roster_repeaters(network):
         writer.write_flag(address in schedule.core)
-    writer.write_unsigned(len(schedule.passes))
-    for relays in schedule.passes:
+
+
+def _write_passes(writer: BitWriter, network: Network, passes: tuple[tuple[int, ...], ...]) -> None:
+    writer.write_unsigned(len(passes))
+    for relays in passes:
         writer.write_unsigned(len(relays) - 1, 1)
         for address in relays:
             _write_repeater(writer, network, address)
+
+
+def _read_passes(reader: BitReader, network: Network) -> tuple[tuple[int, ...], ...]:
+    return tuple(
+        tuple(
+            _read_repeater(reader, network)
+            for _ in range(reader.read_unsigned(1, MAX_LIST_SIZE) + 1)
+        )
+        for _ in range(reader.read_unsigned(0, MAX_PASS_COUNT))
+    )
 
 
 def _read_schedule(reader: BitReader, network: Network) -> Schedule:
@@ -103,27 +121,14 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         raise MalformedFrameError(f"empty round: {period_us=}, {turn_count=}")
     first_turn = reader.read_bits(TURN_BITS)
     repair_level = reader.read_bits(LEVEL_BITS)
-    gather_level = reader.read_bits(LEVEL_BITS)
-    polled = _read_repeater(reader, network) if reader.read_flag() else None
-    core = tuple(address for address in list_roster_repeaters(network) if reader.read_flag())
-    passes = tuple(
-        tuple(
-            _read_repeater(reader, network)
-            for _ in range(reader.read_unsigned(1, MAX_LIST_SIZE) + 1)
+    polls = tuple(
+        Poll(
+            _read_repeater(reader, network), MIN_POLL_STEP_COUNT + reader.read_bits(POLL_STEP_BITS)
         )
-        for _ in range(reader.read_unsigned(0, MAX_PASS_COUNT))
+        for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
-    return Schedule(
-        start_offset_us,
-        period_us,
-        first_turn,
-        turn_count,
-        repair_level,
-        gather_level,
-        polled,
-        core,
-        passes,
-    )
+    core = tuple(address for address in list_roster_repeaters(network) if reader.read_flag())
+    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, core)
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:
@@ -134,13 +139,18 @@ def encode_header(network: Network, header: Header) -> BitWriter:
     writer.write_flag(header.route is not None)
     if header.route is not None:
         _write_route(writer, header.route)
-    if header.role is Role.GATHER:
-        if writer.write_flag(header.score > 0):
-            writer.write_bits(header.score, SCORE_BITS)
-    elif header.role is not Role.OFFER:
+    if header.role <= Role.GATHER:
+        writer.write_flag(header.backlog_count is not None)
+        if header.backlog_count is not None:
+            writer.write_bits(header.backlog_count, MAX_BACKLOG_COUNT.bit_length())
+            if writer.write_flag(header.score > 0):
+                writer.write_bits(header.score, SCORE_BITS)
+    else:
         writer.write_flag(header.schedule is not None)
         if header.schedule is not None:
             _write_schedule(writer, network, header.schedule)
+    if header.role is Role.BROADCAST:
+        _write_passes(writer, network, header.passes)
     writer.attribute_bits(Purpose.SCHEDULING, writer.size_bits)
     return writer
 
@@ -149,10 +159,12 @@ def read_header(reader: BitReader, network: Network) -> Header:
     role = Role(reader.read_unsigned(0, len(Role) - 1))
     reduction_db = reader.read_bits(POWER_BITS) * POWER_STEP_DB if reader.read_flag() else 0
     route = _read_route(reader) if reader.read_flag() else None
-    if role is Role.OFFER:
-        return Header(role, reduction_db, route)
-    if role is Role.GATHER:
+    if role <= Role.GATHER:
+        if not reader.read_flag():
+            return Header(role, reduction_db, route)
+        backlog_count = reader.read_bits(MAX_BACKLOG_COUNT.bit_length())
         score = reader.read_bits(SCORE_BITS) if reader.read_flag() else 0
-        return Header(role, reduction_db, route, score=score)
+        return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
     schedule = _read_schedule(reader, network) if reader.read_flag() else None
-    return Header(role, reduction_db, route, schedule)
+    passes = _read_passes(reader, network) if role is Role.BROADCAST else ()
+    return Header(role, reduction_db, route, schedule, passes)
