@@ -10,16 +10,16 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
     polls: int = 25
-    pollb: int = 80
+    pollb: int = 420
     slots: int = 0
     mslots: int = 2
     bb: int = 255
     red: int = 0
-    sends: int = 1
+    sends: int = 2
     rp: float = 0.1
     ep: float = 0.03
-    a: float = 3.6
-    b: float = 80
+    a: float = 10
+    b: float = 250
     c: float = 0
 
 

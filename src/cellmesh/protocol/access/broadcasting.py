@@ -32,6 +32,7 @@ MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longe
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
 OWN_RETRY_ROUNDS = 3
+STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
 def select_lasting_content(content: Content) -> Content:
@@ -115,7 +116,7 @@ class Broadcasting:
             if _is_new_message(task) and item not in first.content.items
         }
         is_blocked = bool(waiting) and not first.addresses  # Perhaps by one very large row.
-        if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
+        if len(waiting) < self._context.options.a and not (overflow or is_blocked):
             return None
         header = first.header._replace(schedule=None)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
@@ -168,7 +169,10 @@ class Broadcasting:
         packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 3)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
-        packer.add_digests([Topic.HEADS])
+        is_stable = (
+            now_us - self._replicator.intake.row_changed_us > STABLE_ROUNDS * self._period_us
+        )
+        packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
         return packer
 
     def _queue_own_row(self, now_us: int) -> None:

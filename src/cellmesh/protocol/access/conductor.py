@@ -115,7 +115,9 @@ class Conductor:
         self._steer_report_rate(waiting_count)
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
         # What this round's broadcast cannot take leaves less room for the next polls.
-        room_bytes = POLL_ROOM_BYTES - ROW_SIZE_BYTES * max(0, waiting_count - BROADCAST_ROW_COUNT)
+        room_bytes = context.options.pollb - ROW_SIZE_BYTES * max(
+            0, waiting_count - BROADCAST_ROW_COUNT
+        )
         return Schedule(
             0,
             int(self._period_us),
@@ -134,7 +136,10 @@ class Conductor:
             self.polling.backlog_count / TARGET_BACKLOG_COUNT,
         )
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
-        self.cycle_us = min(max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us), MAX_CYCLE_US)
+        self.cycle_us = min(
+            max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us),
+            self._context.options.b * SECOND_US,
+        )
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
         """Return the strongest first."""

@@ -20,7 +20,7 @@ from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
@@ -130,7 +130,7 @@ class RoundAccess:
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
         state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
-        state.publisher.uses_fixes = not is_small_mesh(self._context.network)
+        state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
     def _leave_rounds(self) -> None:
         self._state.schedule = self._layout = None

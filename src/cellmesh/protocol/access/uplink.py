@@ -165,8 +165,9 @@ class Uplink:
         last = layout.slot_count - width - MESSAGE_SLOT_COUNT * (not self._is_message)
         if self._is_introducing and not self._is_message:
             first = last = rng.randint(first, max(first, last))
-        elif self._turn_slot is not None and width == 1 and not self._is_message:
-            first, last = max(first, self._turn_slot), self._turn_slot
+        elif self._turn_slot is not None and not self._is_message:
+            last = min(last, self._turn_slot)
+            first = max(first, last)
         elif not (self._is_small and self._is_message):
             first = max(first, last)
         else:

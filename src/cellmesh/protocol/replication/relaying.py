@@ -189,7 +189,7 @@ class Relaying:
     def _get_entry_send_count(self) -> int:
         if self._state.schedule is None or not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
-        return ENTRY_SEND_COUNT - 1
+        return self._context.options.sends
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
