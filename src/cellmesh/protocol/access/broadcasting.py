@@ -1,7 +1,11 @@
-"""The root's frame of each round: new messages and rows, liveness, and the next schedule."""
+"""The root's frames of each round. The first has the messages and the next schedule.
+
+A second frame follows when the rows do not fit into the first. Relays repeat each frame.
+"""
 
 from dataclasses import replace
 
+from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -19,14 +23,16 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-LIVENESS_INTERVAL_ROUNDS = 3
-
+LIVENESS_MEMBER_COUNT = 100  # In a smaller mesh, the rows alone keep their owners alive.
 REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
-
-MAX_OFFSET_FRAME_COUNT = 4
+REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
-REPAIR_SHARE = 0.6  # Repeats and repair fill a frame up to this share while new rows wait.
+MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
+MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
 REQUEST_INTERVAL_S = 20
+REQUEST_ADDRESS_COUNT = 8
+OWN_RETRY_ROUNDS = 3
+STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
 def select_lasting_content(content: Content) -> Content:
@@ -40,101 +46,152 @@ def select_lasting_content(content: Content) -> Content:
     return replace(content, records=records)
 
 
+def _is_unsent(task: Task) -> bool:
+    return not task.send_count
+
+
+def _is_new_message(task: Task) -> bool:
+    return task.priority is Priority.URGENT and not task.send_count
+
+
 class Broadcasting:
     def __init__(
-        self, replicator: Replicator, transmitter: Transmitter, conductor: Conductor
+        self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda, conductor: Conductor
     ) -> None:
         self._replicator = replicator
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
+        self._agenda = agenda
         self._conductor = conductor
-        self._round_count = 0
+        self._period_us = 0
+        self._row_frame = (Header(Role.BROADCAST), 0)  # The header and size that were planned.
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
         state, radio, conductor = self._state, self._context.radio, self._conductor
-        self._round_count += 1
         schedule = conductor.plan_round(now_us)
+        self._period_us = schedule.period_us
         if conductor.successor is not None:
             score, successor = conductor.successor
             conductor.successor = None
             state.router.follow_root(successor, score, now_us, now_us)
         route = state.router.describe_route(now_us)
         assert route is not None
-        header = Header(Role.BROADCAST, 0, route._replace(cost=0, parent=None), schedule)
+        route = route._replace(cost=0, parent=None)
+        header = Header(Role.BROADCAST, 0, route, schedule, passes=conductor.choose_relays())
         packer = self._fill_frame(header, now_us)
-        durations_us = [radio.airtime_us[packer.size_bytes]] * min(1 + len(schedule.passes), 2)
-        if len(schedule.passes) > 1:
-            lasting = select_lasting_content(packer.content)
-            durations_us.append(radio.airtime_us[packer.measure_content(lasting)])
-        start_us = now_us + sum(durations_us) + len(durations_us) * PASS_PITCH_US + GUARD_US
+        start_us = now_us + self._measure_frames_us(packer)
+        airtime_us = radio.airtime_us[packer.size_bytes]
+        if (row_packer := self._plan_row_frame(packer, start_us)) is not None:
+            start_us += self._measure_frames_us(row_packer)
+            airtime_us += radio.airtime_us[row_packer.size_bytes]
         if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
-            start_us += max(0, int(durations_us[0] / state.duty.share) - schedule.period_us)
-        start_us = min(start_us, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
+            start_us += max(0, int(airtime_us / state.duty.share) - schedule.period_us)
+        start_us = min(start_us + GUARD_US, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
         packer.sync_entries()
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         offset_us = start_us - now_us - sync_us - radio.turnaround_us
         packer.header = header._replace(schedule=schedule._replace(start_offset_us=offset_us))
-
-        def get_repeat_delay_us(task: Task) -> int:
-            return schedule.period_us // 2
-
-        self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
-
+        self._send_frame(packer, now_us)
         return schedule, start_us
 
+    def _measure_frames_us(self, packer: Packer) -> int:
+        """Return the duration of a frame and its passes."""
+        sizes_bytes = [packer.size_bytes] * min(1 + len(packer.header.passes), 2)
+        if len(packer.header.passes) > 1:
+            sizes_bytes.append(packer.measure_content(select_lasting_content(packer.content)))
+        return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
+
+    def _plan_row_frame(self, first: Packer, time_us: int) -> Packer | None:
+        state = self._state
+        waiting = {
+            task
+            for address, task in state.backlog.rows.items()
+            if _is_unsent(task) and address not in first.addresses
+        }
+        overflow = {
+            task
+            for item, task in state.backlog.items.items()
+            if _is_new_message(task) and item not in first.content.items
+        }
+        is_blocked = bool(waiting) and not first.addresses  # Perhaps by one very large row.
+        if len(waiting) < self._context.options.a and not (overflow or is_blocked):
+            return None
+        header = first.header._replace(schedule=None)
+        packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
+        packer.add_items(overflow.__contains__)
+        packer.add_rows(waiting.__contains__)
+        lasting = select_lasting_content(packer.content)
+        if not lasting.items and len(lasting.records) < MIN_ROW_FRAME_COUNT // 2:
+            packer.header = header._replace(passes=header.passes[:1])
+        self._row_frame = (packer.header, packer.size_bytes)
+        self._agenda.plan_action(time_us, self._send_row_frame)
+        return packer
+
+    def _send_row_frame(self, now_us: int) -> None:
+        state = self._state
+        packer = Packer(state, state.backlog, *self._row_frame, now_us)
+        packer.add_items(_is_new_message)
+        packer.add_rows(_is_unsent)
+        self._send_frame(packer, now_us)
+
+    def _send_frame(self, packer: Packer, now_us: int) -> None:
+        self._transmitter.transmit(packer.seal_frame(lambda task: self._period_us // 2), now_us)
+
     def _fill_frame(self, header: Header, now_us: int) -> Packer:
-        state, publisher = self._state, self._state.publisher
-        packer = Packer(
-            state, state.backlog, header, MAX_FRAME_SIZE_BYTES - DIGEST_SIZE_BYTES, now_us
+        state, size_bytes = self._state, MAX_FRAME_SIZE_BYTES - DIGEST_SIZE_BYTES
+        packer = Packer(state, state.backlog, header, size_bytes, now_us)
+        self._queue_own_row(now_us)
+
+        def is_due(task: Task) -> bool:
+            return task.due_us <= now_us
+
+        def is_urgent(task: Task) -> bool:
+            return task.priority is Priority.URGENT and is_due(task)
+
+        packer.add_items(_is_new_message)
+        packer.add_rows(_is_new_message)
+        member_count = len(self._context.network.roster)
+        if member_count >= LIVENESS_MEMBER_COUNT:
+            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
+        packer.add_items(is_urgent)
+        packer.add_rows(
+            lambda task: is_urgent(task) and (task.send_count < 2 or task.remaining_count > 2)
         )
+        packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))
+        packer.max_size_bytes = REPAIR_SIZE_BYTES
+        self._add_request(packer, now_us)
+        packer.add_items(is_due)
+        packer.max_size_bytes = size_bytes
+        packer.add_rows(_is_unsent)
+        packer.add_items(is_due)
+        packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 3)
+        packer.add_rows(is_due)
+        packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
+        is_stable = (
+            now_us - self._replicator.intake.row_changed_us > STABLE_ROUNDS * self._period_us
+        )
+        packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
+        return packer
+
+    def _queue_own_row(self, now_us: int) -> None:
+        state, publisher = self._state, self._state.publisher
         if publisher.get_due_us() <= now_us:
             record = publisher.describe_own_row(now_us)
             priority = Priority.URGENT if publisher.is_urgent else Priority.NORMAL
             form = max(record.form, Form.BRIEF)
             state.backlog.add_row(record.address, form, priority, now_us, now_us, 2)
-            assert header.schedule is not None
-            publisher.note_sent(record, now_us + 3 * header.schedule.period_us)
-
-        def is_new_message(task: Task) -> bool:
-            return task.priority is Priority.URGENT and not task.send_count
-
-        def is_urgent(task: Task) -> bool:
-            is_repeat = task.send_count < 3 or task.remaining_count > 3
-            return task.priority is Priority.URGENT and task.due_us <= now_us and is_repeat
-
-        packer.add_items(is_new_message)
-        packer.add_rows(is_new_message)
-        size_bytes = self._context.options.bb
-        if not self._round_count % LIVENESS_INTERVAL_ROUNDS:
-            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
-        packer.add_items(is_urgent)
-        packer.add_rows(is_urgent)
-        packer.add_items(lambda task: task.priority is Priority.NORMAL and not task.send_count)
-        packer.max_size_bytes = int(REPAIR_SHARE * size_bytes)
-        self._add_request(packer, now_us)
-        packer.add_items(lambda task: task.due_us <= now_us)
-        packer.max_size_bytes = size_bytes - DIGEST_SIZE_BYTES
-        packer.add_rows(lambda task: not task.send_count)
-        packer.add_items(lambda task: task.due_us <= now_us)
-        packer.max_size_bytes = min(
-            size_bytes - DIGEST_SIZE_BYTES,
-            REPEAT_SIZE_BYTES + len(self._context.network.roster) // 3,
-        )
-        packer.add_rows(lambda task: task.due_us <= now_us)
-        packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
-        packer.add_digests([Topic.HEADS])
-        return packer
+            publisher.note_sent(record, now_us + OWN_RETRY_ROUNDS * self._period_us)
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
-        state, requester = self._state, self._replicator.requester
+        requester, schedule = self._replicator.requester, packer.header.schedule
         request = requester.build_mutual_request()
-        if request is None and requester.get_due_us() <= now_us and packer.header.schedule:
-            source, core = requester.get_entry_source(), packer.header.schedule.core
-            if source is None or not state.directory.is_repeater(source):
-                source = self._context.rng.choice(core) if core else None
-            request = None if source is None else requester.build_request(source, 8)
+        if request is None and requester.get_due_us() <= now_us and schedule and schedule.polls:
+            source = requester.get_entry_source()
+            if source is None or not self._state.directory.is_repeater(source):
+                source = schedule.polls[0].address
+            request = requester.build_request(source, REQUEST_ADDRESS_COUNT)
         if request is not None and packer.add_fields(request=request):
             interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
             requester.note_request_sent(request, interval_us, now_us)

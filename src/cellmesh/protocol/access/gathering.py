@@ -1,8 +1,10 @@
 """A repeater's frames in rounds: what it has collected, and passes of the broadcast."""
 
+from itertools import pairwise
+
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
-from cellmesh.protocol.access.layout import POLL_SIZE_BYTES, Layout
+from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -10,14 +12,17 @@ from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
-from cellmesh.protocol.wire.frames import GATHER_BASE, MAX_FRAME_SIZE_BYTES, MAX_LEVEL, Header, Role
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Header, Role, Schedule
+from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 
-GATHER_SIZE_BYTES = 130
-GATHER_DURATION_S = 2.8  # After it, only messages are gathered.
-MAX_WAIT_ROUNDS = 8
-ROW_RETRY_ROUNDS = 6
+FORWARD_SIZE_BYTES = 110
+OWN_LEAD_ROUNDS = 4  # A poll takes the repeater's own row this long before it is due.
+ROW_RETRY_ROUNDS = 3
+MAX_HURRIED_COUNT = 50  # While the root omits more owners than this, their evidence awaits a poll.
+HURRY_PROBABILITY = 0.3
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
+OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 HANDOVER_SCORE_MARGIN = 2
 MARGIN_STEP_US = 150 * SECOND_US  # Each such time under one root adds one to that margin.
 SETTLED_ROOT_US = 900 * SECOND_US
@@ -34,89 +39,104 @@ class Gathering:
         self._transmitter = transmitter
         self._agenda = agenda
         self._period_us = 0
-        self._closing_us = 0
-        self._sent_us = 0
+        self._poll_size_bytes = 0
+        self._is_hurried = False
         self._pass: tuple[Frame, int, int] | None = None  # With its index and the next round.
         self.should_request = False
 
-    def begin_round(self, layout: Layout) -> None:
+    def begin_round(self, layout: Layout, schedule: Schedule) -> None:
+        liveness, context = self._replicator.liveness, self._context
         self._period_us = layout.period_us
-        self._closing_us = layout.gather_us + self._context.scale_delay_us(GATHER_DURATION_S)
+        self._is_hurried = (
+            liveness.omitted_count < MAX_HURRIED_COUNT and context.rng.random() < HURRY_PROBABILITY
+        )
+        spans_us = pairwise((*layout.polls_us, layout.uplink_us))
+        for poll, (start_us, end_us) in zip(schedule.polls, spans_us, strict=True):
+            if poll.address == context.address:
+                self._poll_size_bytes = context.radio.get_max_size_bytes(
+                    end_us - start_us - GUARD_US
+                )
+                self._agenda.plan_action(start_us, self._send_poll)
 
     def plan_pass(self, frame: Frame, index: int, time_us: int, next_round_us: int) -> None:
         self._pass = (frame, index, next_round_us)
         self._agenda.plan_action(time_us, self._send_pass)
 
-    def has_data(self, now_us: int) -> bool:
-        """Return whether a frame in the gather sequence is worth its header."""
-        state, publisher, schedule = self._state, self._state.publisher, self._state.schedule
-        is_own_due = publisher.get_due_us() <= now_us
-        tasks = [task for task in state.backlog.list_tasks() if task.due_us <= now_us]
-        if (is_own_due and publisher.is_urgent) or any(
-            task.priority is Priority.URGENT for task in tasks
-        ):
-            return True
-        if schedule is None or not self._is_open(now_us):
-            return False
-        count = len(tasks) + EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_us)
-        count += is_own_due + self.should_request
-        wait_share = (now_us - self._sent_us) / (MAX_WAIT_ROUNDS * self._period_us)
-        is_unheard = is_own_due and not self._sent_us
-        return is_unheard or count * max(1, wait_share) ** 2 >= GATHER_BASE**schedule.gather_level
-
-    def _is_open(self, now_us: int) -> bool:
-        """Return whether the root takes more than messages now."""
-        schedule = self._state.schedule
+    def has_forward(self, now_us: int) -> bool:
+        """Return whether this repeater holds something that cannot wait for a poll."""
+        state, publisher = self._state, self._state.publisher
         return (
-            schedule is not None
-            and schedule.gather_level < MAX_LEVEL
-            and now_us <= self._closing_us
+            state.backlog.get_due_us(Priority.URGENT) <= now_us
+            or (publisher.is_urgent and publisher.get_due_us() <= now_us)
+            or (self._is_hurried and bool(self._replicator.liveness.overdue_addresses))
         )
 
-    def send_gather(self, now_us: int) -> None:
-        self._send_collected(Role.GATHER, GATHER_SIZE_BYTES, now_us)
+    def send_forward(self, now_us: int) -> None:
+        packer = self._begin_frame(Role.GATHER, FORWARD_SIZE_BYTES, now_us, can_overflow=True)
+        if self._state.publisher.is_urgent:
+            packer.add_own_record()
+        self._add_evidence(packer, now_us)
+        self._send_frame(packer, now_us)
 
-    def send_poll(self, now_us: int) -> None:
-        """The core repeaters take the content over, because the root may not hear it."""
-        self._send_collected(Role.OFFER, POLL_SIZE_BYTES, now_us)
+    def _send_poll(self, now_us: int) -> None:
+        """The core takes over the content of a repeater that the root may not hear."""
+        state, publisher = self._state, self._state.publisher
+        role = Role.GATHER if state.is_core else Role.OFFER
+        packer = self._begin_frame(role, self._poll_size_bytes, now_us)
 
-    def _send_collected(self, role: Role, size_bytes: int, now_us: int) -> None:
-        state, router, publisher = self._state, self._state.router, self._state.publisher
+        def is_due(task: Task) -> bool:
+            return task.due_us <= now_us
+
+        lead_us = 0 if publisher.attempt_count else OWN_LEAD_ROUNDS * self._period_us
+        if publisher.get_due_us() <= now_us + lead_us:
+            packer.add_own_record()
+        packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
+        self._add_request(packer, now_us)
+        self._add_rows(packer, is_due, now_us)
+        self._add_evidence(packer, now_us)
+        packer.add_rows(is_due)
+        packer.add_items(is_due)
+        self._send_frame(packer, now_us)
+
+    def _begin_frame(
+        self, role: Role, size_bytes: int, now_us: int, can_overflow: bool = False
+    ) -> Packer:
+        """Return a frame that has the urgent items and rows."""
+        state, router = self._state, self._state.router
         root_age_us, score = now_us - router.root_since_us, state.neighbours.compute_score()
         margin = HANDOVER_SCORE_MARGIN + min(root_age_us, SETTLED_ROOT_US) // MARGIN_STEP_US
         is_new_root = root_age_us < self._context.scale_delay_us(NEW_ROOT_NOTICE_S)
         header = Header(
             role,
             route=router.describe_route(now_us) if is_new_root else None,
-            score=score if role is Role.GATHER and score > router.root_score + margin else 0,
+            backlog_count=0,
+            score=score if state.is_core and score > router.root_score + margin else 0,
         )
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
-
-        def is_due(task: Task) -> bool:
-            return task.due_us <= now_us
+        packer.can_overflow = can_overflow
 
         def is_urgent(task: Task) -> bool:
-            return is_due(task) and task.priority is Priority.URGENT
+            return task.priority is Priority.URGENT and task.due_us <= now_us
 
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)
-        lead_us = 0 if publisher.attempt_count else MAX_WAIT_ROUNDS * self._period_us // 2
-        if publisher.get_due_us() <= now_us + lead_us:
-            packer.add_own_record()
-        if role is Role.OFFER or self._is_open(now_us):
-            packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
-            self._add_request(packer, now_us)
-            self._add_rows(packer, is_due, now_us)
-            packer.add_items(is_due)
+        return packer
+
+    def _send_frame(self, packer: Packer, now_us: int) -> None:
+        state, publisher, period_us = self._state, self._state.publisher, self._period_us
         if (record := packer.content.own_record) is not None:
             round_count = 1 if publisher.is_urgent else ROW_RETRY_ROUNDS
-            publisher.note_sent(record, now_us + round_count * self._period_us)
+            publisher.note_sent(record, now_us + round_count * period_us)
+        sent_count = len(packer.content.items) + len(packer.addresses)
+        count = sum(task.due_us <= now_us for task in state.backlog.list_tasks()) - sent_count
+        count += OVERSIZE_COUNT * (count > 0 and not sent_count)
+        count += int(EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_addresses))
+        packer.header = packer.header._replace(backlog_count=min(count, MAX_BACKLOG_COUNT))
 
         def get_repeat_delay_us(task: Task) -> int:
             is_urgent = task.priority is Priority.URGENT
-            return self._period_us // 2 if is_urgent else ROW_RETRY_ROUNDS * self._period_us
+            return period_us // 2 if is_urgent else ROW_RETRY_ROUNDS * period_us
 
-        self._sent_us = now_us
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
@@ -129,12 +149,15 @@ class Gathering:
         self.should_request = False
 
     def _add_rows(self, packer: Packer, is_due: TaskFilter, now_us: int) -> None:
-        """Add rows, and the evidence of the owners that were heard without a new row."""
+        """Leave room for the evidence of the owners that were heard without a new row."""
         liveness, size_bytes = self._replicator.liveness, packer.max_size_bytes
-        count = sum(each not in self._state.backlog.rows for each in liveness.unreported_us)
-        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 3)
+        count = len(liveness.unreported_addresses)
+        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 4)
         packer.add_rows(is_due)
         packer.max_size_bytes = size_bytes
+
+    def _add_evidence(self, packer: Packer, now_us: int) -> None:
+        liveness = self._replicator.liveness
         liveness.note_gathered(record.address for record in packer.content.records)
         addresses = liveness.list_unreported_addresses()
         while addresses and not packer.add_fields(
@@ -149,12 +172,12 @@ class Gathering:
         frame, index, next_round_us = self._pass
         content = select_lasting_content(frame.content) if index else frame.content
         schedule, route = frame.header.schedule, frame.header.route
-        assert schedule is not None and route is not None
+        assert route is not None
         offset_us = next_round_us - now_us - radio.turnaround_us
         header = Header(
             Role.PASS,
             route=route._replace(root_age_us=now_us - state.router.root_heard_us, cost=2),
-            schedule=schedule._replace(start_offset_us=max(0, offset_us), passes=()),
+            schedule=schedule and schedule._replace(start_offset_us=max(0, offset_us)),
         )
         body = state.envelope.encode_body(now_us, header, content)
         if OVERHEAD_SIZE_BYTES + count_bytes(body.size_bits) <= MAX_FRAME_SIZE_BYTES:

@@ -1,15 +1,16 @@
 """The parts of a round, as times on this node's clock.
 
-| poll | reports | retries | messages | gather sequence | broadcast | pass 1 | pass 2 |
+| polls | reports | retries | messages | forwards | broadcast, passes | rows, passes |
 """
 
 from dataclasses import dataclass
+from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
-POLL_SIZE_BYTES = 55
+
 RETRY_SLOT_COUNT = 1
 MESSAGE_SLOT_COUNT = 2
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
@@ -26,13 +27,14 @@ def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> in
 class Layout:
     start_us: int
 
+    polls_us: tuple[int, ...]  # The start of each poll.
     uplink_us: int
     slot_us: int
     slot_count: int
     period_us: int
 
     @property
-    def gather_us(self) -> int:
+    def forward_us(self) -> int:
         return self.get_slot_start_us(self.slot_count)
 
     @property
@@ -44,8 +46,12 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    slot_count = schedule.turn_count and schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
-    poll_us = 0 if schedule.polled is None else get_slot_us(context, POLL_SIZE_BYTES)
+    slot_count = schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
+    airtime_us = context.radio.airtime_us
+    step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
+    *polls_us, uplink_us = accumulate(
+        (poll.step_count * step_us for poll in schedule.polls), initial=start_us
+    )
     return Layout(
-        start_us, start_us + poll_us, get_slot_us(context), slot_count, schedule.period_us
+        start_us, tuple(polls_us), uplink_us, get_slot_us(context), slot_count, schedule.period_us
     )

@@ -15,11 +15,12 @@ from cellmesh.protocol.access.layout import (
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
-from cellmesh.protocol.access.sequence import GatherSequence
+from cellmesh.protocol.access.sequence import ForwardSequence
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import get_cycle_us, is_small_mesh
+from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
@@ -49,8 +50,8 @@ class RoundAccess:
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
-        self._sequence = GatherSequence(self._state, self._agenda)
-        self._broadcasting = Broadcasting(replicator, transmitter, self.conductor)
+        self._sequence = ForwardSequence(self._state, self._agenda)
+        self._broadcasting = Broadcasting(replicator, transmitter, self._agenda, self.conductor)
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
@@ -71,30 +72,32 @@ class RoundAccess:
         state, header, address = self._state, frame.header, self._context.address
         if state.router.is_root:
             self.conductor.note_score(header.score, frame.sender)
+            self.conductor.polling.note_frame(frame)
         if header.role.is_downlink:
             if not state.router.is_root:
                 self._sequence.leave_sequence()
-        elif header.role is Role.GATHER:
+        elif header.role is Role.GATHER and self._layout and arrival_us > self._layout.forward_us:
             self._sequence.note_frame(frame.sender, arrival_us)
         schedule, route = header.schedule, header.route
-        if schedule is None or route is None or route.root != state.router.root:
+        if route is None or route.root != state.router.root:
             return
         if self._context.options.access != "rounds":
             return
         if state.router.is_root and header.role is not Role.BROADCAST:
             return
-        offset_us = schedule.start_offset_us
-        round_us = start_us + (-offset_us if header.role is Role.REPLY else offset_us)
-        if abs(round_us - self._start_us) > SAME_ROUND_US or state.schedule is None:
-            self._set_schedule(schedule, round_us, arrival_us)
-        if header.role is not Role.BROADCAST or not state.can_collect:
+        if schedule is not None:
+            offset_us = schedule.start_offset_us
+            round_us = start_us + (-offset_us if header.role is Role.REPLY else offset_us)
+            if abs(round_us - self._start_us) > SAME_ROUND_US or state.schedule is None:
+                self._set_schedule(schedule, round_us, arrival_us)
+        if header.role is not Role.BROADCAST or not state.can_collect or state.schedule is None:
             return
         cycle_us = state.publisher.report_delay_us
         self.conductor.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.conductor.cycle_us)
-        for index, relays in enumerate(schedule.passes):
+        for index, relays in enumerate(header.passes):
             if address in relays:
                 time_us = arrival_us + PASS_GAP_US + index * (arrival_us - start_us + PASS_PITCH_US)
-                self._gathering.plan_pass(frame, index, time_us, round_us)
+                self._gathering.plan_pass(frame, index, time_us, self._start_us)
 
     def note_lesser_root(self, now_us: int) -> None:
         """A neighbour does not hear the rounds. Few of those that hear it need to answer."""
@@ -103,7 +106,7 @@ class RoundAccess:
             self._repair.offer_schedule()
 
     def note_write(self, now_us: int) -> None:
-        if self._layout is not None and self._layout.slot_count and not self._state.can_collect:
+        if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
@@ -126,9 +129,8 @@ class RoundAccess:
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
-        if schedule.turn_count:
-            state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
-        state.publisher.uses_fixes = not is_small_mesh(self._context.network)
+        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
+        state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
     def _leave_rounds(self) -> None:
         self._state.schedule = self._layout = None
@@ -138,9 +140,9 @@ class RoundAccess:
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
-        gather_us = 0 if self._layout is None else now_us - self._layout.gather_us
+
         schedule, start_us = self._broadcasting.send_broadcast(now_us)
-        self.conductor.steer_report_rate(gather_us)
+
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
@@ -162,11 +164,8 @@ class RoundAccess:
         )
         if router.is_root:
             self._sequence.join_sequence(
-                order, layout.gather_us, lambda _: True, self._send_broadcast
+                order, layout.forward_us, lambda _: True, self._send_broadcast
             )
-            return
-        if not schedule.turn_count:
-            self._join_sequence(order, layout)
             return
         is_repairing = self._repair.plan_reply(layout, now_us)
         needs_server = (
@@ -179,10 +178,11 @@ class RoundAccess:
             gathering = self._gathering
 
             gathering.should_request |= needs_server
-            if schedule.polled == self._context.address:
-                self._agenda.plan_action(layout.start_us, gathering.send_poll)
-            self._join_sequence(order, layout)
+            gathering.begin_round(layout, schedule)
             if state.is_core:
+                self._sequence.join_sequence(
+                    order, layout.forward_us, gathering.has_forward, gathering.send_forward
+                )
                 return
         elif needs_server:
             self._uplink.request_server = (
@@ -195,14 +195,6 @@ class RoundAccess:
                 router.parent = None
         self._uplink.begin_round(schedule, now_us)
         self._uplink.plan_frame(layout, now_us)
-
-    def _join_sequence(self, order: tuple[int, ...], layout: Layout) -> None:
-        gathering = self._gathering
-        gathering.begin_round(layout)
-        if self._state.is_core:
-            self._sequence.join_sequence(
-                order, layout.gather_us, gathering.has_data, gathering.send_gather
-            )
 
     def _count_timeout_rounds(self) -> float:
         """The repeaters that would make the best roots take over first."""

@@ -1,8 +1,7 @@
-"""The gather sequence: the core repeaters, then the root, each get a short chance to start a frame.
+"""The forward sequence: the core repeaters, then the root, each get a short chance to start a frame.
 
-One that has nothing to send costs a single step, and one that sends uses only the airtime that it
-needs. Each frame restarts the count from its sender's rank. A repeater lets its chance pass if one
-that it cannot hear may be sending; the order rotates, so it gets another.
+One that has no message costs a single step. Each frame restarts the count from its sender's rank,
+and tells the later repeaters that they need not forward the same message.
 """
 
 from collections.abc import Callable
@@ -15,19 +14,19 @@ ROOT_SENSE_COUNT = 4
 CLOCK_ERROR_US = 7_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.
 MAX_DURATION_S = 8
-MIN_AUDIBLE_MARGIN_DB = 6
-# A member that this node has never heard counts as audible for this many rounds.
-ACQUAINTANCE_ROUNDS = 14
+# A repeater may let its chance pass for each earlier member that it cannot hear.
+SILENCE_PROBABILITY = 0.96
+MIN_AUDIBLE_MARGIN_DB = 4
 
 
-class GatherSequence:
+class ForwardSequence:
     def __init__(self, state: NodeState, agenda: Agenda) -> None:
         self._state = state
         self._context = state.context
         self._agenda = agenda
         radio = state.context.radio
         self._step_us = radio.carrier_sense_us + radio.turnaround_us + CLOCK_ERROR_US
-        self._unheard_counts: dict[int, int] = {}
+
         self._order: tuple[int, ...] = ()
         self._rank = 0
         self._next_rank = 0  # The rank after that of the last frame's sender.
@@ -51,9 +50,6 @@ class GatherSequence:
         self._order, self._start_us, self._next_rank = order, start_us, 0
         self._rank = order.index(address) if address in order else len(order)
         self._has_data, self._send_frame = has_data, send_frame
-        for member in order:
-            if member not in self._state.neighbours.table:
-                self._unheard_counts[member] = self._unheard_counts.get(member, 0) + 1
         self._agenda.plan_action(start_us + self._rank * self._step_us, self._begin_sensing)
 
     def leave_sequence(self) -> None:
@@ -98,12 +94,14 @@ class GatherSequence:
         is_root = self._rank == len(self._order)
         if self._send_frame is None or not self._has_data(now_us):
             return
-        if is_root or all(map(self._is_audible, self._order[self._next_rank : self._rank])):
+        hidden_count = sum(
+            not self._is_audible(each) for each in self._order[self._next_rank : self._rank]
+        )
+
+        if is_root or self._context.rng.random() < SILENCE_PROBABILITY**hidden_count:
             self._idle_count, self._needed_count = 0, ROOT_SENSE_COUNT if is_root else SENSE_COUNT
             self._context.effects.sense_carrier = self.is_sensing = True
 
     def _is_audible(self, member: int) -> bool:
         neighbour = self._state.neighbours.table.get(member)
-        if neighbour is None:
-            return self._unheard_counts.get(member, 0) <= ACQUAINTANCE_ROUNDS
-        return neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB
+        return neighbour is not None and neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB

@@ -18,8 +18,7 @@ DIGEST_BITS = 16
 BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
-GATHER_BASE = 1.5
-MAX_LEVEL = 7  # As a gather level: messages only.
+MAX_REPAIR_LEVEL = 7
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -101,7 +100,7 @@ Item = Entry | Notice | EpochFloor | Correction
 
 class Role(IntEnum):
     OFFER = 0  # Any frame under carrier sense; in rounds, one for the repeaters to collect.
-    GATHER = 1  # A core repeater's frame for the root.
+    GATHER = 1  # A repeater's poll or forward, for the root.
     BROADCAST = 2  # The root's frame of a round.
     PASS = 3  # A relay's copy of the root's content.
     REPLY = 4  # In rounds, a frame for near neighbours.
@@ -120,6 +119,11 @@ class Route(NamedTuple):
     is_relay: bool
 
 
+class Poll(NamedTuple):
+    address: int
+    step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
+
+
 class Schedule(NamedTuple):
     """The next round. See `cellmesh.protocol.access.layout`."""
 
@@ -127,12 +131,10 @@ class Schedule(NamedTuple):
     period_us: int  # The recent mean length of a round.
 
     first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
-    turn_count: int  # 0 in a bulk round, which has no uplink.
+    turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
-    gather_level: int  # A core repeater sends its rows once it holds 1.5 ** level of them.
-    polled: int | None  # A repeater outside the core.
-    core: tuple[int, ...]  # The repeaters of the gather sequence, ascending.
-    passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
+    polls: tuple[Poll, ...]
+    core: tuple[int, ...]  # The repeaters of the forward sequence, ascending.
 
 
 class Header(NamedTuple):
@@ -140,6 +142,8 @@ class Header(NamedTuple):
     power_reduction_db: int = 0
     route: Route | None = None
     schedule: Schedule | None = None
+    passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
+    backlog_count: int | None = None  # From a repeater: the rows and items that it still holds.
     score: int = 0  # From a repeater: the sender's merit as root, if it exceeds the root's.
 
 
