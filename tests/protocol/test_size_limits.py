@@ -152,7 +152,9 @@ def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, nam
         role,
         frames.POWER_STEP_DB * (not role.is_downlink),
         frames.Route(10, 200, 10 * SECOND_US, 2, None if role.is_downlink else 11, True),
-        schedule._replace(polled=10, core=addresses[:25], passes=passes),
+        schedule._replace(polls=(), core=addresses[:25]),
+        passes,
+        backlog_count=9,
         score=200,
     )
     payload = Sender(network, 10, 1, 100).seal_frame(

@@ -37,7 +37,7 @@ def create_fix(address, tick, point, age_us=0):
 REPORT = (
     Header(Role.OFFER),
     Content(own_record=create_fix(ADDRESS, 33, (2, -1))),
-    "0100 1 0 0  1 0 1 1 1 1000000100 1000000001  0 0 1",
+    "0100 1 0 0 0  1 0 1 1 1 1000000100 1000000001  0 0 1",
 )
 BROADCAST = (
     Header(
@@ -45,15 +45,14 @@ BROADCAST = (
         route=frames.Route(4, 130, 0, 0, None, True),
         schedule=frames.Schedule(
             start_offset_us=700 * HALF_SYMBOL_US,
-            period_us=26 * 64 * HALF_SYMBOL_US,
+            period_us=26 * 96 * HALF_SYMBOL_US,
             first_turn=77,
             turn_count=3,
             repair_level=1,
-            gather_level=2,
-            polled=3,
+            polls=(frames.Poll(3, 12),),
             core=(2,),
-            passes=((2, 3),),
         ),
+        passes=((2, 3),),
     ),
     Content(
         records=(
@@ -76,7 +75,7 @@ BROADCAST = (
         liveness=frames.Liveness(450 * SECOND_US, (range(0, 2), range(3, 40))),
     ),
     "0100 011 0  1 0000000100 10000010 1000 100 0 1"  # Epoch, role, power, route.
-    f"1 {700:012b} 011010 0011 {77:013b} 001 010 1 01 100 010 11 00 01 |"  # Schedule, pad.
+    f"1 {700:012b} 011010 0011 {77:013b} 001 101 01 00010 100  010 11 00 01 |"  # Schedule, passes.
     "1 101 1101000 0000 1010"  # Two records near tick 40, at most 32 s old.
     "1 0 1  1 1 1000000100 1000000001"  # The fix.
     "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0"  # The brief record.
@@ -119,7 +118,7 @@ REPLY = (
     "010 1 1001 1001 00010010 00110100 1  1",
 )
 GATHER = (
-    Header(Role.GATHER, score=140),
+    Header(Role.GATHER, backlog_count=9, score=140),
     Content(
         items=(
             Notice(NoticeKind.HELD, MessageId(ADDRESS, SESSION_ID, 1)),
@@ -128,7 +127,7 @@ GATHER = (
             frames.Correction(6, 2, Stamp(1, SESSION_ID, 1), pack_telemetry(80, 21), serial=7),
         )
     ),
-    "0100 010 0 0 1 10001100  0 0 0"
+    "0100 010 0 0 1 01001 1 10001100  0 0 0"
     "001 001 1 10"
     "001 01 1 0100 000101"
     f"0001 0000000110 011 {SESSION_BITS} 000110"
@@ -160,7 +159,7 @@ def test_frame(network):
     expected += AESCCM(key, 4).encrypt(nonce, pack_bits(bits), b"\2")
     sender = Sender(replace(network, key=key), ADDRESS, SESSION_ID, EPOCH)
     assert sender.seal_frame(COUNTER, header, content) == expected
-    assert expected.hex() == "014003e8deadbeef340301c9978f8c8bf7"
+    assert expected.hex() == "014003e8deadbeef35c71ac827c6005587"
 
 
 def test_digests(start_mesh):

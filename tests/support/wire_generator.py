@@ -188,25 +188,33 @@ class WireGenerator:
             start_offset_us=self.draw_bits(header_codec.OFFSET_BITS) * (symbol_us // 2),
             period_us=max(1, self.draw_bits(header_codec.PERIOD_BITS)) * period_unit_us,
             first_turn=self.draw_bits(header_codec.TURN_BITS),
-            turn_count=self.draw_bits(header_codec.TURN_COUNT_BITS),
-            repair_level=self.draw_integer(frames.MAX_LEVEL),
-            gather_level=self.draw_integer(frames.MAX_LEVEL),
-            polled=self.draw_optional(self.draw_repeater),
+            turn_count=max(1, self.draw_bits(header_codec.TURN_COUNT_BITS)),
+            repair_level=self.draw_integer(frames.MAX_REPAIR_LEVEL),
+            polls=self.draw_list(self.draw_poll, self.draw_integer(header_codec.MAX_LIST_SIZE)),
             core=tuple(each for each in self._repeaters if self.draw_flag()),
-            passes=self.draw_list(
-                lambda: (self.draw_repeater(), *self.draw_list(self.draw_repeater, 4)),
-                header_codec.MAX_PASS_COUNT,
-            ),
         )
 
+    def draw_poll(self):
+        step_count = header_codec.MIN_POLL_STEP_COUNT + self.draw_bits(header_codec.POLL_STEP_BITS)
+        return frames.Poll(self.draw_repeater(), step_count)
+
+    def draw_relays(self):
+        return (self.draw_repeater(), *self.draw_list(self.draw_repeater, 4))
+
     def draw_header(self, role):
-        has_schedule = role not in (Role.OFFER, Role.GATHER) and self.draw_flag(0.8)
-        return frames.Header(
-            role,
-            self.draw_bits(header_codec.POWER_BITS) * frames.POWER_STEP_DB,
-            self.draw_optional(self.draw_route, 0.8),
-            self.draw_schedule() if has_schedule else None,
-            self.draw_integer(frames.MAX_SCORE) if role is Role.GATHER else 0,
+        reduction_db = self.draw_bits(header_codec.POWER_BITS) * frames.POWER_STEP_DB
+        header = frames.Header(role, reduction_db, self.draw_optional(self.draw_route, 0.8))
+        if role > Role.GATHER:
+            pass_count = header_codec.MAX_PASS_COUNT * (role is Role.BROADCAST)
+            return header._replace(
+                schedule=self.draw_optional(self.draw_schedule, 0.8),
+                passes=self.draw_list(self.draw_relays, pass_count),
+            )
+        if self.draw_flag():
+            return header
+        return header._replace(
+            backlog_count=self.draw_integer(header_codec.MAX_BACKLOG_COUNT),
+            score=self.draw_integer(frames.MAX_SCORE),
         )
 
     def draw_summary(self):
