@@ -143,6 +143,7 @@ def create_largest_contents(network):
 @pytest.mark.parametrize("name", ["row", "message", "preface"])
 @pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
 def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, name):
+    """What does not fit beside the schedule goes into the round's second broadcast."""
     addresses = tuple(range(10, 10 + LARGEST_REPEATER_COUNT))
     repeaters = {each: Member(each, str(each), NodeKind.REPEATER, (), b"") for each in addresses}
     network = replace(network, roster={0: network.roster[0], **repeaters})
@@ -152,7 +153,7 @@ def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, nam
         role,
         frames.POWER_STEP_DB * (not role.is_downlink),
         frames.Route(10, 200, 10 * SECOND_US, 2, None if role.is_downlink else 11, True),
-        schedule._replace(polls=(), core=addresses[:25]),
+        None if role.is_downlink else schedule._replace(polls=(), core=addresses[:25]),
         passes,
         backlog_count=9,
         score=200,
