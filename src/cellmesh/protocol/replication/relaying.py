@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
@@ -27,7 +28,7 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
-MAX_REPEATING_MEMBER_COUNT = 250  # Larger rounds have no room to repeat a message.
+
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
 # Under carrier sense these are limits: `repeats.py` ends the repeats once they are redundant.
@@ -187,8 +188,9 @@ class Relaying:
     def _get_entry_send_count(self) -> int:
         if self._state.schedule is None:
             return MAX_ENTRY_SEND_COUNT
-        is_repeated = len(self._context.network.roster) <= MAX_REPEATING_MEMBER_COUNT
-        return ENTRY_SEND_COUNT if is_repeated else 1
+        if not is_large_mesh(self._context.network):
+            return ENTRY_SEND_COUNT
+        return self._context.options.sends
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
@@ -203,6 +205,8 @@ class Relaying:
 
         if state.schedule and state.can_collect and not (state.is_core or state.router.is_root):
             is_urgent = False  # It waits for this repeater's poll.
+        elif state.schedule and not state.router.is_root and is_large_mesh(self._context.network):
+            is_urgent = record.is_ended  # A status is not worth a frame of its own.
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1
