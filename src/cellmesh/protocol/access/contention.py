@@ -7,6 +7,7 @@ from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
+from cellmesh.protocol.replication.liveness import MAX_SPAN_COUNT
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.repeats import drop_redundant_tasks
 from cellmesh.protocol.replication.replicator import Replicator
@@ -37,6 +38,9 @@ STABLE_ROWS_PER_MEMBER_S = 0.2
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 1.2
 BATCH_SHARE = 0.08  # A relay's interval between frames of rows, as a share of the report delay.
+# A range has the age of its oldest evidence, so the next relay passes it on under a higher limit.
+LIVENESS_AGES_S = (250, 400, 550, 700, 800)
+LIVENESS_INTERVAL_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 360 * SECOND_US
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
 BOOT_SILENCE_PER_MEMBER_S = 0.15
@@ -76,6 +80,7 @@ class ContentionAccess:
             REPEAT_CHANNEL_LOAD, self._context.scale_delay_us(LOAD_WINDOW_S)
         )
         self._silence_us = 0
+        self._liveness_us = LIVENESS_AGES_S[0] * SECOND_US
         self._batch_us = 0  # Until then, rows only go along with other data.
         self._starvation_us = NEVER_US
         self._are_rows_starved = False  # Items filled the last frame, so rows go first in the next.
@@ -252,6 +257,7 @@ class ContentionAccess:
             self._add_background(packer, is_due, now_us)
             self._starvation_us = now_us + self._get_starvation_timeout_us()
         if router.is_relay:
+            self._add_liveness(packer, now_us)
             self._add_digests(packer, now_us)
         self._transmit_frame(packer, now_us)
         for task in own_tasks[1:]:
@@ -300,6 +306,28 @@ class ContentionAccess:
         limit_bytes, packer.max_size_bytes = packer.max_size_bytes, REPEAT_SIZE_BYTES
         if now_us >= self._repeat_rest_us or not packer.content.items:
             packer.add_rows(is_due)
+        packer.max_size_bytes = limit_bytes
+
+    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+        """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
+        state, rng = self._state, self._context.rng
+        if now_us < self._liveness_us or not state.publisher.report_delay_us:
+            return
+        since_us = now_us - rng.choice(LIVENESS_AGES_S) * SECOND_US
+        addresses = [
+            record.row.address
+            for record in state.replica.known_records
+            if state.replica.heard_us[record.row.address] > since_us
+        ]
+        if not addresses:
+            return
+        liveness = self._replicator.liveness.describe_evidence(addresses, now_us)
+        first = rng.randint(0, max(0, len(liveness.spans) - MAX_SPAN_COUNT))
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        if packer.add_fields(
+            liveness=liveness._replace(spans=liveness.spans[first : first + MAX_SPAN_COUNT])
+        ):
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US
         packer.max_size_bytes = limit_bytes
 
     def _add_digests(self, packer: Packer, now_us: int) -> None:
@@ -368,6 +396,8 @@ class ContentionAccess:
 
     def _draw_repeat_delay_us(self, task: Task) -> int:
         if task.priority is not Priority.URGENT:
-            return self._context.draw_delay_us(3, 6)
+            # The next relay's batch is the acknowledgement of a row.
+            batch_us = 2 * self._batch_interval_us if task.item is None else 0
+            return self._context.draw_delay_us(3, 6) + batch_us
         backoff = min(max(1, task.send_count - 2), 12)
         return self._context.draw_delay_us(1.2 * backoff, 2.4 * backoff)

@@ -9,6 +9,8 @@ from cellmesh.protocol.replication.state import NodeState
 
 # Copies for leaves, from a relay that has no other relay nearby. Each other holder replaces one.
 LEAF_COPY_COUNT = 4
+CROWDED_LEAF_COPY_COUNT = 2
+CROWDED_REPORT_DELAY_S = 30
 LEAF_ENTRY_COPY_COUNT = 3
 LEAF_CONTROL_COPY_COUNT = 2
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
@@ -20,7 +22,10 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
     backlog, router = state.backlog, state.router
     relays = router.list_adjacent_relays()
     has_leaves = not relays.issuperset(router.children)
-    expired_us = now_us - state.context.scale_delay_us(TASK_TIMEOUT_S)
+    report_delay_us = state.publisher.report_delay_us
+    expired_us = now_us - max(state.context.scale_delay_us(TASK_TIMEOUT_S), report_delay_us)
+    is_crowded = report_delay_us > state.context.scale_delay_us(CROWDED_REPORT_DELAY_S)
+    row_copy_count = CROWDED_LEAF_COPY_COUNT if is_crowded else LEAF_COPY_COUNT
 
     def is_delivered(task: Task, copy_count: int) -> bool:
         copy_count = (copy_count + 1 - max(1, len(task.holders))) * has_leaves
@@ -28,7 +33,7 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
 
     for address, task in list(backlog.rows.items()):
         is_repeat = task.send_count and task.priority is not Priority.URGENT
-        if is_repeat and (task.since_us < expired_us or is_delivered(task, LEAF_COPY_COUNT)):
+        if is_repeat and (task.since_us < expired_us or is_delivered(task, row_copy_count)):
             del backlog.rows[address]
 
     tasks = {item: task for item, task in backlog.items.items() if not task.awaits_acknowledgement}
