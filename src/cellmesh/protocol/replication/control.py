@@ -84,6 +84,7 @@ class Control:
             # A relay that lacks the entry repeats a leaf's notice; only then do leaves answer.
             is_left_to_relay = (
                 state.schedule is None
+                and notice.kind is NoticeKind.MISSING
                 and not (is_own or state.router.is_relay)
                 and source is not None
                 and source.route is not None

@@ -223,8 +223,17 @@ class Relaying:
         state, router = self._state, self._state.router
         if entry.body is None:
             return
-        # A reader is about to abandon an entry that was reported lost.
-        is_found = state.schedule is None and Notice(NoticeKind.LOST, entry.id) in self._control_us
+        # A reader may be about to abandon a range of a stream in which an entry was reported lost.
+        is_found = (
+            state.schedule is None
+            and is_new
+            and any(
+                isinstance(item, Notice)
+                and item.kind is NoticeKind.LOST
+                and item.id[:2] == entry.id[:2]
+                for item in self._control_us
+            )
+        )
         is_repair = entry.is_backfill and not is_found
         priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
