@@ -221,15 +221,24 @@ class TestSessionProof:
         link.send_record(previous, form)
         assert link.read_cell(POSITION) == current.row.copies[POSITION]
 
-    @pytest.mark.parametrize("frame_count", [1, 2], ids=["one frame", "a recording"])
-    def test_replayed_record_of_the_previous_session_is_not_used(self, link, form, frame_count):
-        """The reader has accepted no later frame of the carrier, so it accepts the replay."""
-        link.advance(3000)
+    @pytest.mark.parametrize(
+        ("frame_count", "previous_uptime_s", "replay_uptime_s"),
+        [(1, 3300, 305), (1, 300, 305), (2, 3300, 305), (2, 300, 420)],
+    )
+    def test_replayed_record_of_the_previous_session_is_not_used(
+        self, link, form, frame_count, previous_uptime_s, replay_uptime_s
+    ):
+        """The reader has accepted no later frame of the carrier, so it accepts the replay.
+
+        A second frame is on time. It is detectable only if the two uptimes differ.
+        """
+        link.advance(previous_uptime_s - 300)
         payloads = [link.seal_record(link.write_cell(POSITION), form) for _ in range(frame_count)]
         link.restart_owner()
-        link.advance(300)
+        link.advance(150)
         current = link.write_cell(POSITION)
         link.receive_frame(link.seal_own_record(Form.COMPLETE))
+        link.advance(replay_uptime_s - 150)
         for payload in payloads:
             link.receive_frame(payload)
         assert link.read_cell(POSITION) == current.row.copies[POSITION]
