@@ -32,6 +32,7 @@ MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longe
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
 OWN_RETRY_ROUNDS = 3
+FINAL_REPEAT_ROUNDS = {2: 3, 1: 9}  # By the number of sends that remain.
 STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
@@ -137,7 +138,13 @@ class Broadcasting:
         self._send_frame(packer, now_us)
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:
-        self._transmitter.transmit(packer.seal_frame(lambda task: self._period_us // 2), now_us)
+        self._transmitter.transmit(packer.seal_frame(self._get_repeat_delay_us), now_us)
+
+    def _get_repeat_delay_us(self, task: Task) -> int:
+        """The last repeats of a status are late, for the readers that were briefly away."""
+        if task.item is None and task.priority is Priority.URGENT:
+            return int(self._period_us * (FINAL_REPEAT_ROUNDS.get(task.remaining_count, 1) - 0.5))
+        return self._period_us // 2
 
     def _fill_frame(self, header: Header, now_us: int) -> Packer:
         state, size_bytes = self._state, MAX_FRAME_SIZE_BYTES - DIGEST_SIZE_BYTES
@@ -156,9 +163,7 @@ class Broadcasting:
         if member_count >= LIVENESS_MEMBER_COUNT:
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
         packer.add_items(is_urgent)
-        packer.add_rows(
-            lambda task: is_urgent(task) and (task.send_count < 2 or task.remaining_count > 2)
-        )
+        packer.add_rows(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))
         packer.max_size_bytes = REPAIR_SIZE_BYTES
         self._add_request(packer, now_us)

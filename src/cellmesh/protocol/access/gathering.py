@@ -135,7 +135,10 @@ class Gathering:
 
         def get_repeat_delay_us(task: Task) -> int:
             is_urgent = task.priority is Priority.URGENT
-            return period_us // 2 if is_urgent else ROW_RETRY_ROUNDS * period_us
+            if not is_urgent:
+                return ROW_RETRY_ROUNDS * period_us
+            # Forwards that collided twice must not meet again.
+            return period_us // 2 + period_us * self._context.rng.randint(0, task.send_count > 1)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
 

@@ -16,7 +16,8 @@ MAX_TOTAL_STEP_COUNT = 100
 RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
 SIZE_SMOOTHING = 0.02
 BACKLOG_SMOOTHING = 0.1
-REPEATERS_PER_POLLED_ROW = 7  # With more repeaters, a poll must bring more rows.
+MIN_POLLED_COUNT = 3.5  # Rows that make a poll after the first worth its header.
+REPEATERS_PER_POLLED_ROW = 12  # With more repeaters, a poll must bring more rows.
 MIN_RATE = 0.2  # Rows that any repeater is assumed to collect in one round.
 PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
 MOVING_TICK_COUNT = 4
@@ -74,7 +75,7 @@ class Polling:
                 collector.expected_count = 0
         if self._state.schedule is not None and self._collectors:
             self._await_reports(self._state.schedule)
-        min_count = 1 + len(self._collectors) / REPEATERS_PER_POLLED_ROW
+        min_count = MIN_POLLED_COUNT + len(self._collectors) / REPEATERS_PER_POLLED_ROW
         polls: list[Poll] = []
         free_count = MAX_TOTAL_STEP_COUNT
         for address, collector in sorted(self._collectors.items(), key=lambda each: -each[1].merit):

@@ -18,6 +18,8 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 REPEATER_MEMORY_S = 150
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
+# A first attempt that would arrive stronger is sent at lower power, so that weak radios can win.
+FIRST_MARGIN_DB = 22
 
 
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
@@ -191,7 +193,11 @@ class Uplink:
             if repeater is None:
                 router.choose_parent(now_us)
             route = router.describe_route(now_us)
-        header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater, route)
+        reduction_db = REPEATER_REDUCTION_DB * self._context.is_repeater
+        if repeater is not None and route is None and not self._is_small and not self._is_retry():
+            excess_db = state.neighbours.get_power_reduction_db(repeater, FIRST_MARGIN_DB)
+            reduction_db = max(reduction_db, min(excess_db, self._context.options.red))
+        header = Header(Role.OFFER, reduction_db, route)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 
         def is_due(task: Task) -> bool:
@@ -209,6 +215,11 @@ class Uplink:
             request = requester.build_request(server, REQUEST_ADDRESS_COUNT)
             packer.add_fields(can_overflow=True, request=request)
         return packer
+
+    def _is_retry(self) -> bool:
+        if not self._is_message:
+            return self._state.publisher.attempt_count > 0
+        return any(task.send_count for task in self._state.backlog.list_tasks())
 
     def _send_frame(self, now_us: int) -> None:
         state, period_us = self._state, self._period_us
