@@ -9,12 +9,12 @@ import msgspec
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "contention" needs no schedule but cannot carry a large mesh: journal/carrier-sense.md.
     access: Literal["rounds", "contention"] = "rounds"
-    polls: int = 25
-    pollb: int = 420
+    polls: int = 140
+    pollb: int = 600
     slots: int = 0
     mslots: int = 2
     bb: int = 255
-    red: int = 0
+    red: int = 8
     sends: int = 2
     rp: float = 0.1
     ep: float = 0.03

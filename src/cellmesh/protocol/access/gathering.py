@@ -18,8 +18,7 @@ from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 FORWARD_SIZE_BYTES = 110
 OWN_LEAD_ROUNDS = 4  # A poll takes the repeater's own row this long before it is due.
 ROW_RETRY_ROUNDS = 3
-MAX_HURRIED_COUNT = 50  # While the root omits more owners than this, their evidence awaits a poll.
-HURRY_PROBABILITY = 0.3
+HURRIED_COUNT = 20  # Over the number of omitted owners: the chance to forward overdue evidence.
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
@@ -48,7 +47,7 @@ class Gathering:
         liveness, context = self._replicator.liveness, self._context
         self._period_us = layout.period_us
         self._is_hurried = (
-            liveness.omitted_count < MAX_HURRIED_COUNT and context.rng.random() < HURRY_PROBABILITY
+            context.rng.random() * max(liveness.omitted_count, 2 * HURRIED_COUNT) < HURRIED_COUNT
         )
         spans_us = pairwise((*layout.polls_us, layout.uplink_us))
         for poll, (start_us, end_us) in zip(schedule.polls, spans_us, strict=True):

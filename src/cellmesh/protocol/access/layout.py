@@ -11,7 +11,7 @@ from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-RETRY_SLOT_COUNT = 1
+MEMBERS_PER_RETRY_SLOT = 250
 MESSAGE_SLOT_COUNT = 2
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
@@ -37,16 +37,13 @@ class Layout:
     def forward_us(self) -> int:
         return self.get_slot_start_us(self.slot_count)
 
-    @property
-    def retry_us(self) -> int:
-        return self.get_slot_start_us(self.slot_count - RETRY_SLOT_COUNT - MESSAGE_SLOT_COUNT)
-
     def get_slot_start_us(self, index: int) -> int:
         return self.uplink_us + index * self.slot_us
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    slot_count = schedule.turn_count + RETRY_SLOT_COUNT + MESSAGE_SLOT_COUNT
+    retry_count = 1 + len(context.network.roster) // MEMBERS_PER_RETRY_SLOT
+    slot_count = schedule.turn_count + retry_count + MESSAGE_SLOT_COUNT
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
     *polls_us, uplink_us = accumulate(

@@ -18,8 +18,8 @@ MAX_REPEATER_MARGIN_DB = 8  # At any repeater: below most reports that it captur
 NEAR_ATTEMPT_COUNT = 2  # Of every three requests; the third goes to a repeater.
 REQUEST_INTERVAL_ROUNDS = 1.6
 
-REQUESTS_PER_ROUND = 6
-MAX_TOKEN_COUNT = 4  # The last token is kept for messages.
+REQUESTS_PER_ROUND = 24
+MAX_TOKEN_COUNT = 6  # The last token is kept for messages.
 LATE_REFILL = 0.15  # In each round, for a late joiner that lacks messages.
 MESSAGE_WEIGHT = 4
 LATE_START_US = 180 * SECOND_US
@@ -159,7 +159,7 @@ class LocalRepair:
                 state.router.describe_route(now_us),
                 schedule,
             )
-        end_us = layout.retry_us + layout.slot_us
+        end_us = layout.get_slot_start_us(state.schedule.turn_count)
         size_bytes = radio.get_max_size_bytes(end_us - now_us - GUARD_US)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         packer.add_items(lambda task: True)

@@ -77,7 +77,7 @@ class Polling:
             self._await_reports(self._state.schedule)
         min_count = MIN_POLLED_COUNT + len(self._collectors) / REPEATERS_PER_POLLED_ROW
         polls: list[Poll] = []
-        free_count = MAX_TOTAL_STEP_COUNT
+        free_count = self._state.context.options.polls
         for address, collector in sorted(self._collectors.items(), key=lambda each: -each[1].merit):
             if polls and (room_bytes <= 0 or collector.merit < min_count):
                 break

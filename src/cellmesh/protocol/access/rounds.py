@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import Role, Schedule
 SCHEDULE_TIMEOUT_ROUNDS = 16
 
 ORDER_MULTIPLIER = 40_503  # 2 ** 16 over the golden ratio.
+UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
 CYCLE_SMOOTHING = 0.2
 TAKEOVER_ROUNDS = 2.5
@@ -184,7 +185,10 @@ class RoundAccess:
                     order, layout.forward_us, gathering.has_forward, gathering.send_forward
                 )
                 return
-        elif needs_server:
+        elif (
+            needs_server
+            and self._context.rng.random() * 2**schedule.repair_level < UPLINK_REQUEST_WEIGHT
+        ):
             self._uplink.request_server = (
                 self._uplink.find_repeater(now_us, router.root) or router.parent
             )

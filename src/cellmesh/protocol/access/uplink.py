@@ -25,11 +25,11 @@ FIRST_MARGIN_DB = 22
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
 
 BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
-RETRY_INTERVAL_US = 20 * SECOND_US
-RETRY_COUNT = 3  # Frames of omitted owners in one round.
-EXPIRING_US = 120 * SECOND_US  # An owner that is omitted for this long gets three times its share.
-MIN_OMITTED_COUNT = 5
-RETRY_WEIGHT = 16
+RETRY_INTERVAL_US = 25 * SECOND_US
+RETRY_COUNT = 7  # Frames of omitted owners in one round.
+EXPIRING_US = 80 * SECOND_US  # An owner that is omitted for this long gets three times its share.
+MIN_OMITTED_COUNT = 10
+RETRY_WEIGHT = 60
 INTRODUCTION_PROBABILITY = 0.2
 
 OFFER_SIZE_BYTES = 66
@@ -111,7 +111,7 @@ class Uplink:
             # The number of omitted owners limits their retries, which would otherwise feed themselves.
             draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
             self._needs_beat |= draw < RETRY_COUNT * (1 + 2 * (omitted_us > EXPIRING_US))
-        elif state.publisher.attempt_count and not self._is_small:
+        elif state.publisher.attempt_count and not (self._is_small or self._is_large):
             self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
 
     def _is_admitted(self, task: Task) -> bool:
@@ -170,10 +170,10 @@ class Uplink:
         elif self._turn_slot is not None and not self._is_message:
             last = min(last, self._turn_slot)
             first = max(first, last)
-        elif not (self._is_small and self._is_message):
-            first = max(first, last)
-        else:
+        elif self._is_message:
             first = max(first, min(last, layout.slot_count - MESSAGE_SLOT_COUNT))
+        else:
+            first = max(first, min(last, self._turn_count))
         if first > max(0, last):
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
@@ -243,7 +243,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
 
-            backoff = min(max(0, task.send_count - 2), 4)
-            return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
+            backoff = min(max(0, task.send_count - 4), 4)
+            return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

@@ -21,6 +21,7 @@ from cellmesh.protocol.cells.rows import (
 from cellmesh.protocol.provisioning import Member, Network
 
 # A brief record omits the cells that were written more than this many ticks before it.
+# The distance to its base tick is a power of two, and at least this.
 OMISSION_TICK_COUNT = 32
 TEXT_KINDS = (IDENTITY, STATUS)
 
@@ -43,6 +44,7 @@ class Record:
     session: tuple[int, int] | None = None  # Epoch and session id; None in a short record.
     is_ended: bool = False
     member: Member | None = None
+    base_tick: int = 0  # A whole row of this tick or later has the cells that are omitted.
 
 
 def describe_row(row: Row, form: Form, age_us: int = 0, has_texts: bool = True) -> Record:
@@ -61,7 +63,15 @@ def describe_row(row: Row, form: Form, age_us: int = 0, has_texts: bool = True) 
         else cell._replace(value=None, origin=None)
         for kind, cell in enumerate(row.cells)
     )
-    return Record(row.address, form, row.tick, cells, age_us, is_ended=row.is_ended)
+    ages = [
+        row.tick - (cell.sequence >> SUBTICK_BITS)
+        for cell, kept in zip(row.cells, cells, strict=True)
+        if cell is not None and kept is None
+    ]
+    base_tick = row.tick - (1 << (min(ages) - 1).bit_length() - 1) if ages else 0
+    return Record(
+        row.address, form, row.tick, cells, age_us, is_ended=row.is_ended, base_tick=base_tick
+    )
 
 
 def is_record_of(record: Record, row: Row) -> bool:
@@ -113,7 +123,7 @@ def restore_row(
         return _build_row(network, record, session, record.cells, record.member, None)
     if base is None and record.address not in network.roster:
         return None
-    if (0 if base is None else base.tick) < record.tick - OMISSION_TICK_COUNT:
+    if (0 if base is None else base.tick) < record.base_tick:
         return None
     cells = list(record.cells)
     for kind, cell in enumerate(cells):

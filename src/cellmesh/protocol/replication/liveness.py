@@ -16,7 +16,10 @@ from cellmesh.protocol.wire.frames import Liveness, Role
 # A smaller age would leave out more owners, and so need more ranges.
 BROADCAST_AGE_US = 540 * SECOND_US
 REPORT_GAIN_US = 120 * SECOND_US  # Evidence is worth a report if it is this much newer.
-MAX_SPAN_COUNT = 16
+OVERDUE_US = (
+    70 * SECOND_US
+)  # The evidence of an owner that is omitted for this long skips the poll.
+MAX_SPAN_COUNT = 22
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:
@@ -31,7 +34,7 @@ class LivenessTracker:
         self._state = state
         self._address = state.context.address
         self._next_address = 0
-        self._omitted_addresses: set[int] = set()
+        self._omitted_us: dict[int, int] = {}  # Since when, by address.
         self._gathered_us: dict[int, int] = {}  # Evidence that the root probably has.
         self.unreported_addresses: set[int] = set()  # First-hand evidence that it lacks.
         self.omitted_since_us = NEVER_US  # Since when the root's ranges leave this node out.
@@ -49,9 +52,8 @@ class LivenessTracker:
         if role is Role.OFFER:
             if sent_us - self._gathered_us.get(frame.sender, DISTANT_PAST_US) > REPORT_GAIN_US:
                 self.unreported_addresses.add(frame.sender)
-            if frame.sender in self._omitted_addresses:
-                self.unreported_addresses.add(frame.sender)
-                self.overdue_addresses.add(frame.sender)
+            if frame.sender in self._omitted_us:
+                self._report_omitted(frame.sender, now_us)
             for span in () if content.liveness is None else content.liveness.spans:
                 self.unreported_addresses.update(span)
         elif role.is_downlink or role is Role.GATHER:
@@ -107,16 +109,28 @@ class LivenessTracker:
             is_listed = any(self._address in span for span in spans)
             self.omitted_since_us = NEVER_US if is_listed else min(self.omitted_since_us, now_us)
         if self._state.can_collect:
-            self._note_omissions(range(spans[0].start, end), spans, evidence_us)
+            self._note_omissions(range(spans[0].start, end), spans, evidence_us, now_us)
         omitted_share = 1 - sum(map(len, spans)) / max(1, end - spans[0].start)
         self.omitted_count += round((omitted_share * member_count - self.omitted_count) / 3)
 
-    def _note_omissions(self, part: range, spans: tuple[range, ...], evidence_us: int) -> None:
+    def _note_omissions(
+        self, part: range, spans: tuple[range, ...], evidence_us: int, now_us: int
+    ) -> None:
         """Report again an owner that the root omits although this node has heard it since."""
         omitted = set(part).difference(*spans)
-        self._omitted_addresses = self._omitted_addresses.difference(part) | omitted
+        self._omitted_us = {
+            address: since_us
+            for address, since_us in self._omitted_us.items()
+            if address in omitted or address not in part
+        }
         table = self._state.neighbours.table
-        for address in sorted(omitted & table.keys()):
-            if table[address].heard_us > evidence_us + REPORT_GAIN_US:
-                self.unreported_addresses.add(address)
-                self.overdue_addresses.add(address)
+        for address in sorted(omitted):
+            self._omitted_us.setdefault(address, now_us)
+            if address in table and table[address].heard_us > evidence_us + REPORT_GAIN_US:
+                self._report_omitted(address, now_us)
+        self.overdue_addresses &= self._omitted_us.keys()
+
+    def _report_omitted(self, address: int, now_us: int) -> None:
+        self.unreported_addresses.add(address)
+        if now_us - self._omitted_us[address] >= OVERDUE_US:
+            self.overdue_addresses.add(address)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from statistics import median_low
 
 from cellmesh.protocol.cells.grid import GridPoint
-from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
+from cellmesh.protocol.cells.records import OMISSION_TICK_COUNT, TEXT_KINDS, Form, Record
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     MAX_COORDINATE,
@@ -12,6 +12,7 @@ from cellmesh.protocol.cells.rows import (
     POSITION,
     SUBTICK_BITS,
     SUBTICK_MASK,
+    TELEMETRY,
     Cell,
     Cells,
 )
@@ -37,7 +38,6 @@ TICK_ORDER_BITS = 4
 NEAR_ORDER = 3
 NEAR_CELL_COUNT = 60  # A position this close to the previous record's is coded as a difference.
 OFFSET_ORDERS = (3, 0, 2, 3)  # By cell kind.
-FORM_PURPOSES = (Purpose.POSITIONS, Purpose.TELEMETRY, Purpose.SUMMARIES)
 
 
 def get_gap_order(network: Network, count: int) -> int:
@@ -100,6 +100,9 @@ def _write_cells(
             or writer.write_flag(cell.value is not None)
         ):
             write_value(writer, kind, cell.value)
+    if record.form is Form.BRIEF:
+        window = (record.tick - record.base_tick) // OMISSION_TICK_COUNT
+        writer.write_unsigned(window.bit_length() if record.base_tick else 0)
     if record.form is Form.COMPLETE:
         writer.write_flag(record.member is not None)
         if record.member is not None:
@@ -113,7 +116,7 @@ def _read_cells(
     form: Form,
     tick: int,
     previous: GridPoint | None,
-) -> tuple[Cells, bool, Member | None]:
+) -> tuple[Cells, bool, Member | None, int]:
     if not 0 <= tick <= MAX_TICK:
         raise MalformedFrameError(f"tick={tick} is outside 0 to {MAX_TICK}")
     is_plain = reader.read_flag()
@@ -132,8 +135,30 @@ def _read_cells(
         elif form is Form.COMPLETE or kind not in TEXT_KINDS or reader.read_flag():
             value = read_value(reader, kind)
         cells[kind] = Cell(sequence, value, origin)
+    base_tick = 0
+    if form is Form.BRIEF and (exponent := reader.read_unsigned(0, MAX_TICK.bit_length())):
+        base_tick = tick - (OMISSION_TICK_COUNT << exponent - 1)
+        if base_tick < 1:
+            raise MalformedFrameError(f"base_tick={base_tick} is not positive")
     has_member = form is Form.COMPLETE and reader.read_flag()
-    return tuple(cells), is_ended, read_member(reader, network, address) if has_member else None
+    member = read_member(reader, network, address) if has_member else None
+    return tuple(cells), is_ended, member, base_tick
+
+
+def _attribute_record(writer: BitWriter, record: Record, size_bits: int) -> None:
+    """For the ledger, a brief record's address and tick count with its position, if it has one."""
+    if record.form is Form.COMPLETE:
+        writer.attribute_bits(Purpose.SUMMARIES, size_bits)
+        return
+    telemetry = BitWriter()
+    if (cell := record.cells[TELEMETRY]) is not None:
+        telemetry.write_unsigned(
+            record.tick - (cell.sequence >> SUBTICK_BITS), OFFSET_ORDERS[TELEMETRY]
+        )
+        write_value(telemetry, TELEMETRY, cell.value)
+        writer.attribute_bits(Purpose.TELEMETRY, telemetry.size_bits)
+    purpose = Purpose.LIVENESS if record.cells[POSITION] is None else Purpose.POSITIONS
+    writer.attribute_bits(purpose, size_bits - telemetry.size_bits)
 
 
 def _write_form(writer: BitWriter, form: Form) -> None:
@@ -153,14 +178,14 @@ def encode_own_record(network: Network, record: Record, frame_tick: int) -> BitW
     _write_form(writer, record.form)
     writer.write_signed(record.tick - frame_tick)
     _write_cells(writer, network, record, None)
-    writer.attribute_bits(FORM_PURPOSES[record.form], writer.size_bits)
+    _attribute_record(writer, record, writer.size_bits)
     return writer
 
 
 def read_own_record(reader: BitReader, network: Network, address: int, frame_tick: int) -> Record:
     form, tick = _read_form(reader), frame_tick + reader.read_signed()
-    cells, is_ended, member = _read_cells(reader, network, address, form, tick, None)
-    return Record(address, form, tick, cells, is_ended=is_ended, member=member)
+    cells, is_ended, member, base_tick = _read_cells(reader, network, address, form, tick, None)
+    return Record(address, form, tick, cells, is_ended=is_ended, member=member, base_tick=base_tick)
 
 
 def encode_records(network: Network, records: Sequence[Record]) -> BitWriter:
@@ -186,7 +211,7 @@ def encode_records(network: Network, records: Sequence[Record]) -> BitWriter:
             writer.write_bits(record.session[1], SESSION_ID_BITS)
             write_age(writer, record.age_us)
         _write_cells(writer, network, record, point)
-        writer.attribute_bits(FORM_PURPOSES[record.form], writer.size_bits - start_bits)
+        _attribute_record(writer, record, writer.size_bits - start_bits)
         address, position = record.address, record.cells[POSITION]
         point = point if position is None else position.value
     return writer
@@ -205,8 +230,12 @@ def read_records(reader: BitReader, network: Network) -> tuple[Record, ...]:
         if form is Form.COMPLETE:
             session = reader.read_unsigned(1, MAX_WIRE_EPOCH), reader.read_bits(SESSION_ID_BITS)
             age_us = read_age(reader)
-        cells, is_ended, member = _read_cells(reader, network, address, form, tick, point)
-        records.append(Record(address, form, tick, cells, age_us, session, is_ended, member))
+        cells, is_ended, member, required_tick = _read_cells(
+            reader, network, address, form, tick, point
+        )
+        records.append(
+            Record(address, form, tick, cells, age_us, session, is_ended, member, required_tick)
+        )
         position = cells[POSITION]
         point = point if position is None else position.value
     return tuple(records)
