@@ -18,16 +18,18 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 REPEATER_MEMORY_S = 150
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
+# A first attempt that would arrive stronger is sent at lower power, so that weak radios can win.
+FIRST_MARGIN_DB = 22
 
 
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
 
 BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
-RETRY_INTERVAL_US = 20 * SECOND_US
-RETRY_COUNT = 3  # Frames of omitted owners in one round.
-EXPIRING_US = 120 * SECOND_US  # An owner that is omitted for this long gets three times its share.
-MIN_OMITTED_COUNT = 5
-RETRY_WEIGHT = 16
+RETRY_INTERVAL_US = 25 * SECOND_US
+RETRY_COUNT = 7  # Frames of omitted owners in one round.
+EXPIRING_US = 80 * SECOND_US  # An owner that is omitted for this long gets three times its share.
+MIN_OMITTED_COUNT = 10
+RETRY_WEIGHT = 60
 INTRODUCTION_PROBABILITY = 0.2
 
 OFFER_SIZE_BYTES = 66
@@ -109,7 +111,7 @@ class Uplink:
             # The number of omitted owners limits their retries, which would otherwise feed themselves.
             draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
             self._needs_beat |= draw < RETRY_COUNT * (1 + 2 * (omitted_us > EXPIRING_US))
-        elif state.publisher.attempt_count and not self._is_small:
+        elif state.publisher.attempt_count and not (self._is_small or self._is_large):
             self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
 
     def _is_admitted(self, task: Task) -> bool:
@@ -168,10 +170,10 @@ class Uplink:
         elif self._turn_slot is not None and not self._is_message:
             last = min(last, self._turn_slot)
             first = max(first, last)
-        elif not (self._is_small and self._is_message):
-            first = max(first, last)
-        else:
+        elif self._is_message:
             first = max(first, min(last, layout.slot_count - MESSAGE_SLOT_COUNT))
+        else:
+            first = max(first, min(last, self._turn_count))
         if first > max(0, last):
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
@@ -191,7 +193,11 @@ class Uplink:
             if repeater is None:
                 router.choose_parent(now_us)
             route = router.describe_route(now_us)
-        header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater, route)
+        reduction_db = REPEATER_REDUCTION_DB * self._context.is_repeater
+        if repeater is not None and route is None and not self._is_small and not self._is_retry():
+            excess_db = state.neighbours.get_power_reduction_db(repeater, FIRST_MARGIN_DB)
+            reduction_db = max(reduction_db, min(excess_db, self._context.options.red))
+        header = Header(Role.OFFER, reduction_db, route)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 
         def is_due(task: Task) -> bool:
@@ -209,6 +215,11 @@ class Uplink:
             request = requester.build_request(server, REQUEST_ADDRESS_COUNT)
             packer.add_fields(can_overflow=True, request=request)
         return packer
+
+    def _is_retry(self) -> bool:
+        if not self._is_message:
+            return self._state.publisher.attempt_count > 0
+        return any(task.send_count for task in self._state.backlog.list_tasks())
 
     def _send_frame(self, now_us: int) -> None:
         state, period_us = self._state, self._period_us
@@ -232,7 +243,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
 
-            backoff = min(max(0, task.send_count - 2), 4)
-            return period_us // 2 + period_us * self._context.rng.randint(0, backoff)
+            backoff = min(max(0, task.send_count - 4), 4)
+            return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
