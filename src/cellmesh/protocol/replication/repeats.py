@@ -10,7 +10,7 @@ from cellmesh.protocol.replication.state import NodeState
 # Copies for leaves, from a relay that has no other relay nearby. Each other holder replaces one.
 LEAF_COPY_COUNT = 4
 CROWDED_LEAF_COPY_COUNT = 2
-CROWDED_REPORT_DELAY_S = 30
+CROWDED_REPORT_DELAY_S = 8
 LEAF_ENTRY_COPY_COUNT = 3
 LEAF_CONTROL_COPY_COUNT = 2
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.

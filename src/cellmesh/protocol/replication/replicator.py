@@ -54,8 +54,8 @@ class Replicator:
             has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
                 self.control.answer_notice(item, now_us, sender)
-        if has_progress:
-            sender.failure_count = 0
+        if has_progress:  # Under carrier sense it may be the reply to another node.
+            sender.failure_count = 0 if state.schedule else max(0, sender.failure_count - 1)
             self.requester.note_progress(now_us)
         if self.intake.is_own_data_confirmed:
             self.intake.is_own_data_confirmed = False

@@ -11,7 +11,7 @@ from cellmesh.protocol.wire.frames import MAX_COST, MAX_SCORE, Route
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
 LINK_COSTS = ((11, 2), (7, 3), (4, 6), (2.5, 12), (0, 24), (-2, 36))
 WEAK_LINK_COST = 50
-FAILURE_COST = 2
+FAILURE_COST = 3
 RADIO_FORWARDING_COST = 2
 EXHAUSTED_COST = 8
 # These bias the choice of a parent, but are not advertised.
