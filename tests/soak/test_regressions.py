@@ -1,7 +1,5 @@
 """Failures that the fault search found, each reduced to its cause."""
 
-import random
-
 import pytest
 
 from cellmesh.node.writes import StatusWrite
@@ -16,22 +14,62 @@ def restart_node(mesh, node, *disk_actions):
         mesh.apply_action(action, [node])
 
 
-def create_incompressible_text(size_bytes):
-    return "".join(random.Random(size_bytes).choices("~|{}^`\\[]<>", k=size_bytes))
+def send_until_acknowledged(mesh, sender, recipient, text):
+    message_id = mesh.send_message(sender, recipient, text)
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is not WriteState.PENDING, 180)
+    return message_id
+
+
+def send_through_lost_holder(mesh, text):
+    """Send from "ana" to "ben" so that only "cho" gets the message; then stop "cho"."""
+    mesh.apply_action("partition", ["ana", "cho"])
+    message_id = send_until_acknowledged(mesh, "ana", "ben", text)
+    mesh.apply_action("crash", ["cho"])
+    return message_id
 
 
 def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mesh):
     mesh = start_mesh(duration_s=1800)
-    mesh.apply_action("partition", ["ana"])
-    frames = mesh.capture_frames()
-    lost_id = mesh.send_message("ana", "ben", create_incompressible_text(100))
-    mesh.send_message("ana", "ben", text := create_incompressible_text(200))
-    mesh.wait_until(lambda: any(len(frame.payload) > 200 for frame in frames), 120)
+    lost_id = send_through_lost_holder(mesh, "lost")
+    mesh.apply_action("heal")
+    send_until_acknowledged(mesh, "ana", "ben", "later")
     mesh.apply_action("crash", ["ana"])
-    mesh.inject_frame("ridge", max((frame.payload for frame in frames), key=len))
-    mesh.wait_until(lambda: read_texts(mesh, "ben") == [text], 900 + 180)
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 900 + 180)
     gap = mesh.read_inbox("ben")[0].event
     assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+
+
+def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh):
+    mesh = start_mesh()
+    lost_id = send_through_lost_holder(mesh, "lost")
+    mesh.apply_action("heal")
+    send_until_acknowledged(mesh, "ana", "ben", "later")
+    restart_node(mesh, "ana", "wipe")
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 120)
+    gap = mesh.read_inbox("ben")[0].event
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+
+
+def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):
+    mesh = start_mesh(["ana", "ben"])
+    mesh.apply_action("crash", ["ridge"])
+    restart_node(mesh, "ben", "wipe")
+    message_ids = [mesh.send_message("ana", "ben", f"number {index}") for index in range(60)]
+    mesh.wait_until(lambda: mesh.get_message_state(message_ids[-1]) is not WriteState.PENDING, 240)
+
+
+def test_isolated_sender_keeps_its_duty_cycle_for_the_heal(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("partition", ["ana"])
+    texts = [f"number {index}" for index in range(100)]
+    for text in texts:
+        mesh.send_message("ana", "#all", text)
+    frames = mesh.capture_frames()
+    mesh.advance(600)
+    airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
+    assert airtime_us / 600e6 < 0.08
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == texts, 120)
 
 
 @pytest.mark.parametrize("boot_count", range(1, 5))

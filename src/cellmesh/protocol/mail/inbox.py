@@ -56,8 +56,8 @@ class Inbox:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
 
-    def note_announcement(self, notice: Notice, now_us: int) -> None:
-        """Take a MISSING or LOST notice that is on its way through the mesh."""
+    def note_announcement(self, notice: Notice, latest_session_id: int | None, now_us: int) -> None:
+        """Take a MISSING or LOST notice. `latest_session_id` is that of its sender's row."""
         missing = self.missing_entries.get(notice.id)
         if missing is not None:
             missing.announced_us = now_us
@@ -66,6 +66,9 @@ class Inbox:
             stream = self._rings.get_stream(notice.id)
             if missing.is_lost and stream is not None and notice.id.number == 1:
                 self._rings.postpone_stream(stream)
+                for latest in self._rings.list_streams(stream.sender):
+                    if latest.session_id == latest_session_id:
+                        self._rings.postpone_stream(latest)
             self.deliver_entries(notice.id.sender, now_us)
 
     def forget_announcements(self) -> None:

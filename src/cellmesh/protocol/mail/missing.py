@@ -1,9 +1,9 @@
 """A range of ring entries that a reader lacks: when to ask for it, and when to give it up.
 
-Neighbours are asked first. Then a MISSING notice in the log asks the whole mesh, and any holder
+Neighbours are asked first. Then a flooded MISSING notice asks the whole mesh, and any holder
 supplies the entry. A LOST notice answers that its sender no longer has it, or that its sender is
-gone and the sequencer has asked in vain. A range is abandoned only after a LOST notice, and only
-while it holds up a message to this reader. See journal/missing-messages.md.
+gone and the root has asked in vain. A range is abandoned only after a LOST notice, and only while
+it holds up a message to this reader. See journal/missing-messages.md.
 """
 
 from dataclasses import dataclass
@@ -50,7 +50,7 @@ class MissingEntry:
         return self.announcement_count >= PRESUMED_LOST_ANNOUNCEMENT_COUNT
 
     def is_announcement_due(self, now_us: int, is_root: bool) -> bool:
-        """The sequencer's interval is the shortest, which saves the others an uplink."""
+        """The root's interval is the shortest, which saves the others an uplink."""
         is_left_to_neighbours = self.request_count < ESCALATION_REQUEST_COUNT and not (
             self.is_lost or is_root
         )

@@ -5,6 +5,7 @@ from dataclasses import replace
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
@@ -59,13 +60,13 @@ class Control:
         ]
         overdue.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue[:MAX_ANNOUNCEMENT_COUNT]:
-            if state.schedule is None and not self._reserve_search(missing.is_blocking, now_us):
+            if self._is_open and not self._reserve_search(missing.is_blocking, now_us):
                 break
             notice = Notice(NoticeKind.LOST if missing.is_lost else NoticeKind.MISSING, missing.id)
             if state.router.is_root and state.neighbours.table:
                 self.answer_notice(notice, now_us)
             missing.announced_us = now_us
-            if state.schedule is None or state.router.is_root or missing.is_blocking:
+            if self._is_open or state.router.is_root or missing.is_blocking:
                 self._volunteer_item(notice, now_us, is_needed=True)
         if now_us >= self._query_us:
             self._send_queries(now_us)
@@ -83,12 +84,10 @@ class Control:
             is_own = notice.id.sender == self._context.address
             # A relay that lacks the entry repeats a leaf's notice; only then do leaves answer.
             is_left_to_relay = (
-                state.schedule is None
-                and notice.kind is NoticeKind.MISSING
-                and not (is_own or state.router.is_relay)
+                notice.kind is NoticeKind.MISSING
+                and not (is_own or state.router.is_relay or (state.schedule and state.can_collect))
                 and source is not None
-                and source.route is not None
-                and not source.route.is_relay
+                and not (source.is_repeater or (source.route and source.route.is_relay))
             )
             is_held = not is_left_to_relay and self._supply_entries(notice, is_own, now_us)
             if is_held:  # The search ends at a holder.
@@ -101,7 +100,15 @@ class Control:
                 notice = lost
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
-            state.inbox.note_announcement(notice, now_us)
+            held = state.replica.records[notice.id.sender]
+            state.inbox.note_announcement(
+                notice, None if held is None else held.row.session_id, now_us
+            )
+
+    @property
+    def _is_open(self) -> bool:
+        """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
+        return self._state.schedule is None or is_small_mesh(self._context.network)
 
     def _reserve_search(self, is_blocking: bool, now_us: int) -> bool:
         """Every search floods the mesh, so all nodes' searches draw on one budget."""
@@ -181,7 +188,10 @@ class Control:
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
             self._volunteer_item(
-                replace(entry, is_backfill=True), now_us, is_own or is_lost, priority
+                replace(entry, is_backfill=True),
+                now_us,
+                is_own or is_lost or self._is_open,
+                priority,
             )
         return is_held
 

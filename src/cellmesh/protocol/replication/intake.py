@@ -133,12 +133,12 @@ class Intake:
                 return
         if held is None or record.form is not Form.FIX:
             self.unresolved_us.setdefault(address, now_us)
-        if held is not None and record.tick >= held.row.tick:
-            if not (held.row.is_ended or record.is_ended):
-                row = apply_fix(network, record, held.row)
-                if state.replica.merge_row(row, evidence_us, now_us, is_whole=False):
-                    if record.form is Form.FIX:
-                        news.append(RowNews(record, False))
+        if held is None or record.tick < held.row.tick or held.row.is_ended or record.is_ended:
+            return
+        row = apply_fix(network, record, held.row)
+        is_new = state.replica.merge_row(row, evidence_us, now_us, is_whole=False)
+        if is_new and record.form is Form.FIX:
+            news.append(RowNews(record, False))
 
     def _merge_own_record(self, record: Record, evidence_us: int, now_us: int) -> None:
         state = self._state

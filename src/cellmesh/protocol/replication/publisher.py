@@ -137,9 +137,13 @@ class Publisher:
             self._confirmed_whole_row = row
         if not self.attempt_count or row.order < self._sent_rows[-1].order:
             return False
-        if record.form is Form.FIX and self._confirmed_whole_row is not None:
-            if row.cells[TELEMETRY] != self._confirmed_whole_row.cells[TELEMETRY]:
-                self.note_write(TELEMETRY, self._get_tick_start_us(row))
+        whole_row = self._confirmed_whole_row
+        if (
+            record.form is Form.FIX
+            and whole_row
+            and row.cells[TELEMETRY] != whole_row.cells[TELEMETRY]
+        ):
+            self.note_write(TELEMETRY, self._get_tick_start_us(row))
         self.attempt_count, self._retry_us = 0, DISTANT_PAST_US
         self._jitter = self._context.rng.random()
         return True

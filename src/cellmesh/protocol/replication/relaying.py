@@ -32,7 +32,7 @@ ENTRY_SEND_COUNT = 3
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
 # Under carrier sense these are limits: `repeats.py` ends the repeats once they are redundant.
-MAX_ENTRY_SEND_COUNT = 5
+MAX_ENTRY_SEND_COUNT = 4
 MAX_CONTROL_SEND_COUNT = 3
 # How often a repeater offers something that the root does not broadcast.
 ROW_GATHER_COUNT = 2
@@ -150,6 +150,13 @@ class Relaying:
             ):
                 task.holders.add(frame.sender)
 
+    @property
+    def _is_peripheral(self) -> bool:
+        """Whether this is a repeater in rounds that speaks only when it is polled."""
+        state = self._state
+        is_central = state.is_core or state.router.is_root
+        return state.schedule is not None and state.can_collect and not is_central
+
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
         if not isinstance(item, Notice):
@@ -241,14 +248,16 @@ class Relaying:
         if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
             # It takes over in the next round if the root missed the forward.
             backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
-        if state.schedule and state.can_collect and not (state.is_core or router.is_root):
-            # The core nearly always hears a message too. A retry shows that it did not.
-            if frame.header.role is Role.OFFER and priority is Priority.URGENT:
-                due_us = (
-                    now_us + (UNCOLLECTED_WAIT_ROUNDS if is_new else 1) * state.schedule.period_us
-                )
-                if entry in state.backlog.items and frame.sender == entry.id.sender:
-                    backlogs = [state.backlog]
+        # The core nearly always hears a message too. A retry shows that it did not.
+        if (
+            state.schedule
+            and self._is_peripheral
+            and frame.header.role is Role.OFFER
+            and not is_repair
+        ):
+            due_us = now_us + (UNCOLLECTED_WAIT_ROUNDS if is_new else 1) * state.schedule.period_us
+            if entry in state.backlog.items and frame.sender == entry.id.sender:
+                backlogs = [state.backlog]
         if is_repair and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
@@ -259,10 +268,7 @@ class Relaying:
             else:
                 count = ENTRY_GATHER_COUNT
             backlog.add_item(entry, priority, due_us, now_us, count)
-        is_peripheral = (
-            state.schedule and state.can_collect and not (state.is_core or router.is_root)
-        )
-        if entry.is_backfill or is_peripheral or not self._must_acknowledge(frame):
+        if entry.is_backfill or self._is_peripheral or not self._must_acknowledge(frame):
             return
         if state.schedule is None and entry.id.sender != frame.sender:
             return
@@ -311,9 +317,11 @@ class Relaying:
             state.backlog.items.pop(Notice(ANSWERED_NOTICE_KINDS[item.kind], item.id), None)
         if state.schedule is None or state.router.is_root:
             task = state.backlog.items.get(item)
-            if task is not None and not (state.router.is_relay or task.awaits_acknowledgement):
-                if not (isinstance(item, Notice) and item.kind is NoticeKind.HELD):
-                    del state.backlog.items[item]
+            is_needed = state.router.is_relay or (
+                isinstance(item, Notice) and item.kind is NoticeKind.HELD
+            )
+            if task is not None and not (is_needed or task.awaits_acknowledgement):
+                del state.backlog.items[item]
             return
         if isinstance(item, Notice) and item.kind is NoticeKind.HELD and role.is_downlink:
             item = state.rings.get_whole_entry(item.id) or item

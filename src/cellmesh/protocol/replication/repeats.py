@@ -8,7 +8,7 @@ from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.state import NodeState
 
 # Copies for leaves, from a relay that has no other relay nearby. Each other holder replaces one.
-LEAF_COPY_COUNT = 4
+LEAF_COPY_COUNT = 3
 CROWDED_LEAF_COPY_COUNT = 2
 CROWDED_REPORT_DELAY_S = 8
 LEAF_ENTRY_COPY_COUNT = 3

@@ -131,10 +131,10 @@ class Requester:
         )
 
     def note_request_sent(self, request: Request, interval_us: int, now_us: int) -> None:
-        if self.mutual_request and not request.is_mutual:
-            if request.server == self.mutual_request.server:
-                self.mutual_request = None
-                return
+        owed = self.mutual_request
+        if owed and not request.is_mutual and request.server == owed.server:
+            self.mutual_request = None
+            return
         for missing in self._list_missing_entries():
             missing.request_count += 1
             missing.requested_us = now_us

@@ -71,9 +71,11 @@ class Server:
                 end = missing.first_number + (missing.entry_count or stream.entry_count)
                 numbers = sorted(n for n in {1, *stream.entries} if missing.first_number <= n < end)
                 for number in numbers[:MAX_RANGE_ENTRY_COUNT]:
-                    if (entry := stream.get_entry_or_stub(number)) is not None:
-                        if entry.recipient >= 0 or entry.body or stream.last_evictable_number >= 1:
-                            entries.append(self._prepare_entry(entry, requester))
+                    entry = stream.get_entry_or_stub(number)
+                    if entry and (
+                        entry.recipient >= 0 or entry.body or stream.last_evictable_number >= 1
+                    ):
+                        entries.append(self._prepare_entry(entry, requester))
         return entries
 
     def _list_differing_owners(self, summary: Summary, now_us: int) -> list[int]:
