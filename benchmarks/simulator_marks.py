@@ -1,9 +1,10 @@
 """Measure every speed mark of the simulator on one idle Linux machine with 32 cores.
 
-The three long cases run on four cores of their own. Meanwhile the others run in turn on the
-remaining cores, so their figures are lower bounds for the whole machine.
+`millbrook` first runs alone. Then three long cases run on four cores of their own, while `thousand`
+runs on the others, so its figures understate the whole machine.
 """
 
+import argparse
 import json
 import os
 import subprocess
@@ -25,18 +26,19 @@ class Mark(NamedTuple):
 class Case(NamedTuple):
     command: str  # A script in this directory, and its arguments.
     marks: list[Mark]
+    quick_arguments: str = ""
 
 
-IN_PROCESS = Case(
-    "simulator_speed.py millbrook -- --in-process", [Mark("times_real_time", 10, True)]
-)
-TWO_CORES = Case("simulator_speed.py millbrook", [Mark("times_real_time", 3, True)])
+MILLBROOK = "simulator_speed.py millbrook"
+ALL_CORES = Case(MILLBROOK, [Mark("times_real_time", 30, True)])
+IN_PROCESS = Case(f"{MILLBROOK} -- --in-process", [Mark("times_real_time", 10, True)])
+TWO_CORES = Case(MILLBROOK, [Mark("times_real_time", 3, True)], "-- --duration 1800")
 LONG_RUN = Case(
     "simulator_long_run.py district",
     [Mark("memory_ratio", MAX_GROWTH_RATIO), Mark("cost_ratio", MAX_GROWTH_RATIO)],
+    "--repetitions 5",
 )
-MANY_CORE_CASES = [
-    Case("simulator_speed.py millbrook", [Mark("times_real_time", 30, True)]),
+THOUSAND_CASES = [
     Case(
         "simulator_speed.py thousand --memory",
         [Mark("times_real_time", 12, True), Mark("peak_pss_gb", 12), Mark("ready_s", 15)],
@@ -45,14 +47,15 @@ MANY_CORE_CASES = [
 ]
 
 
-def run_case(case: Case, cores: Sequence[int]) -> tuple[bool, str | None]:
+def run_case(case: Case, cores: Sequence[int], is_quick: bool = False) -> tuple[bool, str | None]:
     """Print the figures. Return whether all marks are met, and the history's hash if any."""
-    script_name, *arguments = case.command.split()
+    label = f"{case.command} {case.quick_arguments}" if is_quick else case.command
+    script_name, *arguments = label.split()
     command = [sys.executable, str(Path(__file__).with_name(script_name)), *arguments]
     affinity = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     output = subprocess.check_output([*affinity, *command], text=True)
     figures = json.loads(output.splitlines()[-1])
-    lines, is_met = [f"{case.command}, core_count={len(cores)}: {json.dumps(figures)}"], True
+    lines, is_met = [f"{label}, core_count={len(cores)}: {json.dumps(figures)}"], True
     for name, limit, is_minimum in case.marks:
         is_missed = figures[name] < limit if is_minimum else figures[name] > limit
         is_met &= not is_missed
@@ -62,20 +65,24 @@ def run_case(case: Case, cores: Sequence[int]) -> tuple[bool, str | None]:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--quick", action="store_true", help="shorten the two longest cases")
+    is_quick = parser.parse_args().quick
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 5:
         sys.exit(f"core_count={len(cores)} is below 5; run the scripts one at a time")
+    results = [run_case(ALL_CORES, cores)]
     with ThreadPoolExecutor(3) as executor:
         futures = [
             executor.submit(run_case, IN_PROCESS, cores[:1]),
-            executor.submit(run_case, TWO_CORES, cores[1:3]),
-            executor.submit(run_case, LONG_RUN, cores[3:4]),
+            executor.submit(run_case, TWO_CORES, cores[1:3], is_quick),
+            executor.submit(run_case, LONG_RUN, cores[3:4], is_quick),
         ]
-        many_core_results = [run_case(case, cores[4:]) for case in MANY_CORE_CASES]
-        long_results = [future.result() for future in futures]
-    hashes = {history_sha256 for _, history_sha256 in (*long_results[:2], many_core_results[0])}
-    print(f"millbrook history_sha256 in all three modes: {', '.join(hashes)}")
-    is_met = all(is_met for is_met, _ in (*long_results, *many_core_results))
+        thousand_results = [run_case(case, cores[4:]) for case in THOUSAND_CASES]
+        results += [future.result() for future in futures]
+    hashes = {history_sha256 for _, history_sha256 in results[: 2 if is_quick else 3]}
+    print(f"history_sha256 of the whole millbrook runs: {', '.join(hashes)}")
+    is_met = all(is_met for is_met, _ in (*results, *thousand_results))
     sys.exit(0 if is_met and len(hashes) == 1 else 1)
 
 

@@ -9,8 +9,8 @@ a node, and a frozen node must not take old frames as fresh.
 ## Design
 
 Requests and receptions carry timestamps, and a node handles each input at its timestamp. The channel
-resolves an instant 2 ms after it, and places any request that has arrived by then exactly. I did not
-build a variant without timestamps, nor vary the 2 ms.
+places any request exactly that arrives before it has resolved a later instant. It first waited 2 ms
+before resolving; see below. I did not build a variant without timestamps.
 
 A shifted frame understates the ages in it. The shift is therefore limited to the shortest airtime,
 and a later request is dropped. A node drops frames that are more than 1 s old.
@@ -50,6 +50,28 @@ The first part now runs while the frames are on the air.
 On one machine with 8 cores, p99 is still about 130 ms. A frame for 1,000 receivers at 0.5 ms each is
 60 ms of work on 8 cores, so the next step is a cheaper reception. An idle machine with 32 cores has
 not been measured with `cells`.
+
+## Where the rest of the lateness is
+
+Timestamps at each stage, on four machines with 8 cores, one window of 100 s for each variant. The
+machines' speeds differed by a factor of two, and p99 is set by the two or three worst frames.
+
+| Variant | At the launcher, p50 | At the nodes, p99 on each machine | Shifted frames |
+|---|---|---|---|
+| Hold time of 2 ms, two windows | 4.0 ms | 32, 31, 39, 39 and 24, 23, 25, 31 ms | 0 and 0.8% |
+| That, and `SCHED_BATCH` for nodes | 4.1 ms | 31, 33, 39, 41 ms | 0.1% |
+| That, and each node pinned to a core | 4.0 ms | 37 ms; only one machine was read | 0.1% |
+| No hold time (kept) | 2.1 ms | 30, 29, 18, 36 ms | under 0.1% |
+| That, and `nice` 10 for nodes | | 28, 36, 17, 38 ms | 1.2% |
+
+The hold time bought nothing: a frame's fate and a carrier sense depend only on requests that are
+at least a turnaround old, but for a receiver that starts to transmit in the frame's last moments.
+
+In the worst frames, each of 110 to 160 receivers on a machine spends 1 to 2 ms in the protocol and
+its sync, which is 18 to 25 ms on 8 cores. The event loop adds 0.13 ms. Priorities only reorder this
+work. Reading each frame before any node handles it would meet the mark and give no node its frame
+sooner, so I did not do that. A real gain needs a cheaper decoder, or one that can start while the
+frame is on the air.
 
 ## What real power losses found
 

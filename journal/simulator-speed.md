@@ -74,9 +74,59 @@ run while data is unacknowledged. With `TCP_USER_TIMEOUT` it ends after 62 s. Wh
 cut off at once, the channel process waited a full timeout for each; after the first failure it now
 waits 10 s for each other machine.
 
+## Memory of a node process
+
+`thousand` took 12.6 GB. Replaying one node's grants (3,541 s) into one forked process reproduces
+that in seconds: 12.6 MB of private pages, of which only 3.2 MB are the node's own objects. Comparing
+its pages with an idle sibling's showed 6.5 MB of copied pages with fewer than 32 changed words.
+
+| Change | Private MB | Kept |
+|---|---|---|
+| None | 12.65 | |
+| No decoding caches in the protocol (the first guess) | 12.54 | no |
+| A lean parent, without the scenario and the command line | 12.34 | no |
+| No SQLite at all | 12.16 | no |
+| Clear the type attribute cache before the forks | 12.46 | yes |
+| Fill the allocator's free blocks before the forks, partly | 12.05 | yes |
+| Both, with 1 MiB of filler for each size class | 11.34 to 11.51 | yes |
+| That, and a compact copy of the roster | 11.46 | no |
+| That, and a SQLite cache of 16 pages instead | 11.36 | no |
+| That, and recorder buffers of a quarter of the size instead | 11.05 | yes |
+
+The whole run then took 11.8 GB. The smaller buffers cost about 1% of an in-process run in appends.
+What remains is reference counts of code objects, types and names, which Python 3.11 cannot share.
+
+## Growth in a long run
+
+A walk of the heap after each repetition of `district`, in MB:
+
+| Owner | First | Fifth |
+|---|---|---|
+| The log's undo records, rows, heads and blocks | 11 | 95 |
+| Rings | 8.6 | 12.7 |
+| Simulated disks | 2.0 | 6.2 |
+| Recorder buffers | 3.3 | 3.6 |
+
+Wrong guess: the inboxes. The cause was the replication log. With self-contained records instead,
+the same simulator goes from 111 MB in the second repetition to 136 MB in the tenth, at a flat cost.
+
+## The serial part
+
+- The powers of frames that start together are one batch. On an idle core a frame in a burst of 8
+  or 20 went from 48 and 51 µs to 32 µs, and a lone one from 48 to 55 µs.
+- Events are converted in parallel, and receptions in narrow arrays: the conversion of `millbrook`
+  on 4 cores went from 7.0 to 3.7 s (one run each, on a shared machine).
+- All changes together, `millbrook --duration 900` on 32 idle cores, alternately, with one hash:
+  38.6, 37.7 and 41.7 times real time at `b501fa1`; 40.6, 39.0 and 42.3 at `4d9e128`. The candidate
+  is ahead in each pair, but the 5% are inside the range.
+- Three quarters of the grants are in rounds of 128 nodes or more. There the channel process's
+  sends and the nodes' work on 31 cores take about equally long and already overlap, so by this
+  estimate the two designs below would gain little.
+- Wrong guess: all marks could be measured side by side. On 28 cores beside the other cases,
+  `millbrook` ran at 14 to 26 times real time, so it now runs alone first.
+
 ## Not tried
 
 - Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
   later rounds. It costs at most the 83 extra grants a second of the third row above.
 - Relay processes that share the `send` calls of a large round.
-- Smaller decoding caches in a process that hosts one node, for memory.
