@@ -1,7 +1,7 @@
 """Measure every speed mark of the simulator on one idle Linux machine with 32 cores.
 
-`millbrook` first runs alone. Then three long cases run on four cores of their own, while `thousand`
-runs on the others, so its figures understate the whole machine.
+Three long cases run on four cores of their own while `thousand` runs on the others. `millbrook`
+then runs alone; it is last because the first run on a new virtual machine is slower.
 """
 
 import argparse
@@ -71,7 +71,6 @@ def main() -> None:
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 5:
         sys.exit(f"core_count={len(cores)} is below 5; run the scripts one at a time")
-    results = [run_case(ALL_CORES, cores)]
     with ThreadPoolExecutor(3) as executor:
         futures = [
             executor.submit(run_case, IN_PROCESS, cores[:1]),
@@ -79,7 +78,8 @@ def main() -> None:
             executor.submit(run_case, LONG_RUN, cores[3:4], is_quick),
         ]
         thousand_results = [run_case(case, cores[4:]) for case in THOUSAND_CASES]
-        results += [future.result() for future in futures]
+        long_results = [future.result() for future in futures]
+    results = [run_case(ALL_CORES, cores), *long_results]
     hashes = {history_sha256 for _, history_sha256 in results[: 2 if is_quick else 3]}
     print(f"history_sha256 of the whole millbrook runs: {', '.join(hashes)}")
     is_met = all(is_met for is_met, _ in (*results, *thousand_results))

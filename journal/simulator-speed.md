@@ -122,8 +122,11 @@ the same simulator goes from 111 MB in the second repetition to 136 MB in the te
 - Three quarters of the grants are in rounds of 128 nodes or more. There the channel process's
   sends and the nodes' work on 31 cores take about equally long and already overlap, so by this
   estimate the two designs below would gain little.
-- Wrong guess: all marks could be measured side by side. On 28 cores beside the other cases,
-  `millbrook` ran at 14 to 26 times real time, so it now runs alone first.
+- On 28 cores beside the other cases, `millbrook` ran at 14 to 26 times real time. Those were also
+  the first runs on their machines, and a first run gave 31.9 against 38.6. So it runs alone and last.
+- With self-contained records (`923f221`) it ran at 24.5 times alone on 32 cores, as a first run.
+  That miss was not profiled. Its first 600 s had 307 grants and 10.4 rounds a second, against 260
+  and 8.3 in the log protocol's first 1,200 s, and a reaction delay of 0.4 s instead of 1.5 s.
 
 ## Not tried
 
