@@ -24,7 +24,9 @@ from cellmesh.protocol.wire.frames import (
 )
 
 LIVENESS_MEMBER_COUNT = 100  # In a smaller mesh, the rows alone keep their owners alive.
-REPEAT_SIZE_BYTES = 60  # Repeats of rows fill a frame up to this size, and more in a large mesh.
+REPEAT_SIZE_BYTES = (
+    60  # Beside new rows, repeats fill a frame to this size, plus a little a member.
+)
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
@@ -171,7 +173,8 @@ class Broadcasting:
         packer.max_size_bytes = size_bytes
         packer.add_rows(_is_unsent)
         packer.add_items(is_due)
-        packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 3)
+        if packer.addresses:
+            packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 3)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
         is_stable = (

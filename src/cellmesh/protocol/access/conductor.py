@@ -7,10 +7,12 @@ import numpy as np
 from cellmesh.protocol.access.polling import Polling
 from cellmesh.protocol.access.relay_planning import RelayPlanner
 from cellmesh.protocol.access.turns import get_lane_size
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, Schedule
+from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, TIER_COUNT, Schedule
 from cellmesh.protocol.wire.header_codec import (
     TURN_BITS,
     list_roster_repeaters,
@@ -18,6 +20,7 @@ from cellmesh.protocol.wire.header_codec import (
 
 MIN_STAR_SIZE = 13  # Nodes that the root hears directly, which must be most of the mesh.
 MIN_STAR_SHARE = 0.85
+CENSUS_S = 400
 MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
@@ -26,10 +29,11 @@ MIN_AUDIBLE_NODE_COUNT = 60
 # Repeaters first beacon under carrier sense, so that they can compare their links.
 ACQUAINTANCE_PER_REPEATER_S = 1.6
 INITIAL_PERIOD_S = 7
-PERIOD_SMOOTHING = 0.1
+PERIOD_SMOOTHING = 0.3
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
 MAX_TURN_COUNT = 8
+LARGE_TURN_COUNT = 3  # More, for the long rounds of a large mesh.
 INITIAL_CYCLE_PER_MEMBER_S = 0.35
 MIN_CYCLE_S = 20
 MAX_CYCLE_US = 250 * SECOND_US
@@ -40,6 +44,9 @@ BROADCAST_ROW_COUNT = 50  # What the two frames of a round hold.
 ROW_SIZE_BYTES = 7
 POLL_ROOM_BYTES = 420
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
+HANDOVER_MARGIN = 2
+MARGIN_STEP_US = 200 * SECOND_US  # Each such time under one root adds one to that margin.
+SETTLED_US = 1000 * SECOND_US
 MIN_CORE_MARGIN_DB = 6
 MIN_RELAY_MARGIN_DB = 7
 RELAY_MEMORY_S = 400
@@ -61,6 +68,7 @@ class Conductor:
             )
         )
         self._turn_credit = 0.0
+        self._scores: dict[int, int] = {}
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
@@ -76,7 +84,7 @@ class Conductor:
         ):
             return False
         hysteresis = 1 if state.schedule is None else 0.5
-        if self._is_star(hysteresis):
+        if self._is_star(hysteresis, now_us):
             return True
         if len(context.network.roster) < MIN_MEMBER_COUNT:
             return False
@@ -87,28 +95,37 @@ class Conductor:
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT
         )
 
-    def _is_star(self, hysteresis: float) -> bool:
+    def _is_star(self, hysteresis: float, now_us: int) -> bool:
         table = self._state.neighbours.table
         if len(table) < MIN_STAR_SIZE * hysteresis:
             return False
         audible_count = sum(each.margin_db > 2 for each in table.values())
-        owner_count = sum(record.is_shown for record in self._state.replica.known_records)
+        owner_count = len(self._context.network.roster)  # Until absent members have proved absent.
+        if now_us > self._context.scale_delay_us(CENSUS_S):
+            heard_us = self._state.replica.heard_us
+            owner_count = sum(now_us - each < GONE_TIMEOUT_US for each in heard_us)
         return audible_count >= max(
             MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
-    def note_score(self, score: int, sender: int) -> None:
-        if score and (self.successor is None or score > self.successor[0]):
+    def note_score(self, score: int, sender: int, now_us: int) -> None:
+        """A root that has served for longer hands over only to a clearly better one."""
+        router = self._state.router
+        self._scores[sender] = score
+        margin = HANDOVER_MARGIN + min(now_us - router.root_since_us, SETTLED_US) // MARGIN_STEP_US
+        best_score = router.root_score + margin if self.successor is None else self.successor[0]
+        if score > best_score and sender in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB):
             self.successor = (score, sender)
 
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""
         context, previous = self._context, self._state.schedule
-        if previous is not None and now_us - self._planned_us < 3 * self._period_us:
+        if previous is not None and now_us - self._planned_us < 6 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us = now_us
         self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
-        turn_count = min(max(1, int(self._turn_credit)), MAX_TURN_COUNT)
+        max_count = MAX_TURN_COUNT + LARGE_TURN_COUNT * is_large_mesh(context.network)
+        turn_count = min(max(1, int(self._turn_credit)), max_count)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
         first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
         waiting_count = self._state.backlog.count_unsent_rows()
@@ -125,7 +142,7 @@ class Conductor:
             turn_count,
             min(round(repair_level), MAX_REPAIR_LEVEL),
             self.polling.choose_polls(room_bytes),
-            tuple(sorted(self._list_audible_repeaters(MIN_CORE_MARGIN_DB))),
+            self._choose_tiers(),
         )
 
     def _steer_report_rate(self, waiting_count: int) -> None:
@@ -147,6 +164,13 @@ class Conductor:
         audible = [table[each] for each in self._repeaters if each in table]
         audible.sort(key=lambda each: -each.margin_db)
         return [each.address for each in audible if each.margin_db >= least_margin_db]
+
+    def _choose_tiers(self) -> tuple[tuple[int, ...], ...]:
+        """The repeaters that all others hear forward first, which leaves little to collide."""
+        core = self._list_audible_repeaters(MIN_CORE_MARGIN_DB)
+        core.sort(key=lambda each: -self._scores.get(each, 0))
+        size = -(-len(core) // TIER_COUNT)
+        return tuple(tuple(sorted(core[index * size :][:size])) for index in range(TIER_COUNT))
 
     def choose_relays(self) -> tuple[tuple[int, ...], ...]:
         state, context = self._state, self._context

@@ -6,7 +6,6 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
@@ -22,9 +21,6 @@ HURRIED_COUNT = 20  # Over the number of omitted owners: the chance to forward o
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
-HANDOVER_SCORE_MARGIN = 2
-MARGIN_STEP_US = 150 * SECOND_US  # Each such time under one root adds one to that margin.
-SETTLED_ROOT_US = 900 * SECOND_US
 REQUEST_ADDRESS_COUNT = 8
 NEW_ROOT_NOTICE_S = 60
 REQUEST_INTERVAL_S = 15
@@ -102,14 +98,13 @@ class Gathering:
     ) -> Packer:
         """Return a frame that has the urgent items and rows."""
         state, router = self._state, self._state.router
-        root_age_us, score = now_us - router.root_since_us, state.neighbours.compute_score()
-        margin = HANDOVER_SCORE_MARGIN + min(root_age_us, SETTLED_ROOT_US) // MARGIN_STEP_US
+        root_age_us = now_us - router.root_since_us
         is_new_root = root_age_us < self._context.scale_delay_us(NEW_ROOT_NOTICE_S)
         header = Header(
             role,
             route=router.describe_route(now_us) if is_new_root else None,
             backlog_count=0,
-            score=score if state.is_core and score > router.root_score + margin else 0,
+            score=state.neighbours.compute_score(),
         )
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.can_overflow = can_overflow

@@ -11,7 +11,8 @@ from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-MEMBERS_PER_RETRY_SLOT = 250
+MIN_RETRY_SLOT_COUNT = 2
+MEMBERS_PER_RETRY_SLOT = 450
 MESSAGE_SLOT_COUNT = 2
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
@@ -42,7 +43,7 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    retry_count = 1 + len(context.network.roster) // MEMBERS_PER_RETRY_SLOT
+    retry_count = MIN_RETRY_SLOT_COUNT + len(context.network.roster) // MEMBERS_PER_RETRY_SLOT
     slot_count = schedule.turn_count + retry_count + MESSAGE_SLOT_COUNT
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.

@@ -7,6 +7,7 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -103,7 +104,7 @@ class LocalRepair:
             and each.heard_us > since_us
             and each.margin_db - 8 * each.failure_count >= least_margin_db
         ]
-        if not candidates or state.can_collect:
+        if not candidates or state.can_collect or is_small_mesh(self._context.network):
             return False
         candidates.sort(key=lambda each: -each.margin_db)
         self._server = rng.choice(candidates[:5])

@@ -28,7 +28,6 @@ from cellmesh.protocol.wire.frames import Role, Schedule
 
 SCHEDULE_TIMEOUT_ROUNDS = 16
 
-ORDER_MULTIPLIER = 40_503  # 2 ** 16 over the golden ratio.
 UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
 CYCLE_SMOOTHING = 0.2
@@ -72,7 +71,8 @@ class RoundAccess:
         """`start_us` is the time of the frame's first symbol."""
         state, header, address = self._state, frame.header, self._context.address
         if state.router.is_root:
-            self.conductor.note_score(header.score, frame.sender)
+            if header.backlog_count is not None:
+                self.conductor.note_score(header.score, frame.sender, arrival_us)
             self.conductor.polling.note_frame(frame)
         if header.role.is_downlink:
             if not state.router.is_root:
@@ -156,13 +156,7 @@ class RoundAccess:
         self._next_round_us = NEVER_US
         self._agenda.clear_actions()
         self._sequence.leave_sequence()
-        # The order starts at another repeater in each round.
-        shift = (schedule.first_turn + schedule.turn_count) * ORDER_MULTIPLIER % (1 << 16) * len(
-            schedule.core
-        ) >> 16
-        order = tuple(
-            each for each in schedule.core[shift:] + schedule.core[:shift] if each != router.root
-        )
+        order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
             self._sequence.join_sequence(
                 order, layout.forward_us, lambda _: True, self._send_broadcast
@@ -190,7 +184,9 @@ class RoundAccess:
             and self._context.rng.random() * 2**schedule.repair_level < UPLINK_REQUEST_WEIGHT
         ):
             self._uplink.request_server = (
-                self._uplink.find_repeater(now_us, router.root) or router.parent
+                self._uplink.find_repeater(now_us, router.root)
+                or self._uplink.find_repeater(now_us)
+                or router.parent
             )
         if router.parent is not None and self._uplink.beacon_us == NEVER_US:
             if self._uplink.find_repeater(now_us) is None:

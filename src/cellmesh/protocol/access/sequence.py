@@ -15,7 +15,7 @@ CLOCK_ERROR_US = 7_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.
 MAX_DURATION_S = 8
 # A repeater may let its chance pass for each earlier member that it cannot hear.
-SILENCE_PROBABILITY = 0.96
+SILENCE_PROBABILITY = 0.98
 MIN_AUDIBLE_MARGIN_DB = 4
 
 

@@ -85,7 +85,7 @@ class Uplink:
         cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
         if self._is_small:
             return period_us // 8 + period_us * self._context.rng.randint(
-                0, min(publisher.attempt_count // 2, 4)
+                0, min(publisher.attempt_count // 3, 4)
             )
         return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
 
@@ -143,7 +143,10 @@ class Uplink:
         ):
             return NEVER_US
         if publisher.is_urgent or (
-            publisher.attempt_count and self._is_retry_round and self._turn_slot is None
+            (publisher.attempt_count or self._is_small)
+            and self._is_retry_round
+            and self._turn_slot is None
+            and not publisher.is_unknown
         ):
             return publisher.get_due_us()
         return NEVER_US if self._turn_slot is None else publisher.get_turn_due_us()

@@ -48,4 +48,6 @@ class NodeState:
 
     @property
     def is_core(self) -> bool:
-        return self.schedule is not None and self.context.address in self.schedule.core
+        return self.schedule is not None and any(
+            self.context.address in tier for tier in self.schedule.tiers
+        )

@@ -19,6 +19,7 @@ BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
+TIER_COUNT = 3
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -134,7 +135,12 @@ class Schedule(NamedTuple):
     turn_count: int
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     polls: tuple[Poll, ...]
-    core: tuple[int, ...]  # The repeaters of the forward sequence, ascending.
+    tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of ascending addresses.
+
+    @property
+    def core(self) -> tuple[int, ...]:
+        """Return the repeaters of the forward sequence, in its order."""
+        return tuple(address for tier in self.tiers for address in tier)
 
 
 class Header(NamedTuple):
@@ -144,7 +150,7 @@ class Header(NamedTuple):
     schedule: Schedule | None = None
     passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
     backlog_count: int | None = None  # From a repeater: the rows and items that it still holds.
-    score: int = 0  # From a repeater: the sender's merit as root, if it exceeds the root's.
+    score: int = 0  # With `backlog_count`: its merit as root.
 
 
 class Topic(IntEnum):

@@ -10,6 +10,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_COST,
     MAX_SCORE,
     POWER_STEP_DB,
+    TIER_COUNT,
     Header,
     Poll,
     Role,
@@ -90,8 +91,9 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
         writer.write_bits(poll.step_count - MIN_POLL_STEP_COUNT, POLL_STEP_BITS)
+    codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
     for address in list_roster_repeaters(network):
-        writer.write_flag(address in schedule.core)
+        writer.write_bits(codes.get(address, 0), TIER_COUNT.bit_length())
 
 
 def _write_passes(writer: BitWriter, network: Network, passes: tuple[tuple[int, ...], ...]) -> None:
@@ -127,8 +129,13 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         )
         for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
-    core = tuple(address for address in list_roster_repeaters(network) if reader.read_flag())
-    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, core)
+    codes = {
+        each: reader.read_bits(TIER_COUNT.bit_length()) for each in list_roster_repeaters(network)
+    }
+    tiers = tuple(
+        tuple(each for each in codes if codes[each] == 1 + index) for index in range(TIER_COUNT)
+    )
+    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, tiers)
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:
@@ -143,8 +150,7 @@ def encode_header(network: Network, header: Header) -> BitWriter:
         writer.write_flag(header.backlog_count is not None)
         if header.backlog_count is not None:
             writer.write_bits(header.backlog_count, MAX_BACKLOG_COUNT.bit_length())
-            if writer.write_flag(header.score > 0):
-                writer.write_bits(header.score, SCORE_BITS)
+            writer.write_bits(header.score, SCORE_BITS)
     else:
         writer.write_flag(header.schedule is not None)
         if header.schedule is not None:
@@ -163,7 +169,7 @@ def read_header(reader: BitReader, network: Network) -> Header:
         if not reader.read_flag():
             return Header(role, reduction_db, route)
         backlog_count = reader.read_bits(MAX_BACKLOG_COUNT.bit_length())
-        score = reader.read_bits(SCORE_BITS) if reader.read_flag() else 0
+        score = reader.read_bits(SCORE_BITS)
         return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
     schedule = _read_schedule(reader, network) if reader.read_flag() else None
     passes = _read_passes(reader, network) if role is Role.BROADCAST else ()
