@@ -4,13 +4,20 @@ from cellmesh.protocol.access.contention import ContentionAccess
 from cellmesh.protocol.access.rounds import RoundAccess
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import Role
 
 PROMPT_REACTION_US = 20_000
 ROUND_RADIO_REACTION_US = 400_000  # In rounds a radio acts only at times that it has planned.
 STALE_ROOT_ROUNDS = 2.5
+# Rounds have little room for repair, so a small mesh suspends them while many nodes ask for it.
+# Each request that the root hears adds its weight to a demand that falls by one in each second.
+REQUEST_WEIGHT_S = 25
+MAX_REPAIR_DEMAND_S = 90
+SUSPENSION_S = 200
 
 
 class Access:
@@ -22,6 +29,8 @@ class Access:
         self._contention = ContentionAccess(replicator, transmitter)
         self._rounds = RoundAccess(replicator, transmitter)
         self._contention.start_access(0)
+        self._demand_end_us = 0
+        self._suspension_end_us = 0
 
     @property
     def reaction_delay_us(self) -> int:
@@ -40,6 +49,7 @@ class Access:
         state, router = self._state, self._state.router
         if self._contention.is_sensing or self._rounds.is_sensing:
             return
+        state.publisher.is_broadcaster = router.is_root and state.schedule is not None
         if state.schedule is not None:
             self._rounds.handle_timer(now_us)
             if state.schedule is None:
@@ -50,7 +60,7 @@ class Access:
             self._contention.schedule_route_news(now_us)
         if (
             router.is_root
-            and now_us >= self._transmitter.idle_us
+            and now_us >= max(self._transmitter.idle_us, self._suspension_end_us)
             and self._rounds.conductor.is_mesh_suitable(now_us)
         ):
             self._rounds.start_as_root(now_us)
@@ -75,6 +85,12 @@ class Access:
     def note_frame(self, frame: Frame, sender: Neighbour, start_us: int, arrival_us: int) -> None:
         """`start_us` is the time of the frame's first symbol."""
         state, route = self._state, frame.header.route
+        if state.schedule is not None and self._should_suspend_rounds(frame, arrival_us):
+            self._suspension_end_us = arrival_us + state.context.scale_delay_us(SUSPENSION_S)
+            self._rounds._leave_rounds()
+            self._contention.start_access(arrival_us)
+            state.router.has_news = state.router.is_root
+            self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
             self._contention.note_airtime(arrival_us - start_us, arrival_us)
         if route is not None:
@@ -90,3 +106,16 @@ class Access:
             elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
                 self._rounds.note_lesser_root(arrival_us)
         self._rounds.note_frame(frame, start_us, arrival_us)
+
+    def _should_suspend_rounds(self, frame: Frame, now_us: int) -> bool:
+        state, context, header = self._state, self._state.context, frame.header
+        if not is_small_mesh(context.network) or self._rounds.is_sensing:
+            return False
+        if not state.router.is_root:
+            is_unscheduled = header.role is Role.OFFER and header.route is not None
+            return is_unscheduled and frame.sender == state.router.root
+        if frame.content.request is None or header.role.is_downlink:
+            return False
+        weight_us = context.scale_delay_us(REQUEST_WEIGHT_S)
+        self._demand_end_us = max(self._demand_end_us, now_us) + weight_us
+        return self._demand_end_us - now_us > context.scale_delay_us(MAX_REPAIR_DEMAND_S)

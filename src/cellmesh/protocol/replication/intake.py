@@ -13,6 +13,7 @@ from cellmesh.protocol.wire.frames import (
     Item,
     Notice,
     NoticeKind,
+    Role,
     StreamHead,
 )
 
@@ -41,12 +42,16 @@ class Intake:
             evidence_us = min(sent_us - uptime_us + record.tick * MIN_TICK_US, now_us)
             self._merge_record(record, frame.session, evidence_us, now_us, news)
         records, address = self._state.replica.records, self._context.address
+        role, route = frame.header.role, frame.header.route
+        is_own_content = role is Role.PASS and route is not None and route.root == address
         for record in frame.content.records:
             session, evidence_us = record.session, sent_us - record.age_us
             if session is None and not frame.is_on_time:
                 continue  # A replayed age could prove the wrong session.
             if record.address == address:
-                self._merge_own_record(record, evidence_us, now_us)
+                # A relay passes the root's own short record on even if it cannot resolve it.
+                if session is not None or not is_own_content:
+                    self._merge_own_record(record, evidence_us, now_us)
                 continue
             if session is None:
                 held = records[record.address]

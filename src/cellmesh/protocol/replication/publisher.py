@@ -32,6 +32,7 @@ class Publisher:
         self.attempt_count = 0
         self.report_delay_us = 0
         self.uses_fixes = False
+        self.is_broadcaster = False  # The root of rounds: only a complete record can be confirmed.
         self._is_whole_pending = False
         self._heartbeat_interval_us = min(
             MIN_HEARTBEAT_INTERVAL_US
@@ -96,7 +97,7 @@ class Publisher:
         owner, base = self._owner, self._base_row
         owner.advance_tick(now_us)
         row = owner.row
-        if base is None or self.attempt_count >= COMPLETE_ATTEMPT_COUNT:
+        if base is None or self.is_broadcaster or self.attempt_count >= COMPLETE_ATTEMPT_COUNT:
             return describe_row(row, Form.COMPLETE)
         is_whole = (
             not self.uses_fixes
