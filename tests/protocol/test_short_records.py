@@ -255,7 +255,7 @@ class TestSessionProof:
             link.send_record(link.write_cell(POSITION), form)
 
 
-@pytest.mark.parametrize("tick_count", range(OMISSION_TICK_COUNT - 1, OMISSION_TICK_COUNT + 3))
+@pytest.mark.parametrize("tick_count", [31, 32, 33, 34, 63, 64, 65, 66, 128, 129])
 def test_brief_record_yields_a_whole_row_only_if_it_omits_no_missed_write(link, tick_count):
     """The status is rewritten within the tick of the row that the reader holds."""
     link.advance(5)
@@ -269,6 +269,16 @@ def test_brief_record_yields_a_whole_row_only_if_it_omits_no_missed_write(link, 
     expected = missed if tick_count <= OMISSION_TICK_COUNT else held
     assert link.read_cell(STATUS) == expected.row.copies[STATUS]
     assert link.read_cell(POSITION) == latest.row.copies[POSITION]
+
+
+def test_brief_record_needs_only_a_row_from_after_the_writes_that_it_omits(link):
+    link.advance(30 * 100)
+    link.send_record(link.write_cell(POSITION), Form.COMPLETE)
+    link.advance(30 * 60)
+    link.write_cell(POSITION)
+    latest = link.write_cell(TELEMETRY)
+    link.send_record(latest, Form.BRIEF)
+    assert link.read_cell(TELEMETRY) == latest.row.copies[TELEMETRY]
 
 
 def test_reference_to_a_missed_text_keeps_the_old_version_of_it(link):

@@ -153,7 +153,7 @@ def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, nam
         role,
         frames.POWER_STEP_DB * (not role.is_downlink),
         frames.Route(10, 200, 10 * SECOND_US, 2, None if role.is_downlink else 11, True),
-        None if role.is_downlink else schedule._replace(polls=(), core=addresses[:25]),
+        None if role.is_downlink else schedule._replace(polls=()),
         passes,
         backlog_count=9,
         score=200,

@@ -50,7 +50,7 @@ BROADCAST = (
             turn_count=3,
             repair_level=1,
             polls=(frames.Poll(3, 12),),
-            core=(2,),
+            tiers=((4,), (), (2,)),
         ),
         passes=((2, 3),),
     ),
@@ -75,10 +75,10 @@ BROADCAST = (
         liveness=frames.Liveness(450 * SECOND_US, (range(0, 2), range(3, 40))),
     ),
     "0100 011 0  1 0000000100 10000010 1000 100 0 1"  # Epoch, role, power, route.
-    f"1 {700:012b} 011010 0011 {77:013b} 001 101 01 00010 100  010 11 00 01 |"  # Schedule, passes.
+    f"1 {700:012b} 011010 0011 {77:013b} 001 101 01 00010 11 00 01  010 11 00 01 |"  # Schedule, passes.
     "1 101 1101000 0000 1010"  # Two records near tick 40, at most 32 s old.
     "1 0 1  1 1 1000000100 1000000001"  # The fix.
-    "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0"  # The brief record.
+    "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0 1"  # The brief record.
     f"1 1 {0xABCD:016b} 0  1 010111 011 0 1 10001 010 0110100  0"  # Digest, liveness.
     f"01 0 0000000110 {SESSION_BITS} 11 0 1 100 1 10100 {TEXT_BITS}  1",  # The entry.
 )
@@ -127,7 +127,7 @@ GATHER = (
             frames.Correction(6, 2, Stamp(1, SESSION_ID, 1), pack_telemetry(80, 21), serial=7),
         )
     ),
-    "0100 010 0 0 1 01001 1 10001100  0 0 0"
+    "0100 010 0 0 1 01001 10001100  0 0 0"
     "001 001 1 10"
     "001 01 1 0100 000101"
     f"0001 0000000110 011 {SESSION_BITS} 000110"

@@ -191,7 +191,14 @@ class WireGenerator:
             turn_count=max(1, self.draw_bits(header_codec.TURN_COUNT_BITS)),
             repair_level=self.draw_integer(frames.MAX_REPAIR_LEVEL),
             polls=self.draw_list(self.draw_poll, self.draw_integer(header_codec.MAX_LIST_SIZE)),
-            core=tuple(each for each in self._repeaters if self.draw_flag()),
+            tiers=self.draw_tiers(),
+        )
+
+    def draw_tiers(self):
+        indexes = {each: self._rng.randint(0, frames.TIER_COUNT) for each in self._repeaters}
+        return tuple(
+            tuple(each for each in indexes if indexes[each] == index)
+            for index in range(frames.TIER_COUNT)
         )
 
     def draw_poll(self):
