@@ -1,8 +1,31 @@
-# Carrier sense: the first version, `v0.1.0`
+# Carrier sense
+
+## With the record protocol
+
+Carrier sense now serves small, deep and repeater-less meshes, and small meshes that need repair.
+[deep-meshes.md](deep-meshes.md) has its relaying rules.
+
+| `crew` | Rounds | Carrier sense | Rounds, suspended for repair |
+|---|---|---|---|
+| No faults, seeds 1 to 6: position p95 | 17 to 19 s | 37 to 41 s | 17 to 19 s |
+| The same: position maximum | 89 to 110 s | 207 to 388 s | 88 to 110 s |
+| The same: message p99 | 8 to 23 s | 7 to 15 s | 8 to 23 s |
+| 900 s of the fault search's faults, 24 seeds: failures | 15 | 1 | 6 |
+| The same: position p95, geometric mean | 87 s | 43 s | 57 s |
+
+Rounds are better while nothing goes wrong, but they send two of three requests at low power to a near
+radio, which often does not hear them or lacks the same data. Letting every radio search and supply in
+small rounds did not help (12 failures before, 13 after); it stays because a radio may be the only
+holder. **Chosen:** the root of a mesh of up to 64 members suspends rounds for 200 s when it hears a
+burst of requests. With a limit of 70 s of demand, 2 of the 6 runs without faults were suspended at
+some time, and one had a message p99 of 18 s instead of 8 s; the last column is from that limit. It is
+now 90 s, which also gives 6 failures. Carrier sense alone remains the more robust of the two.
+
+## The earlier log design: `v0.1.0`
 
 `v0.1.0` is commit `22a654f`. It has no rounds. Every later version is measured against it.
 
-## Figures
+### Figures
 
 `cellmesh run SCENARIO --seed N --in-process` at that commit. `crew` seeds 1 to 3, `district` seed 2
 and `millbrook` seed 3 also ran on processes, with the same figures. No run has a safety violation
@@ -26,7 +49,7 @@ or a late gone report.
 Messages take much of it, and many owners never get a row in. The run exits with status 1 for its
 false gone reports.
 
-## The small mesh
+### The small mesh
 
 `crew` began with a position maximum of 128 to 169 s. Its 30 radios write once a second in all, and a
 report reached a repeater 8 times in 10. Two thirds of the collisions in one trace were starts within
@@ -46,7 +69,7 @@ failed 8 times in a row. Each row includes those above it, unless it says otherw
 A wrong guess: that the load controller would stop a collapse. In the collapsed run the sequencer
 sensed a load near its target, and the report delay stayed under 15 s.
 
-## The large mesh
+### The large mesh
 
 Six settings of the relay count, backoff window and target load were all stopped by hand, in collapse.
 The cause is the receiver lock: a repeater that has locked on a weak frame loses a strong one that

@@ -1,5 +1,45 @@
 # Deep meshes: a routing tree with rationed airtime
 
+## With the record protocol
+
+A generated canyon of 106 nodes and a handheld chain of 83, seeds 1 and 2, `--in-process`. These are
+the seeds that were tuned on. The first chain row ran in rounds; the others with `cells-contention`.
+
+| Step | Mesh | Delivered | Message p99 (s) | Position p95 (s) | False gone |
+|---|---|---|---|---|---|
+| Every relay sends a row 4 times and an entry up to 3 times | Canyon | 83%, 88% | never | 4,099, 4,109 | 6,476, 5,420 |
+| | Chain | 92%, 96% | never | 2,883, 3,089 | 1,265, 1,469 |
+| Repeat until the adjacent relays are heard with it; batch rows; repeat rows only below 30% load | Canyon | 100% | 588, 175 | 2,566, 1,538 | 4,365, 6,187 |
+| | Chain | 100% | 382, 224 | 1,160, 2,184 | 1,755, 1,470 |
+| Liveness ranges; a repeat waits for the next relay's batch; 2 copies for leaves in a crowd | Canyon | 100% | 401, 205 | 1,026, 905 | 1,542, 930 |
+| | Chain | 100% | 165, 595 | 460, 614 | 3, 15 |
+| The final rules, on seeds 3 and 4 | Canyon | 100% | 678, 235 | 989, 877 | 1,561, 310 |
+| | Chain | 100% | 134, 339 | 647, 550 | 2, 230 |
+| Rejected, seeds 3 and 4: batches every 0.14 report delays instead of 0.08 | Canyon | 100% | 1,023, 85 | 1,279, 677 | 3,184, 703 |
+| | Chain | 100% | 432, 13 | 592, 560 | 21, 0 |
+| Rejected, seeds 3 and 4: relays' share 0.55 instead of 0.75, and 8 liveness ages | Canyon | 100% | 372, 23 | 1,438, 808 | 4,845, 1,069 |
+| | Chain | 99.9%, 100% | never, 52 | 963, 681 | 7, 4 |
+
+None of these runs converges, and messages and positions are slower than under the log design below, on other
+generated meshes.
+
+A frame reaches its sender's parent only about half of the time, mostly because of hidden terminals.
+Blind repeats made it worse: relays' rows were 70% of the canyon's airtime. Sending once is no answer
+either, since nothing then survives 15 hops. The next relay's own transmission is a free
+acknowledgement, but only if the repeat waits for it; at first a repeat was due after 3 to 6 s and the
+next relay's batch after 9 s.
+
+A liveness range keeps a hundred owners alive for a few bytes, whereas their rows take 700. It carries
+the age of its oldest evidence, so each hop ages it, and it patches only a few hops past the last row.
+
+Wrong guess: that limiting row repeats to a quiet channel would help small chains by itself. In the
+tuning seeds it did not; the acknowledgement rule did.
+
+Next: give adjacent repeaters alternating time slots, which would remove the hidden terminal on the
+backbone, and choose parents by measured delivery instead of received power.
+
+## With the earlier log design
+
 Rounds need a sequencer that hears most repeaters. A 15-hop canyon, crews behind other handhelds and
 radios with no repeater have none. All of them collapsed: the canyon of 106 nodes delivered 52% of
 its messages and the chain of 83 nodes 55%, with position p95 above 4,000 s.
@@ -8,7 +48,7 @@ its messages and the chain of 83 nodes 55%, with position p95 above 4,000 s.
 message, but they miss the convergence mark, often report owners falsely gone, and some canyons
 still collapse.
 
-## Figures
+### Figures
 
 `cellmesh generate` with the seed shown, then `cellmesh run --in-process`, on default settings. The
 seeds were not tuned on. The first figure is at commit `da62b13`. The one in brackets is from just
@@ -33,7 +73,7 @@ runs, two other canyons (seeds 1 and 11) collapsed to 94% and 93% delivered; the
 Of the 187 fault-search cases with up to 12 nodes among seeds 1 to 200, 14 failed before this work
 and 6 fail now: all on convergence, and one also with a false gone report.
 
-## What was tried
+### What was tried
 
 Most steps were judged on traces of 1,500 s, by the number of nodes with complete tables and of
 owners in the log. They were added in this order, several at a time, so no gain is known by itself.
@@ -58,7 +98,7 @@ The wrong guess was that low average load suffices. The canyon failed with repea
 repeater that hears 35 radios is locked on their frames so often that it loses 6 long frames in 10,
 and everything behind it starves.
 
-## What to try next
+### What to try next
 
 - Move the sequencer to the middle. The canyons that failed for longest had it at or near one end.
 - Send congestion feedback to the sequencer. It now sees only its own load and the roster's size.

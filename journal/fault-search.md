@@ -45,7 +45,59 @@ survives, also after aiming half of the bit flips at the first byte. The address
 in the nonce anyway, so the bug exposes only the frame type, and a body of one type probably almost
 never decodes as another.
 
-## What it found
+## With the record protocol
+
+Seeds 1 to 500 (468 tiny, 21 medium) were the tuning set. Each row includes those above it. Changes
+within a row were made together, so none has a figure of its own.
+
+| Step | Tiny failures | Medium failures | Mean tiny convergence |
+|---|---|---|---|
+| As first written | 20 | 15 | 19.4 s |
+| Go-back-N for own entries; epoch floors first in a frame; rationed queries; no repeats under load | 11 | not run | 12.9 s |
+| Higher costs for weak links; relays answer searches; rows take turns with items | 7 | 12 | not recorded |
+| Ranges with a length; one budget for searches; an exhausted root resigns | 7 | 14 | 12.1 s |
+
+Later steps were judged on the 208 canyons and chains of 6 to 12 nodes among seeds 1 to 1,000, where
+nearly all tiny failures are. Repeats driven by acknowledgement ([deep-meshes.md](deep-meshes.md))
+took them from 20 failures to 11. A higher cost for failed parents gave 15, and with fewer copies for
+leaves 12. Differences of that size are noise: any change redraws every collision.
+
+Seeds 2,001 to 3,000, which were not tuned on, at commit `85a3f26`. A seed can have several findings.
+
+| Size | Seeds | Failed | Slow convergence | No convergence | False gone | Loss without a gap notice |
+|---|---|---|---|---|---|---|
+| Tiny | 926 | 17 | 12 | 5 | 1 | 1 |
+| Medium | 48 | 27 | 13 | 14 | 6 | 2 |
+| Long | 26 | 0 | | | | |
+
+There was no other finding. The tuning seeds still show an occasional avoidable gap notice or late gone
+report. In the one loss that was traced, repair of a wiped sender's old stream was still under way at
+the end of the run. Of the 17 tiny failures, 15 are chains or canyons of 7 or more nodes.
+
+Tried without gain: spreading replies over 3 s and forwards over 3.5 s, because a prompt reply was seen
+to collide again and again with a hidden relay's forward (16 failures of 208).
+
+What the search found:
+
+- **A livelock after a wipe.** A node refuses the frames of a wiped neighbour until that neighbour
+  has its epoch floor. The floor had normal priority, so a node with pending messages never sent it,
+  and never accepted the acknowledgements that would have emptied its queue.
+- **Receipt queries jammed a mesh of five.** Each sender flooded 4 queries every 4 s, ahead of repair.
+- **One missing entry was answered with 32,** because a requested range had no length.
+- **A radio as root used up its duty cycle** and kept the role, which held 17 radios to 10 bytes a second.
+- **The root took a relay's pass of its own short record as an acknowledgement,** although the relay
+  could not resolve it (`ack_without_second_holder`). Its own record is now always complete.
+- **Rounds repair badly in a small mesh.** See [carrier-sense.md](carrier-sense.md).
+
+The test of a message behind a lost one relied on a sender transmitting a later entry before an
+earlier one was acknowledged, which go-back-N prevents. It now makes the hole by stopping the only
+other holder. Its assertions and timeout are unchanged.
+
+The planted bugs above were not run again on this protocol.
+
+## With the earlier log design
+
+### What it found
 
 In the protocol, most with a test in `tests/soak/test_regressions.py` or `tests/field_faults/`:
 
@@ -64,7 +116,7 @@ In the search itself: it replayed frames that a node had received but rejected, 
 value that followed as a violation. That is the documented effect of an undetectable replay. The
 search now tells the two kinds apart from the history and injects both.
 
-## Convergence in small chains
+### Convergence in small chains
 
 This is the open failure. On 134 canyon and chain seeds of 6 to 12 nodes, with the changes
 cumulative unless noted, and no convergence counted as 300 s:
@@ -86,7 +138,7 @@ cannot hear each other. What remains is structural: every node needs every block
 drops its tables must fetch them hop by hop. The next design to try, for meshes whose rows fit in a
 few frames, is to skip the log and exchange whole rows between neighbours.
 
-## A thousand identities
+### A thousand identities
 
 The log's tables keep the rows of gone owners. When 1,000 walk-in radios pass one reader a second
 time, each fetches those tables, the only repeater exhausts its airtime, and a message takes more

@@ -8,7 +8,30 @@ conflict. A held message must arrive within 2 minutes of quiet, and a gap notice
 a connected node holds is a safety violation. A reader cannot tell "nobody has it" from "the holder
 has not answered yet". The fault search found every case below.
 
-## Options
+## With the record protocol
+
+The chosen rule below still holds, with the root in the sequencer's role and flooded notices in place
+of log entries. A flood costs a frame at every relay and can draw an answer from every holder, so the
+searches themselves became the main cause of congestion. These changes were measured in groups; see
+[fault-search.md](fault-search.md).
+
+| Observed | Change |
+|---|---|
+| Entry 2 arrived without its preface and the sender died, so the message waited 15 minutes. | Go-back-N by frame, under carrier sense: a frame starts with the oldest unacknowledged entry. It was rejected below for its repeats; limited to one frame, and to 2 entries after 3 failures, it sends less than before. Rounds do not have it. |
+| In a mesh of 33 radios, every leaf answered each MISSING notice with 6 entries, twice. | A leaf answers only a relay's notice, once. No search starts while repair of that ring progresses. All searches draw on one budget, 0.2 s for each member. |
+| Each search for a lost range flooded MISSING and then LOST. | A reader that has heard LOST repeats LOST. |
+| A holder's answer waited in a queue while the reader counted notices (`avoidable_gap_notice`). | The answer to LOST is urgent at the holder and at each relay. A range is abandoned after 4 notices instead of 3. |
+| A mistake: leaves also ignored other leaves' LOST notices, and one holder never heard the relay's. | Every holder answers LOST. |
+| A reader abandoned a preface and delivered its stream before an older stream that it held (`message_reordered`). | A stream with a lost preface goes after the others, except that of the sender's latest known session. |
+
+Still open: a gap notice rests on silence. If the only link to the holder loses nearly every frame for
+a minute while the checker counts it as connected, the notice is avoidable. Two streams that have both
+lost their prefaces can also be delivered in the wrong order. Both were seen only in chains and
+canyons whose repair had stalled.
+
+## With the earlier log design
+
+### Options
 
 | Rule | Result |
 |---|---|
@@ -19,7 +42,7 @@ has not answered yet". The fault search found every case below.
 Time is the cheaper loss. A hole needs a later message to overtake an earlier one, and the sender to
 die within the 2 to 3 s before its retry.
 
-## Not built
+### Not built
 
 *Go-back-N,* in which every offer starts with the sender's oldest unacknowledged entry, would
 prevent most holes. It repeats every message in a burst several times, and does nothing for wipes.
@@ -29,7 +52,7 @@ epochs, and a stepped clock would then break the ordinary restore, which is safe
 docs/guarantees.md has the argument. Equal epochs were first ordered by their random session ids,
 which lost the newer write half of the time; now the owner keeps its value.
 
-## Related fixes
+### Related fixes
 
 - The sequencer dropped an entry that it had already logged, without an answer. A sender that had
   missed the block retried until its ring filled. It now gets a HELD notice.
