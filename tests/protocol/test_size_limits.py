@@ -33,7 +33,6 @@ from tests.support.valley import (
     list_nodes,
     start_valley,
 )
-from tests.support.wire_generator import WireGenerator
 
 NOMINAL_MODEM = (11, 250)
 LARGEST_REPEATER_COUNT = 60  # Of the bundled scenarios.
@@ -143,17 +142,16 @@ def create_largest_contents(network):
 @pytest.mark.parametrize("name", ["row", "message", "preface"])
 @pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
 def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, name):
-    """What does not fit beside the schedule goes into the round's second broadcast."""
+    """What does not fit beside a schedule is sent in a frame without one."""
     addresses = tuple(range(10, 10 + LARGEST_REPEATER_COUNT))
     repeaters = {each: Member(each, str(each), NodeKind.REPEATER, (), b"") for each in addresses}
     network = replace(network, roster={0: network.roster[0], **repeaters})
     passes = (addresses[:MAX_RELAY_COUNT],) * 2 if role is Role.BROADCAST else ()
-    schedule = WireGenerator(random.Random(1), network).draw_schedule()
     header = Header(
         role,
         frames.POWER_STEP_DB * (not role.is_downlink),
         frames.Route(10, 200, 10 * SECOND_US, 2, None if role.is_downlink else 11, True),
-        None if role.is_downlink else schedule._replace(polls=()),
+        None,
         passes,
         backlog_count=9,
         score=200,
