@@ -75,7 +75,7 @@ BROADCAST = (
         liveness=frames.Liveness(450 * SECOND_US, (range(0, 2), range(3, 40))),
     ),
     "0100 011 0  1 0000000100 10000010 1000 100 0 1"  # Epoch, role, power, route.
-    f"1 {700:012b} 011010 0011 {77:013b} 001 101 01 00010 11 00 01  010 11 00 01 |"  # Schedule, passes.
+    f"1 {700:012b} 011010 0011 {77:013b} 001 101 01 00010 11 00 01  010 11 00 01 |"
     "1 101 1101000 0000 1010"  # Two records near tick 40, at most 32 s old.
     "1 0 1  1 1 1000000100 1000000001"  # The fix.
     "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0 1"  # The brief record.
