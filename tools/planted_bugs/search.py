@@ -10,7 +10,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from functools import cache
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 
 import click
@@ -40,7 +41,7 @@ def find_first_failure(
     import_path = os.pathsep.join([str(source_directory), *sys.path])
     options = f"--seed {first_seed} --seeds {last_seed - first_seed + 1} --max-failures 1"
     process = subprocess.run(
-        [sys.executable, "-m", "cellmesh", "soak", *options.split()],
+        [sys.executable, "-m", "cellmesh", "soak", "--jobs", "1", *options.split()],
         env={**os.environ, "PYTHONPATH": import_path},
         capture_output=True,
         text=True,
@@ -75,13 +76,15 @@ def search_bug(clean_directory: Path, max_seed_count: int, bug: PlantedBug) -> s
 @click.command()
 @click.option("--seeds", "max_seed_count", type=click.IntRange(1), default=1000, show_default=True)
 @click.option("--match", "name_part", default="", help="Only the bugs whose name contains this.")
-def main(max_seed_count: int, name_part: str) -> None:
+@click.option("--jobs", "job_count", type=click.IntRange(1), default=os.cpu_count())
+def main(max_seed_count: int, name_part: str, job_count: int) -> None:
     click.echo("| Planted bug | Seeds to find it | Found as |\n|---|---|---|")
     bugs = [bug for bug in PLANTED_BUGS if name_part in bug.name]
     with tempfile.TemporaryDirectory() as directory:
         clean_directory = shutil.copytree(SOURCE_DIRECTORY, Path(directory) / "src")
-        for bug in bugs:
-            click.echo(search_bug(clean_directory, max_seed_count, bug))
+        with ThreadPoolExecutor(job_count) as executor:
+            for row in executor.map(partial(search_bug, clean_directory, max_seed_count), bugs):
+                click.echo(row)
 
 
 if __name__ == "__main__":
