@@ -29,7 +29,8 @@ REPEAT_SIZE_BYTES = (
 )
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
-MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
+MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
+MIN_ROW_FRAME_COUNT = 22  # Fewer rows wait for the next round rather than get a second frame.
 MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
@@ -119,14 +120,14 @@ class Broadcasting:
             if _is_new_message(task) and item not in first.content.items
         }
         is_blocked = bool(waiting) and not first.addresses  # Perhaps by one very large row.
-        if len(waiting) < self._context.options.a and not (overflow or is_blocked):
+        if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
             return None
         header = first.header._replace(schedule=None)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
         lasting = select_lasting_content(packer.content)
-        if not lasting.items and len(lasting.records) < MIN_ROW_FRAME_COUNT // 2:
+        if not lasting.items and len(lasting.records) < MIN_SECOND_PASS_COUNT:
             packer.header = header._replace(passes=header.passes[:1])
         self._row_frame = (packer.header, packer.size_bytes)
         self._agenda.plan_action(time_us, self._send_row_frame)
@@ -174,7 +175,7 @@ class Broadcasting:
         packer.add_rows(_is_unsent)
         packer.add_items(is_due)
         if packer.addresses:
-            packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 3)
+            packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 6)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
         is_stable = (

@@ -32,8 +32,8 @@ INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.3
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
-MAX_TURN_COUNT = 8
-LARGE_TURN_COUNT = 3  # More, for the long rounds of a large mesh.
+MAX_TURN_COUNT = 7
+LARGE_TURN_COUNT = 4  # More, for the long rounds of a large mesh.
 INITIAL_CYCLE_PER_MEMBER_S = 0.35
 MIN_CYCLE_S = 20
 MAX_CYCLE_US = 250 * SECOND_US
@@ -132,9 +132,7 @@ class Conductor:
         self._steer_report_rate(waiting_count)
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
         # What this round's broadcast cannot take leaves less room for the next polls.
-        room_bytes = context.options.pollb - ROW_SIZE_BYTES * max(
-            0, waiting_count - BROADCAST_ROW_COUNT
-        )
+        room_bytes = POLL_ROOM_BYTES - ROW_SIZE_BYTES * max(0, waiting_count - BROADCAST_ROW_COUNT)
         return Schedule(
             0,
             int(self._period_us),
@@ -155,7 +153,7 @@ class Conductor:
         cycle_us = self.cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
         self.cycle_us = min(
             max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us),
-            self._context.options.b * SECOND_US,
+            MAX_CYCLE_US,
         )
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:

@@ -6,6 +6,7 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
 from cellmesh.protocol.replication.replicator import Replicator
@@ -130,7 +131,11 @@ class Gathering:
         def get_repeat_delay_us(task: Task) -> int:
             is_urgent = task.priority is Priority.URGENT
             if not is_urgent:
-                return ROW_RETRY_ROUNDS * period_us
+                return (
+                    period_us // 2
+                    if is_small_mesh(self._context.network)
+                    else ROW_RETRY_ROUNDS * period_us
+                )
             # Forwards that collided twice must not meet again.
             return period_us // 2 + period_us * self._context.rng.randint(0, task.send_count > 1)
 

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-MIN_RETRY_SLOT_COUNT = 2
-MEMBERS_PER_RETRY_SLOT = 450
-MESSAGE_SLOT_COUNT = 2
+
+MESSAGE_SLOT_COUNT = 4  # Most messages take two.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
@@ -43,7 +43,7 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    retry_count = MIN_RETRY_SLOT_COUNT + len(context.network.roster) // MEMBERS_PER_RETRY_SLOT
+    retry_count = 1 + (not is_small_mesh(context.network)) + is_large_mesh(context.network)
     slot_count = schedule.turn_count + retry_count + MESSAGE_SLOT_COUNT
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.

@@ -12,7 +12,7 @@ from cellmesh.protocol.wire.header_codec import MAX_POLL_STEP_COUNT, MIN_POLL_ST
 
 STEP_SIZE_BYTES = 5.5
 EMPTY_POLL_STEP_COUNT = 8
-MAX_TOTAL_STEP_COUNT = 100
+MAX_TOTAL_STEP_COUNT = 90
 RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
 SIZE_SMOOTHING = 0.02
 BACKLOG_SMOOTHING = 0.1
@@ -77,7 +77,7 @@ class Polling:
             self._await_reports(self._state.schedule)
         min_count = MIN_POLLED_COUNT + len(self._collectors) / REPEATERS_PER_POLLED_ROW
         polls: list[Poll] = []
-        free_count = self._state.context.options.polls
+        free_count = MAX_TOTAL_STEP_COUNT
         for address, collector in sorted(self._collectors.items(), key=lambda each: -each[1].merit):
             if polls and (room_bytes <= 0 or collector.merit < min_count):
                 break

@@ -20,6 +20,7 @@ MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 # A first attempt that would arrive stronger is sent at lower power, so that weak radios can win.
 FIRST_MARGIN_DB = 22
+MAX_FIRST_REDUCTION_DB = 8
 
 
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
@@ -167,7 +168,9 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
-        last = layout.slot_count - width - MESSAGE_SLOT_COUNT * (not self._is_message)
+        # A small mesh has few messages, so its retries share half of their slots.
+        reserved_count = MESSAGE_SLOT_COUNT // (1 + self._is_small)
+        last = layout.slot_count - width - reserved_count * (not self._is_message)
         if self._is_introducing and not self._is_message:
             first = last = rng.randint(first, max(first, last))
         elif self._turn_slot is not None and not self._is_message:
@@ -182,7 +185,8 @@ class Uplink:
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
             width * layout.slot_us - GUARD_US
         )
-        index = rng.randint(first, max(0, last))
+        # Frames of one width start on one grid, because a frame that starts first blocks others.
+        index = rng.choice(range(max(0, last), first - 1, -width))
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
 
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
@@ -199,7 +203,7 @@ class Uplink:
         reduction_db = REPEATER_REDUCTION_DB * self._context.is_repeater
         if repeater is not None and route is None and not self._is_small and not self._is_retry():
             excess_db = state.neighbours.get_power_reduction_db(repeater, FIRST_MARGIN_DB)
-            reduction_db = max(reduction_db, min(excess_db, self._context.options.red))
+            reduction_db = max(reduction_db, min(excess_db, MAX_FIRST_REDUCTION_DB))
         header = Header(Role.OFFER, reduction_db, route)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 

@@ -85,6 +85,12 @@ class Announcements:
         if form is Form.FIX and has_fix:
             return [fix]
         whole = describe_row(whole_row, max(form, Form.BRIEF), whole_age_us, has_texts)
+        if (
+            announcement
+            and announcement.whole_row
+            and whole.base_tick > announcement.whole_row.tick
+        ):
+            whole = describe_row(whole_row, Form.COMPLETE, whole_age_us)  # Readers lack the base.
         return [whole, fix] if has_fix and row is not whole_row else [whole]
 
     def _get_whole_row(self, address: int) -> Row | None:

@@ -108,7 +108,8 @@ class Publisher:
             or now_us - self._get_tick_start_us(base) + self.report_delay_us // 2
             > MAX_WHOLE_INTERVAL_US
         )
-        return describe_row(row, Form.BRIEF if is_whole else Form.FIX, has_texts=self.is_urgent)
+        record = describe_row(row, Form.BRIEF if is_whole else Form.FIX, has_texts=self.is_urgent)
+        return describe_row(row, Form.COMPLETE) if record.base_tick > base.tick else record
 
     def note_sent(self, record: Record, retry_us: int) -> None:
         self._sent_rows.append(self._owner.row)

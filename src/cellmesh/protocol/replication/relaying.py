@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
 
+SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
 # Under carrier sense these are limits: `repeats.py` ends the repeats once they are redundant.
@@ -101,6 +102,8 @@ class Relaying:
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
+        if news and news[0].record is content.own_record and content.own_record.is_ended:
+            self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
             self._echo_row(content.own_record, frame.session[1], now_us)
         if state.schedule is None and state.backlog.rows:
@@ -166,6 +169,15 @@ class Relaying:
             return entry is not None and entry.recipient == address
         return False
 
+    def _guard_shutdown(self, address: int, now_us: int) -> None:
+        """In rounds, a few radios repeat a shutdown that the root does not broadcast soon."""
+        state, rng = self._state, self._context.rng
+        if state.schedule is None or state.router.is_root or state.is_core:
+            return
+        if rng.random() * len(state.neighbours.table) < SHUTDOWN_GUARD_COUNT:
+            due_us = now_us + int(state.schedule.period_us * rng.uniform(0.6, 2.5))
+            state.backlog.add_row(address, Form.BRIEF, Priority.URGENT, due_us, now_us, 2)
+
     def _echo_row(self, record: Record, session_id: int, now_us: int) -> None:
         """An owner repeats its row until it hears it, although this node may already hold it."""
         held = self._state.replica.records[record.address]
@@ -197,7 +209,7 @@ class Relaying:
             return MAX_ENTRY_SEND_COUNT
         if not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
-        return self._context.options.sends
+        return ENTRY_SEND_COUNT - 1
 
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
