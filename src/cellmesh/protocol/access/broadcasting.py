@@ -24,9 +24,8 @@ from cellmesh.protocol.wire.frames import (
 )
 
 LIVENESS_MEMBER_COUNT = 100  # In a smaller mesh, the rows alone keep their owners alive.
-REPEAT_SIZE_BYTES = (
-    60  # Beside new rows, repeats fill a frame to this size, plus a little a member.
-)
+# Beside new rows, repeats fill a frame up to this size, plus a little for each member.
+REPEAT_SIZE_BYTES = 105
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.

@@ -22,6 +22,7 @@ HURRIED_COUNT = 20  # Over the number of omitted owners: the chance to forward o
 EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
+LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
 REQUEST_ADDRESS_COUNT = 8
 NEW_ROOT_NOTICE_S = 60
 REQUEST_INTERVAL_S = 15
@@ -91,6 +92,12 @@ class Gathering:
         self._add_rows(packer, is_due, now_us)
         self._add_evidence(packer, now_us)
         packer.add_rows(is_due)
+        address = packer.refused_address
+        if address is not None and packer.is_empty and self._poll_size_bytes >= LARGE_POLL_BYTES:
+            if state.is_core:  # Only a forward can hold the row, which meanwhile blocks all others.
+                state.backlog.rows[address].priority = Priority.URGENT
+            else:
+                del state.backlog.rows[address]
         packer.add_items(is_due)
         self._send_frame(packer, now_us)
 

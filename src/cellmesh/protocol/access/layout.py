@@ -13,7 +13,8 @@ from cellmesh.protocol.wire.frames import Schedule
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
 
-MESSAGE_SLOT_COUNT = 4  # Most messages take two.
+RETRY_SLOT_COUNT = 2  # A large mesh has one more.
+MESSAGE_WINDOW_SLOT_COUNT = 2  # Most messages fit one window. Only a small mesh has no second.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
@@ -31,6 +32,7 @@ class Layout:
     polls_us: tuple[int, ...]  # The start of each poll.
     uplink_us: int
     slot_us: int
+    message_slot: int
     slot_count: int
     period_us: int
 
@@ -43,13 +45,19 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    retry_count = 1 + (not is_small_mesh(context.network)) + is_large_mesh(context.network)
-    slot_count = schedule.turn_count + retry_count + MESSAGE_SLOT_COUNT
+    message_slot = schedule.turn_count + RETRY_SLOT_COUNT + is_large_mesh(context.network)
+    slot_count = message_slot + MESSAGE_WINDOW_SLOT_COUNT * (2 - is_small_mesh(context.network))
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
     *polls_us, uplink_us = accumulate(
         (poll.step_count * step_us for poll in schedule.polls), initial=start_us
     )
     return Layout(
-        start_us, tuple(polls_us), uplink_us, get_slot_us(context), slot_count, schedule.period_us
+        start_us,
+        tuple(polls_us),
+        uplink_us,
+        get_slot_us(context),
+        message_slot,
+        slot_count,
+        schedule.period_us,
     )

@@ -7,16 +7,16 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
 
 NEAR_MEMORY_S = 400
-TARGET_MARGIN_DB = 22  # At the neighbour: above most reports of radios that are not in its crew.
+TARGET_MARGIN_DB = 26  # At the neighbour: above most reports of radios that are not in its crew.
 MAX_REPEATER_MARGIN_DB = 8  # At any repeater: below most reports that it captures.
-NEAR_ATTEMPT_COUNT = 2  # Of every three requests; the third goes to a repeater.
+NEAR_ATTEMPT_COUNT = 1  # Of every three requests; two in a large mesh. Repeaters get the rest.
 REQUEST_INTERVAL_ROUNDS = 1.6
 
 REQUESTS_PER_ROUND = 24
@@ -39,6 +39,7 @@ class LocalRepair:
         self._token_count = 1 + self._context.rng.random()
         self._progress_count = 0
         self._has_asked = False
+        self._is_large = is_large_mesh(self._context.network)
         self._offers_schedule = False
 
     def offer_schedule(self) -> None:
@@ -93,7 +94,7 @@ class LocalRepair:
     def plan_request(self, layout: Layout, now_us: int) -> bool:
         """Return whether a near radio is asked in this round."""
         state, rng = self._state, self._context.rng
-        if self._replicator.requester.attempt_count % 3 >= NEAR_ATTEMPT_COUNT:
+        if self._replicator.requester.attempt_count % 3 >= NEAR_ATTEMPT_COUNT + self._is_large:
             return False
         since_us = now_us - self._context.scale_delay_us(NEAR_MEMORY_S)
         least_margin_db = TARGET_MARGIN_DB + self._get_least_reduction_db()
@@ -108,7 +109,10 @@ class LocalRepair:
             return False
         candidates.sort(key=lambda each: -each.margin_db)
         self._server = rng.choice(candidates[:5])
-        time_us = layout.get_slot_start_us(rng.randrange(2))
+        # The message slots are the quietest, but in a large mesh the requests are too many.
+        time_us = layout.get_slot_start_us(
+            rng.randrange(2) if self._is_large else layout.message_slot
+        )
         self._agenda.plan_action(time_us, self._send_request)
         return True
 
@@ -168,6 +172,10 @@ class LocalRepair:
             if packer.add_fields(request=request) or packer.is_empty:
                 requester.mutual_request = None
         packer.add_rows(lambda task: True)
+        if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
+            packer.header = header._replace(schedule=None)
+            packer.add_items(lambda task: True)
+            packer.add_rows(lambda task: True)
         if header.route is not None:
             packer.add_digests([Topic.HEADS])
 

@@ -188,6 +188,10 @@ class RoundAccess:
                 or self._uplink.find_repeater(now_us)
                 or router.parent
             )
+        if self._uplink.find_repeater(now_us) is None:
+            router.choose_parent(now_us)
+            if router.parent and router.parent.route and not router.parent.route.is_relay:
+                self._uplink.beacon_us = 0  # The parent relays only once it is named.
         if router.parent is not None and self._uplink.beacon_us == NEVER_US:
             if self._uplink.find_repeater(now_us) is None:
                 self._uplink.beacon_us = now_us + LEAF_BEACON_ROUNDS * schedule.period_us

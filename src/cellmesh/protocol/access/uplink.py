@@ -3,7 +3,7 @@
 import math
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, MESSAGE_SLOT_COUNT, Layout
+from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.turns import find_turn_slot
 from cellmesh.protocol.context import NEVER_US, SECOND_US
@@ -168,16 +168,14 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
-        # A small mesh has few messages, so its retries share half of their slots.
-        reserved_count = MESSAGE_SLOT_COUNT // (1 + self._is_small)
-        last = layout.slot_count - width - reserved_count * (not self._is_message)
+        last = (layout.slot_count if self._is_message else layout.message_slot) - width
         if self._is_introducing and not self._is_message:
             first = last = rng.randint(first, max(first, last))
         elif self._turn_slot is not None and not self._is_message:
             last = min(last, self._turn_slot)
             first = max(first, last)
         elif self._is_message:
-            first = max(first, min(last, layout.slot_count - MESSAGE_SLOT_COUNT))
+            first = max(first, min(last, layout.message_slot))
         else:
             first = max(first, min(last, self._turn_count))
         if first > max(0, last):
@@ -250,7 +248,8 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
 
-            backoff = min(max(0, task.send_count - 4), 4)
+            # With one window, two messages that collided must part at once.
+            backoff = min(max(0, task.send_count - (1 if self._is_small else 4)), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

@@ -38,6 +38,7 @@ class Packer:
         self._now_us = now_us
         self._items: list[Item] = []
         self.addresses: list[int] = []
+        self.refused_address: int | None = None  # The first row, if the last call added none.
         self.header = header
         self.content = Content()
         self.max_size_bytes = size_bytes
@@ -125,6 +126,7 @@ class Packer:
         if not count and groups and len(groups[0]) > 1 and self.is_empty:
             count = self.add_fields(can_overflow=True, records=(groups[0][0],))
         self.addresses += addresses[:count]
+        self.refused_address = addresses[0] if addresses and not count else None
 
     def sync_entries(self) -> None:
         """An entry in a frame acknowledges it, so its body must be on this node's disk."""

@@ -83,7 +83,8 @@ class Relaying:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
         is_supply = isinstance(item, Entry) and priority is not Priority.URGENT
         count = CONTROL_SEND_COUNT
-        if self._state.schedule is None and not is_supply:
+        is_indirect = self._state.router.parent is not None and not self._state.can_collect
+        if (self._state.schedule is None or is_indirect) and not is_supply:
             count = MAX_CONTROL_SEND_COUNT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
@@ -138,7 +139,8 @@ class Relaying:
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
-            backlog.add_item(item, Priority.NORMAL, due_us, now_us, count)
+            send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
+            backlog.add_item(item, Priority.NORMAL, due_us, now_us, send_count)
         return True
 
     def _note_row_holder(self, frame: Frame) -> None:

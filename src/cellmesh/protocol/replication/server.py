@@ -23,7 +23,7 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_ENTRY_COUNT = 32
-RECENT_CHANGE_US = 90 * SECOND_US  # The last entry of such a ring is probably what is missing.
+RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
 MAX_QUEUED_COUNT = 160
 
 
