@@ -1,7 +1,13 @@
 # Relay passes: parity against resending
 
-**Decision.** Relays repeat the block together once, then send parity over recent blocks
-(`second_pass=parity`). One parity frame repairs a different block at each reader.
+**Decision.** Relays repeat a frame together once. A second set repeats only what no later update
+replaces: messages, notices, first rows and texts. Parity won while there was a log, because a reader
+needed every block. With self-contained records a missed position is replaced by the next one, and
+parity went with the log. The tables below are from the log.
+
+With records, the root reaches 360 to 470 of 640 nodes, depending on which repeater is elected, and
+each pass about 440. The election rewards good links to other repeaters, which predicts the reach to
+radios only roughly (correlation 0.92, but the top four differ by 100 readers).
 
 Share of readers that miss a block, in an offline model of `millbrook`:
 
@@ -19,7 +25,7 @@ In the simulator, one seed of `millbrook`, nodes of 640 with a complete log at 1
 |---|---|
 | Requests and replies, no parity | 330. Lone vehicles fall behind for good. |
 | One pass, repair every second round | 394, and unstable. |
-| Parity in pass 2 (chosen) | 639. |
+| Parity in pass 2 | 639. |
 | Parity and messages in turn (`alternate`) | No more rows (about 460 in 300 s), more misses. |
 | Parity over blocks of similar size only | 205 readers needed a snapshot. |
 

@@ -1,7 +1,13 @@
-# Polled rounds and the uplink
+# Rounds: the uplink and the gather
 
-**Decision.** Large meshes use slotted, concurrent reports that repeaters capture and the sequencer
-polls. The figures here are from single seeds during design; docs/benchmarks.md has the current ones.
+**Decision.** Owners report in turns, several to a slot. The root polls repeaters for rows, and
+messages reach it through a carrier-sensed sequence. All figures are single seeds from the design
+work; docs/benchmarks.md has the current ones. Rows of one table differ in other small ways too, so
+they rank the options and no more.
+
+## Rounds against carrier sense
+
+These were measured with the earlier log (replication-log.md).
 
 | Option | Result |
 |---|---|
@@ -12,33 +18,87 @@ polls. The figures here are from single seeds during design; docs/benchmarks.md 
 | The same, 50 slots per round instead of 40 | Position p95 524 s, but message p99 268 s. |
 | Rounds without polls, for deep meshes | Collapsed. See deep-meshes.md for the replacement. |
 
-An offline model of capture on `millbrook` gave 6.0 reports received per slot from 7 senders, 7.2
-from 10 and 9.0 from 25. `district` has few repeaters and reaches about 3.
+## The uplink
 
-## Ledger of an 11.4 s round on `millbrook`
+An offline model of capture on `millbrook`: the share of reports that any repeater receives.
 
-| Part | Seconds |
+| Collecting repeaters | 2 senders | 4 | 6 | 8 |
+|---|---|---|---|---|
+| The best 10 | 0.79 | 0.54 | 0.40 | 0.32 |
+| The best 22 | 0.98 | 0.87 | 0.73 | 0.62 |
+| All 40 | 1.00 | 0.97 | 0.89 | 0.81 |
+
+So a few hubs cannot replace the 40, and the gather has to serve them all.
+
+| Option | Result |
 |---|---|
-| Request, report, wide and message slots | 3.0 to 3.3 |
-| Polls | 2.3 to 2.7 |
-| Forwarded messages | 0.6 to 1.0 |
-| Block and two relay passes | 3.8 to 4.6 |
-| Repair | 0.4 |
+| Random slots | `crew`: 11 reports in 5 slots, position p95 89 to 115 s, max 669 to 1,301 s. |
+| Turns by address (chosen) | `crew`: p95 18 s, max 51 to 56 s. |
+| Retries in any round | `millbrook`: about 20 senders in each slot, and 83% of messages delivered. |
+| Retries only in the next turn, or in slots of their own (chosen) | 80 to 85% of reports arrive. |
+| Messages among the reports, 12 dB above them | 60 to 80% of attempts reach a repeater. |
+| Slots for messages (chosen) | 90 to 97%. |
+| Owners near expiry in the message slots | 12 frames a round there, and 91% delivered. |
+| Full power, against up to 8 dB less (chosen) and 16 dB less | False gone 35,179, 26,761 and 31,713. Position p95 983, 963 and 862 s. Message p99 153, 115 and 249 s. |
 
-The log carries about 2 rows per second. A 90 s p95 for 600 radios needs several times that. Every
-row crosses the air once in a report, once in a poll and three times in the downlink, and a stale row
-is a longer delta, so slowness feeds itself.
+An 11-byte report was not kept. It needs a short envelope that only nodes with the session can open,
+which the log had. A report now has 17 to 21 bytes, and a slot lasts 350 ms instead of 301.
 
-## Failures
+## The gather
 
-- Frames that did not start on a slot boundary locked receivers on the weaker sender.
-- Replies that overlapped reports or polls arrived 45% of the time and locked collectors.
-- Forwarders that the sequencer cannot hear collided with the block.
-- When the sequencer has a queue, owners retry and collectors gather the same rows twice.
-- Only 72 to 88% of polls and 40 to 70% of forwards reach the sequencer. Open.
-- In a mesh of 48 nodes, one status waited 200 s for a wide slot. Open.
+| Option | Result on `millbrook` |
+|---|---|
+| One poll a round, sized by reported backlog | Each repeater waits 400 s. Duplicates go stale in the queues. |
+| Polls predicted from each owner's last collector (chosen for rows) | 5 to 10% of records lost. Median latency 94 to 213 s. |
+| Rows in a carrier-sensed sequence of the 25 repeaters that the root hears best | 22% lost. With a root off the centre, one end of the valley had no member, and 92% of messages were delivered. |
+| The same with all 38 audible repeaters | About 50% lost. A hidden repeater's count always ends during the frame, so the risk is the number of waiting senders times the share of hidden pairs. |
+| Messages by a forwarder that the sender names, with random backoff | 2.3 forwards for each message, 45 to 65% received. |
+| Messages in the sequence (chosen), central repeaters first | 55 to 75% received. The order made no measurable difference. |
 
-## Not built
+Concurrent gathering was not built. The model above suggests pairs of neighbouring repeaters in one
+slot, which would shorten the latency but not raise the throughput.
 
-Concurrent gathering, aggregation within a crew, velocity prediction, a checkpoint of the log on disk
-for warm restarts, and delivery of a message only as wide as its recipients.
+## The length of a round
+
+A frame holds 255 bytes, and a round has about 6 s of fixed costs.
+
+| Option, whole `millbrook` | Round | Message p99 | Position p95 |
+|---|---|---|---|
+| One frame | about 13 s | 81 s | 1,884 s |
+| A second frame from 35 waiting rows | | 91 s | 1,145 s |
+| From 22 (chosen) | about 20 s | 86 to 125 s | 932 to 960 s |
+| From 10, with longer polls | 22 s | 115 to 121 s | 963 to 1,002 s |
+| From 10, and each message sent once instead of twice | 22 s | 504 s | 966 s |
+
+Extra rounds without an uplink sped up the cold start, but put 12 messages into one window.
+
+## Ledger of a 20.5 s round on `millbrook`
+
+From a trace with 11 slots. The parts overlap a little, because they are means of different rounds.
+
+| Part | Seconds | Carries |
+|---|---|---|
+| Polls | 3 to 4 | 29 records |
+| Turns, retries and messages | 3.9 | 45 reports, 2.7 message frames |
+| Forwards | 4.1, of which 1.8 idle | 2.4 messages |
+| Broadcast and two passes | 5.7 | 5 entries, the schedule, liveness, a few rows |
+| Rows and one pass | 4.2 | 30 rows |
+
+**Messages take about half of the round, 4 s each,** although their bodies are 3% of the bytes sent.
+Rows get about 1.8 a second, and a 90 s p95 needs more than 5.
+
+## Repair and liveness
+
+- Low-power repair is not free. With every radio asking at will, 200 frames a round drowned the polls.
+  A token bucket for each radio, and a move from the polls to the turns, fixed that.
+- Rows alone cannot keep 640 owners alive. With ranges from the root, false gone reports on the whole
+  run were 120,490. Three retry slots and forwarded evidence brought them to 26,761, and a root that
+  tracks its own round length from the start to 11,742. Most of the rest fall in the cold start.
+
+## What to try next
+
+1. Aggregation within a crew. Crew links have 65 dB of margin, so one member can collect ten rows at
+   almost no power, and send them as one poll. By estimate a row then costs 110 ms instead of 265.
+2. A forward path without contention, such as a reservation in the sender's own frame. Forward
+   collisions and the 20 s round set the message tail.
+3. Second sends of direct and crew messages only through the relays near their recipients.

@@ -1,1 +1,1 @@
-"""Who transmits when: carrier sense, or rounds timed from the sequencer."""
+"""Who transmits when: carrier sense, or rounds timed from the root."""
