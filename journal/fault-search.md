@@ -74,6 +74,12 @@ There was no other finding. The tuning seeds still show an occasional avoidable 
 report. In the one loss that was traced, repair of a wiped sender's old stream was still under way at
 the end of the run. Of the 17 tiny failures, 15 are chains or canyons of 7 or more nodes.
 
+`cellmesh soak --seeds 400` at commit `a695379` has 14 failing seeds, among them one avoidable gap
+notice, one loss without a gap notice and one late gone report. One live audit of `crew` near that
+commit converged, mostly late, and had one `silent_loss`: a message from its sender's previous disk
+arrived 700 s after a later one. The audit before the suspension of rounds had two safety findings and
+left 171 of 1,024 copies unconverged.
+
 Tried without gain: spreading replies over 3 s and forwards over 3.5 s, because a prompt reply was seen
 to collide again and again with a hidden relay's forward (16 failures of 208).
 

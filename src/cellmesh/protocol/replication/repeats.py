@@ -43,8 +43,8 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
     for item, task in tasks.items():
         if task.priority is Priority.URGENT:
             is_loaded = (
-                is_exhausted and task.send_count > 1 or urgent_count > MAX_REPEATED_ITEM_COUNT
-            )
+                is_exhausted and task.send_count > 1
+            ) or urgent_count > MAX_REPEATED_ITEM_COUNT
             is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT)
         else:
             is_loaded = is_exhausted or len(tasks) > MAX_REPEATED_ITEM_COUNT
