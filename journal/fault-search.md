@@ -15,35 +15,41 @@ because a new position every 30 s hides a repair that does not work.
 
 ## Planted bugs
 
-`make planted-bugs`, at commit `359bcab`. A seed that fails without the bug does not count. The last
-three rows come from seeds 1 to 1,000 run in parallel, taking the first seed with a kind of finding
-that the unchanged protocol never produced.
+`python -m tools.planted_bugs.search --seeds 80`, at commit `545305f`. A seed that fails without the
+bug does not count.
 
 | Planted bug | Seeds to find it | Found as |
 |---|---|---|
 | acknowledge a message before the second holder syncs it | 1 | `ack_without_second_holder` |
 | acknowledge a cell that no other node holds | 1 | `ack_without_second_holder` |
-| refresh the age of a relayed row | 1 | `old_session_preferred` |
-| store an inbox cursor that is one message behind | 1 | `message_duplicated` |
 | forget the version floor within a session | 2 | `version_regression` |
-| never offer messages that the log lacks | 2 | `no_convergence` |
-| never raise the epoch after a wipe | 3 | `false_gone`, `no_convergence` |
-| do not link a session's messages to the previous session's | 4 | `message_reordered` |
-| accept a replayed frame | 5 | `replay_accepted` |
-| show a copy from before the reader's boot | 6 | `version_regression` |
-| let a republished value displace a later write | 6 | `later_write_displaced` |
+| show a copy from before the reader's boot | 17 | `false_gone` |
+| let a fix vouch for the whole row after the reader's boot | not in 80 | |
+| use a short record without proof of its session | not in 80 | |
+| trust a higher epoch without proof of order | 51 | `slow_convergence` |
+| refresh the age of a relayed row | 10 | `late_gone` |
 | report an owner gone one minute late | 10 | `late_gone` |
-| skip a gap without a notice | 11 | `loss_without_gap_notice` |
+| never raise the epoch after a wipe | 3 | `false_gone`, `no_convergence` |
 | republish a stored value as a new write | 15 | `unwritten_value` |
+| let a republished value displace a later write | 3 | `no_convergence` |
+| store an inbox cursor that is one message behind | 4 | `message_duplicated` |
+| skip a gap without a notice | 11 | `loss_without_gap_notice`, `no_convergence` |
 | overwrite an unacknowledged message | 49 | `unacknowledged_message_evicted` |
-| trust a higher epoch without proof of order | 175 | `old_session_preferred` |
-| leave the frame header unauthenticated | **not in 1,000** | |
+| do not link a session's messages to the previous session's | 3 | `message_reordered` |
+| accept a replayed frame | 5 | `replay_accepted` |
+| ignore a difference between digests | 1 | `no_convergence` |
 
-The skipped gap and the overwritten message first survived 40 seeds. Rings rarely overflowed, and
-never at a sender that was cut off, so `wrap_counter` now does both more often. The header bug still
-survives, also after aiming half of the bit flips at the first byte. The address and the counter are
-in the nonce anyway, so the bug exposes only the frame type, and a body of one type probably almost
-never decodes as another.
+**Three of these finds are doubtful.** Any change to the protocol can tip a marginal seed into slow
+convergence or a false gone report, and the copy from before the boot, the higher epoch and the
+republished value were found only that way. Two bugs in short records survive: 94% of the cases have
+at most 12 nodes, and up to 20 relays send only complete records. `tests/protocol/test_short_records.py`
+fails on the fix that vouches for a row, on the higher epoch, and on the removal of any one condition
+of the session proof.
+
+With the log design, at `359bcab`, 16 of 17 bugs were found within 175 seeds. The skipped gap and the
+overwritten message first survived 40 seeds. Rings rarely overflowed, and never at a sender that was
+cut off, so `wrap_counter` now does both more often. An unauthenticated frame type survived 1,000
+seeds; the envelope no longer has such a field.
 
 ## With the record protocol
 
