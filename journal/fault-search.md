@@ -105,6 +105,7 @@ The test of a message behind a lost one relied on a sender transmitting a later 
 earlier one was acknowledged, which go-back-N prevents. It now makes the hole by stopping the only
 other holder. Its assertions and timeout are unchanged.
 
+The test of 1,000 identities, an expected failure under the log, now passes.
 The planted bugs above were not run again on this protocol.
 
 ## With the earlier log design

@@ -11,9 +11,6 @@ from tests.support.inbox import read_texts
 
 VISIT_TIMEOUT_S = 120
 EXPIRY_S = 930
-GONE_OWNERS_DEFECT = pytest.mark.xfail(
-    raises=TimeoutError, reason="snapshots include all gone owners; see journal/fault-search.md"
-)
 
 
 def measure_size_bytes(root):
@@ -41,9 +38,7 @@ def visit_reader(mesh, names):
     mesh.advance(EXPIRY_S)
 
 
-@pytest.mark.parametrize(
-    "identity_count", [20, pytest.param(1000, marks=[pytest.mark.slow, GONE_OWNERS_DEFECT])]
-)
+@pytest.mark.parametrize("identity_count", [20, pytest.param(1000, marks=pytest.mark.slow)])
 def test_identities_expire_and_return_with_names_inbox_and_bounded_memory(
     start_mesh, identity_count
 ):
