@@ -49,10 +49,10 @@ which the log had. A report now has 17 to 21 bytes, and a slot lasts 350 ms inst
 | Option | Result on `millbrook` |
 |---|---|
 | One poll a round, sized by reported backlog | Each repeater waits 400 s. Duplicates go stale in the queues. |
-| Polls predicted from each owner's last collector (chosen for rows) | 5 to 10% of records lost. Median latency 94 to 213 s. |
+| Polls predicted from each owner's last collector (chosen for rows) | 3 to 7% of records lost. Median latency 94 to 213 s. |
 | Rows in a carrier-sensed sequence of the 25 repeaters that the root hears best | 22% lost. With a root off the centre, one end of the valley had no member, and 92% of messages were delivered. |
 | The same with all 38 audible repeaters | About 50% lost. A hidden repeater's count always ends during the frame, so the risk is the number of waiting senders times the share of hidden pairs. |
-| Messages by a forwarder that the sender names, with random backoff | 2.3 forwards for each message, 45 to 65% received. |
+| Messages by a forwarder that the sender names, with random backoff | About 2 forwards for each message, 45 to 65% received. |
 | Messages in the sequence (chosen), central repeaters first | 55 to 75% received. The order made no measurable difference. |
 
 Concurrent gathering was not built. The model above suggests pairs of neighbouring repeaters in one
@@ -84,7 +84,7 @@ From a trace with 11 slots. The parts overlap a little, because they are means o
 | Broadcast and two passes | 5.7 | 5 entries, the schedule, liveness, a few rows |
 | Rows and one pass | 4.2 | 30 rows |
 
-**Messages take about half of the round, 4 s each,** although their bodies are 3% of the bytes sent.
+**Messages take about half of the round, 4 s each,** for about 40 bytes.
 Rows get about 1.8 a second, and a 90 s p95 needs more than 5.
 
 ## Repair and liveness

@@ -9,6 +9,8 @@ import pytest
 from click.testing import CliRunner
 
 from cellmesh.cli.main import main
+from cellmesh.client.directory import DataDirectory
+from cellmesh.live.mesh_directory import MeshRequest, load_mesh
 from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
@@ -143,3 +145,13 @@ def test_stored_run_results_are_reported(release_directory):
     assert result.exit_code == 0, result.output
     summary = json.loads((run_directory / "summary.json").read_bytes())
     assert summary["history_sha256"] in (run_directory / "report.html").read_text()
+
+
+def test_mesh_created_with_the_retired_option_resumes(release_directory, stored_states):
+    manifest_path = DataDirectory(release_directory / "mesh").manifest_path
+    manifest = json.loads(manifest_path.read_bytes())
+    manifest_path.write_text(json.dumps(manifest | {"options": {"second_pass": "copy"}}))
+    request = MeshRequest(None, None, {}, None)
+    mesh = load_mesh(DataDirectory(release_directory / "mesh"), request)
+    assert mesh.manifest.options == {}
+    assert set(stored_states) <= set(mesh.manifest.node_names)

@@ -13,6 +13,9 @@ FORMAT_VERSION = 1
 _MAX_SOCKET_PATH_SIZE_BYTES = 100  # sun_path holds 104 bytes on macOS and 108 on Linux.
 
 
+RETIRED_OPTION = "second_pass"  # Directories of wire version 1 may hold it.
+
+
 class Manifest(msgspec.Struct, frozen=True):
     format_version: int
     mesh_id: str
@@ -56,7 +59,9 @@ class DataDirectory:
                     f"{self.manifest_path} has format_version={version}; "
                     f"this program supports format_version={FORMAT_VERSION}"
                 )
-            return msgspec.json.decode(contents, type=Manifest)
+            manifest = msgspec.json.decode(contents, type=Manifest)
+            manifest.options.pop(RETIRED_OPTION, None)
+            return manifest
         except FileNotFoundError as error:
             raise InputError(
                 f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"

@@ -24,7 +24,7 @@ CENSUS_S = 400
 MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
-MIN_AUDIBLE_NODE_COUNT = 60
+MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeaters.
 
 # Repeaters first beacon under carrier sense, so that they can compare their links.
 ACQUAINTANCE_PER_REPEATER_S = 1.6
@@ -61,7 +61,6 @@ class Conductor:
         self._planner: RelayPlanner | None = None
         self.polling = Polling(state, self._repeaters)
         self._waiting_count = 0.0
-
         self.cycle_us = float(
             context.scale_delay_us(
                 max(MIN_CYCLE_S, INITIAL_CYCLE_PER_MEMBER_S * len(context.network.roster))

@@ -161,7 +161,7 @@ class Gathering:
         """Leave room for the evidence of the owners that were heard without a new row."""
         liveness, size_bytes = self._replicator.liveness, packer.max_size_bytes
         count = len(liveness.unreported_addresses)
-        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 4)
+        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 2)
         packer.add_rows(is_due)
         packer.max_size_bytes = size_bytes
 

@@ -12,7 +12,6 @@ from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-
 RETRY_SLOT_COUNT = 2  # A large mesh has one more.
 MESSAGE_WINDOW_SLOT_COUNT = 2  # Most messages fit one window. Only a small mesh has no second.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.

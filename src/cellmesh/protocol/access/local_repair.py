@@ -19,10 +19,10 @@ MAX_REPEATER_MARGIN_DB = 8  # At any repeater: below most reports that it captur
 NEAR_ATTEMPT_COUNT = 1  # Of every three requests; two in a large mesh. Repeaters get the rest.
 REQUEST_INTERVAL_ROUNDS = 1.6
 
-REQUESTS_PER_ROUND = 24
+REQUESTS_PER_ROUND = 24  # Of all nodes together, in the long run.
 MAX_TOKEN_COUNT = 6  # The last token is kept for messages.
 LATE_REFILL = 0.15  # In each round, for a late joiner that lacks messages.
-MESSAGE_WEIGHT = 4
+MESSAGE_WEIGHT = 4  # A node that lacks messages asks this many times sooner.
 LATE_START_US = 180 * SECOND_US
 
 
@@ -35,7 +35,6 @@ class LocalRepair:
         self._agenda = agenda
         self._layout: Layout | None = None
         self._server: Neighbour | None = None
-
         self._token_count = 1 + self._context.rng.random()
         self._progress_count = 0
         self._has_asked = False
@@ -48,7 +47,6 @@ class LocalRepair:
     def plan_reply(self, layout: Layout, now_us: int) -> bool:
         state = self._state
         self._layout = layout
-
         has_children = bool(state.router.children) and not state.can_collect
         if (
             not (
@@ -168,9 +166,9 @@ class LocalRepair:
         size_bytes = radio.get_max_size_bytes(end_us - now_us - GUARD_US)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         packer.add_items(lambda task: True)
-        if (request := requester.build_mutual_request()) is not None:
-            if packer.add_fields(request=request) or packer.is_empty:
-                requester.mutual_request = None
+        request = requester.build_mutual_request()
+        if request is not None and (packer.add_fields(request=request) or packer.is_empty):
+            requester.mutual_request = None
         packer.add_rows(lambda task: True)
         if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
             packer.header = header._replace(schedule=None)
@@ -178,5 +176,4 @@ class LocalRepair:
             packer.add_rows(lambda task: True)
         if header.route is not None:
             packer.add_digests([Topic.HEADS])
-
         self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)

@@ -77,7 +77,7 @@ class RelayPlanner:
         readers: list[int],
         readers_m: NDArray[np.float64],
     ) -> tuple[tuple[int, ...], ...]:
-        """Return the relays of two passes. `candidates` are among `readers`, whose positions are the rows of `readers_m`."""
+        """Return the relays of each pass. `candidates` are among `readers`, at `readers_m`."""
         sources_m = np.vstack([readers_m[[readers.index(each) for each in candidates]], root_m])
         squares_m2 = ((sources_m[:, None] - readers_m) ** 2).sum(axis=2)
         powers = (NOMINAL_RANGE_M**2 / np.maximum(squares_m2, 50**2)) ** 2

@@ -123,17 +123,16 @@ class RoundAccess:
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
-        if state.schedule is None:
-            if not state.router.is_root:  # What it queued as a relay would now go to the root.
-                state.backlog.rows.clear()
-                state.router.children.clear()
+        if state.schedule is None and not state.router.is_root:
+            state.backlog.rows.clear()  # What it queued as a relay would now go to the root.
+            state.router.children.clear()
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
         state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
         state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
-    def _leave_rounds(self) -> None:
+    def leave_rounds(self) -> None:
         self._state.schedule = self._layout = None
         self._state.replies = Backlog()
         self._next_round_us = self._timeout_us = NEVER_US
@@ -141,16 +140,14 @@ class RoundAccess:
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
-
         schedule, start_us = self._broadcasting.send_broadcast(now_us)
-
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
         state, schedule, router = self._state, self._state.schedule, self._state.router
         assert schedule is not None
         if router.is_root and not self.conductor.is_mesh_suitable(now_us):
-            self._leave_rounds()
+            self.leave_rounds()
             return
         layout = self._layout = compute_layout(self._context, schedule, self._start_us)
         self._next_round_us = NEVER_US
@@ -171,7 +168,6 @@ class RoundAccess:
         self._uplink.request_server = None
         if state.can_collect:
             gathering = self._gathering
-
             gathering.should_request |= needs_server
             gathering.begin_round(layout, schedule)
             if state.is_core:
@@ -222,4 +218,4 @@ class RoundAccess:
             else:
                 self._timeout_us = self._transmitter.idle_us
         else:
-            self._leave_rounds()
+            self.leave_rounds()

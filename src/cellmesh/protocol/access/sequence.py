@@ -1,4 +1,4 @@
-"""The forward sequence: the core repeaters, then the root, each get a short chance to start a frame.
+"""The forward sequence: each core repeater, then the root, gets a short chance to send.
 
 One that has no message costs a single step. Each frame restarts the count from its sender's rank,
 and tells the later repeaters that they need not forward the same message.
@@ -26,7 +26,6 @@ class ForwardSequence:
         self._agenda = agenda
         radio = state.context.radio
         self._step_us = radio.carrier_sense_us + radio.turnaround_us + CLOCK_ERROR_US
-
         self._order: tuple[int, ...] = ()
         self._rank = 0
         self._next_rank = 0  # The rank after that of the last frame's sender.
@@ -97,7 +96,6 @@ class ForwardSequence:
         hidden_count = sum(
             not self._is_audible(each) for each in self._order[self._next_rank : self._rank]
         )
-
         if is_root or self._context.rng.random() < SILENCE_PROBABILITY**hidden_count:
             self._idle_count, self._needed_count = 0, ROOT_SENSE_COUNT if is_root else SENSE_COUNT
             self._context.effects.sense_carrier = self.is_sensing = True

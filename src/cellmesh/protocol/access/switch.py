@@ -87,7 +87,7 @@ class Access:
         state, route = self._state, frame.header.route
         if state.schedule is not None and self._should_suspend_rounds(frame, arrival_us):
             self._suspension_end_us = arrival_us + state.context.scale_delay_us(SUSPENSION_S)
-            self._rounds._leave_rounds()
+            self._rounds.leave_rounds()
             self._contention.start_access(arrival_us)
             state.router.has_news = state.router.is_root
             self._contention.schedule_route_news(arrival_us)

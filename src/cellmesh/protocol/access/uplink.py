@@ -1,4 +1,4 @@
-"""A radio's frames in the uplink slots, where many send at once and repeaters capture the nearest."""
+"""Frames in the uplink slots, where many radios send at once and repeaters capture the nearest."""
 
 import math
 
@@ -15,13 +15,12 @@ from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Header, Notice, NoticeKind, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
-REPEATER_MEMORY_S = 150
+REPEATER_MEMORY_S = 300
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 # A first attempt that would arrive stronger is sent at lower power, so that weak radios can win.
 FIRST_MARGIN_DB = 22
 MAX_FIRST_REDUCTION_DB = 8
-
 
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
 
@@ -30,14 +29,14 @@ RETRY_INTERVAL_US = 25 * SECOND_US
 RETRY_COUNT = 7  # Frames of omitted owners in one round.
 EXPIRING_US = 80 * SECOND_US  # An owner that is omitted for this long gets three times its share.
 MIN_OMITTED_COUNT = 10
-RETRY_WEIGHT = 60
+RETRY_WEIGHT = 60  # Over the members: the chance of a retry in a round of a medium mesh.
 INTRODUCTION_PROBABILITY = 0.2
 
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
 MESSAGE_REQUEST_INTERVAL_S = 20
 ROW_REQUEST_INTERVAL_S = 60
-POLL_CYCLE_PER_REPEATER_S = 1.8
+POLL_CYCLE_PER_REPEATER_S = 1.8  # How long a report may wait for a poll.
 
 
 class Uplink:
@@ -109,14 +108,14 @@ class Uplink:
         )
         omitted_us = now_us - liveness.omitted_since_us
         if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
-            # The number of omitted owners limits their retries, which would otherwise feed themselves.
+            # The more owners are omitted, the less each retries, so the load is bounded.
             draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
             self._needs_beat |= draw < RETRY_COUNT * (1 + 2 * (omitted_us > EXPIRING_US))
         elif state.publisher.attempt_count and not (self._is_small or self._is_large):
             self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
 
     def _is_admitted(self, task: Task) -> bool:
-        """Return whether `task` may use this round. The uplink collapses under unlimited retries."""
+        """Return whether `task` may use this round. Unlimited retries collapse the uplink."""
         if self._context.is_repeater and self._state.get_root_margin_db() > -math.inf:
             return task.priority is Priority.URGENT and self._is_repair_round  # Or in its poll.
         is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
@@ -129,7 +128,7 @@ class Uplink:
 
     @property
     def _is_own_urgent(self) -> bool:
-        """Whether the own row uses the message slots. A large mesh has no room there for statuses."""
+        """Whether the own row uses the message slots. In a large mesh, a status does not."""
         state = self._state
         return state.publisher.is_urgent and (state.owner.row.is_ended or not self._is_large)
 
@@ -247,7 +246,6 @@ class Uplink:
         def get_repeat_delay_us(task: Task) -> int:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
-
             # With one window, two messages that collided must part at once.
             backoff = min(max(0, task.send_count - (1 if self._is_small else 4)), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)

@@ -43,7 +43,6 @@ class Packer:
         self.content = Content()
         self.max_size_bytes = size_bytes
         self.can_overflow = True
-
         self.size_bytes = self.measure_content(self.content)
 
     @property
@@ -101,18 +100,11 @@ class Packer:
                 return
 
     def add_rows(self, is_selected: TaskFilter) -> None:
-
-        tasks = sorted(
-            (task.send_count and task.priority is not Priority.URGENT, task.send_count)
-            + (
-                task.priority is not Priority.URGENT,
-                self._get_rank_us(address, task),
-                address,
-            )
-            for address, task in self._backlog.rows.items()
-            if is_selected(task) and address not in self.addresses
-        )
-        addresses = [key[-1] for key in tasks[:MAX_RECORD_COUNT]]
+        rows = self._backlog.rows
+        addresses = [
+            each for each in rows if is_selected(rows[each]) and each not in self.addresses
+        ]
+        addresses = sorted(addresses, key=self._rank_row)[:MAX_RECORD_COUNT]
         groups = [self._describe_owner(address) for address in addresses]
         held, count = self.content.records, 0
         low, high = 1, len(groups)
@@ -155,14 +147,20 @@ class Packer:
         task.due_us = self._now_us + get_repeat_delay_us(task)
         return task.remaining_count <= 0
 
-    def _get_rank_us(self, address: int, task: Task) -> int:
+    def _rank_row(self, address: int) -> tuple[int, ...]:
         """Rows go in order of their wait and of the time since their owner was last broadcast."""
-        announcement = self._state.announcements.table.get(address)
-        return task.since_us + (DISTANT_PAST_US if announcement is None else announcement.sent_us)
+        task, announcement = (
+            self._backlog.rows[address],
+            self._state.announcements.table.get(address),
+        )
+        is_routine = task.priority is not Priority.URGENT
+        time_us = task.since_us + (
+            DISTANT_PAST_US if announcement is None else announcement.sent_us
+        )
+        return is_routine and task.send_count > 0, task.send_count, is_routine, time_us, address
 
     def _describe_owner(self, address: int) -> list[Record]:
         task = self._backlog.rows[address]
-
         return self._state.announcements.describe_owner(
             address,
             task.form,
