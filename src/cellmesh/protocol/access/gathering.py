@@ -23,6 +23,7 @@ EVIDENCE_SIZE_BYTES = 2
 EVIDENCE_WEIGHT = 0.4  # In rows.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
+MAX_LACKING_COUNT = 30  # A repeater that lacks more rows and entries does not bid to be root.
 REQUEST_ADDRESS_COUNT = 8
 NEW_ROOT_NOTICE_S = 60
 REQUEST_INTERVAL_S = 15
@@ -107,12 +108,15 @@ class Gathering:
         """Return a frame that has the urgent items and rows."""
         state, router = self._state, self._state.router
         root_age_us = now_us - router.root_since_us
+        lacking_count = len(state.inbox.missing_entries) + len(
+            self._replicator.intake.unresolved_us
+        )
         is_new_root = root_age_us < self._context.scale_delay_us(NEW_ROOT_NOTICE_S)
         header = Header(
             role,
             route=router.describe_route(now_us) if is_new_root else None,
             backlog_count=0,
-            score=state.neighbours.compute_score(),
+            score=0 if lacking_count > MAX_LACKING_COUNT else state.neighbours.compute_score(),
         )
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.can_overflow = can_overflow
