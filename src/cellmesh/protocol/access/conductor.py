@@ -6,7 +6,7 @@ import numpy as np
 
 from cellmesh.protocol.access.polling import Polling
 from cellmesh.protocol.access.relay_planning import RelayPlanner
-from cellmesh.protocol.access.turns import get_lane_size
+from cellmesh.protocol.access.turns import get_cycle_us, get_lane_size
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
@@ -61,7 +61,7 @@ class Conductor:
         self._planner: RelayPlanner | None = None
         self.polling = Polling(state, self._repeaters)
         self._waiting_count = 0.0
-        self.cycle_us = float(
+        self._cycle_us = float(
             context.scale_delay_us(
                 max(MIN_CYCLE_S, INITIAL_CYCLE_PER_MEMBER_S * len(context.network.roster))
             )
@@ -116,13 +116,19 @@ class Conductor:
         if score > best_score and sender in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB):
             self.successor = (score, sender)
 
+    def follow_schedule(self, schedule: Schedule) -> None:
+        """Track another root's rates, to continue them after a handover."""
+        self._period_us = schedule.period_us
+        cycle_us = get_cycle_us(self._context.network, schedule)
+        self._cycle_us += PERIOD_SMOOTHING * (min(cycle_us, MAX_CYCLE_US) - self._cycle_us)
+
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""
         context, previous = self._context, self._state.schedule
         if previous is not None and now_us - self._planned_us < 6 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us = now_us
-        self._turn_credit += get_lane_size(context.network) * self._period_us / self.cycle_us
+        self._turn_credit += get_lane_size(context.network) * self._period_us / self._cycle_us
         max_count = MAX_TURN_COUNT + LARGE_TURN_COUNT * is_large_mesh(context.network)
         turn_count = min(max(1, int(self._turn_credit)), max_count)
         self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
@@ -149,8 +155,8 @@ class Conductor:
             (self._waiting_count / BROADCAST_ROW_COUNT) ** 2,
             self.polling.backlog_count / TARGET_BACKLOG_COUNT,
         )
-        cycle_us = self.cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
-        self.cycle_us = min(
+        cycle_us = self._cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
+        self._cycle_us = min(
             max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us),
             MAX_CYCLE_US,
         )

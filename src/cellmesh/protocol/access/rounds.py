@@ -30,7 +30,7 @@ SCHEDULE_TIMEOUT_ROUNDS = 16
 
 UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
-CYCLE_SMOOTHING = 0.2
+
 TAKEOVER_ROUNDS = 2.5
 TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
 PERIPHERAL_TAKEOVER_ROUNDS = 3
@@ -93,8 +93,7 @@ class RoundAccess:
                 self._set_schedule(schedule, round_us, arrival_us)
         if header.role is not Role.BROADCAST or not state.can_collect or state.schedule is None:
             return
-        cycle_us = state.publisher.report_delay_us
-        self.conductor.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.conductor.cycle_us)
+        self.conductor.follow_schedule(state.schedule)
         for index, relays in enumerate(header.passes):
             if address in relays:
                 time_us = arrival_us + PASS_GAP_US + index * (arrival_us - start_us + PASS_PITCH_US)

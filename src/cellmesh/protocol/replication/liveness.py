@@ -19,7 +19,7 @@ REPORT_GAIN_US = 120 * SECOND_US  # Evidence is worth a report if it is this muc
 OVERDUE_US = (
     70 * SECOND_US
 )  # The evidence of an owner that is omitted for this long skips the poll.
-MAX_SPAN_COUNT = 22
+MAX_SPAN_COUNT = 44
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:
