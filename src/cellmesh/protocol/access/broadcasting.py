@@ -10,7 +10,8 @@ from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.records import TEXT_KINDS, Form
-from cellmesh.protocol.context import SYNC_DURATION_US
+from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -23,13 +24,13 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-LIVENESS_MEMBER_COUNT = 100  # In a smaller mesh, the rows alone keep their owners alive.
+LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
 REPEAT_SIZE_BYTES = 105
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
-MIN_ROW_FRAME_COUNT = 22  # Fewer rows wait for the next round rather than get a second frame.
+MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
 MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
@@ -67,7 +68,7 @@ class Broadcasting:
         self._transmitter = transmitter
         self._agenda = agenda
         self._conductor = conductor
-        self._period_us = 0
+        self._period_us = self._liveness_us = 0
         self._row_frame = (Header(Role.BROADCAST), 0)  # The header and size that were planned.
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
@@ -162,7 +163,8 @@ class Broadcasting:
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
-        if member_count >= LIVENESS_MEMBER_COUNT:
+        if not is_small_mesh(self._context.network) and now_us >= self._liveness_us:
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)

@@ -4,17 +4,16 @@ import math
 
 import numpy as np
 
-from cellmesh.protocol.access.polling import Polling
+from cellmesh.protocol.access.inviting import Inviting
 from cellmesh.protocol.access.relay_planning import RelayPlanner
-from cellmesh.protocol.access.turns import get_cycle_us, get_lane_size
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.tune import T
+from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, TIER_COUNT, Schedule
 from cellmesh.protocol.wire.header_codec import (
-    TURN_BITS,
     list_roster_repeaters,
 )
 
@@ -29,20 +28,9 @@ MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeat
 # Repeaters first beacon under carrier sense, so that they can compare their links.
 ACQUAINTANCE_PER_REPEATER_S = 1.6
 INITIAL_PERIOD_S = 7
-PERIOD_SMOOTHING = 0.3
-INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
-MAX_TURN_COUNT = 8
-LARGE_TURN_COUNT = 3  # More, for the long rounds of a large mesh.
-INITIAL_CYCLE_PER_MEMBER_S = 0.35
-MIN_CYCLE_S = 20
-MAX_CYCLE_US = 250 * SECOND_US
-CONTROL_GAIN = 0.03
-PRESSURE_SMOOTHING = 0.2
-TARGET_BACKLOG_COUNT = 4  # Rows that a poll leaves behind.
-BROADCAST_ROW_COUNT = 50  # What the two frames of a round hold.
-ROW_SIZE_BYTES = 7
-POLL_ROOM_BYTES = 420
+ROW_ROOM_BYTES = T("room", 200)  # Of a round's broadcast.
+TIER_INTERVAL_ROUNDS = 6
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 HANDOVER_MARGIN = 2
 MARGIN_STEP_US = 200 * SECOND_US  # Each such time under one root adds one to that margin.
@@ -59,14 +47,8 @@ class Conductor:
         repeaters = list_roster_repeaters(context.network)
         self._repeaters = [each for each in repeaters if each != context.address]
         self._planner: RelayPlanner | None = None
-        self.polling = Polling(state, self._repeaters)
-        self._waiting_count = 0.0
-        self._cycle_us = float(
-            context.scale_delay_us(
-                max(MIN_CYCLE_S, INITIAL_CYCLE_PER_MEMBER_S * len(context.network.roster))
-            )
-        )
-        self._turn_credit = 0.0
+        self._inviting: Inviting | None = None  # While this node conducts.
+        self._round_count = 0
         self._scores: dict[int, int] = {}
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
@@ -107,7 +89,7 @@ class Conductor:
             MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
-    def note_score(self, score: int, sender: int, now_us: int) -> None:
+    def _note_score(self, score: int, sender: int, now_us: int) -> None:
         """A root that has served for longer hands over only to a clearly better one."""
         router = self._state.router
         self._scores[sender] = score
@@ -116,49 +98,39 @@ class Conductor:
         if score > best_score and sender in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB):
             self.successor = (score, sender)
 
+    def note_frame(self, frame: Frame, now_us: int) -> None:
+        if frame.header.backlog_count is not None:
+            self._note_score(frame.header.score, frame.sender, now_us)
+        if self._inviting is not None and self._state.schedule is not None:
+            self._inviting.note_frame(frame, now_us)
+
     def follow_schedule(self, schedule: Schedule) -> None:
-        """Track another root's rates, to continue them after a handover."""
-        self._period_us = schedule.period_us
-        cycle_us = get_cycle_us(self._context.network, schedule)
-        self._cycle_us += PERIOD_SMOOTHING * (min(cycle_us, MAX_CYCLE_US) - self._cycle_us)
+        """Track another root's period, to continue it after a handover."""
+        self._period_us, self._inviting = schedule.period_us, None
 
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""
-        context, previous = self._context, self._state.schedule
-        if previous is not None and now_us - self._planned_us < 6 * self._period_us:
+        state, context = self._state, self._context
+        if self._inviting is None or state.schedule is None:
+            self._inviting, self._round_count = Inviting(state, self._repeaters), 0
+        elif now_us - self._planned_us < 6 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
-        self._planned_us = now_us
-        self._turn_credit += get_lane_size(context.network) * self._period_us / self._cycle_us
-        max_count = MAX_TURN_COUNT + LARGE_TURN_COUNT * is_large_mesh(context.network)
-        turn_count = min(max(1, int(self._turn_credit)), max_count)
-        self._turn_credit = min(max(0, self._turn_credit - turn_count), 1)
-        first_turn = 0 if previous is None else previous.first_turn + previous.turn_count
-        waiting_count = self._state.backlog.count_unsent_rows()
-        self._steer_report_rate(waiting_count)
+        self._planned_us, period_us = now_us, int(self._period_us)
+        waiting_bytes = state.backlog.count_unsent_rows() * self._inviting.row_size_bytes
+        polls, invitations = self._inviting.plan_round(
+            ROW_ROOM_BYTES, max(0, waiting_bytes - ROW_ROOM_BYTES), period_us, now_us
+        )
+        has_tiers = self._round_count < 2 or self._round_count % TIER_INTERVAL_ROUNDS == 0
+        self._round_count += 1
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
-        # What this round's broadcast cannot take leaves less room for the next polls.
-        room_bytes = POLL_ROOM_BYTES - ROW_SIZE_BYTES * max(0, waiting_count - BROADCAST_ROW_COUNT)
         return Schedule(
             0,
-            int(self._period_us),
-            first_turn % (1 << TURN_BITS),
-            turn_count,
+            period_us,
+            round(self._inviting.cycle_us / period_us),
             min(round(repair_level), MAX_REPAIR_LEVEL),
-            self.polling.choose_polls(room_bytes),
-            self._choose_tiers(),
-        )
-
-    def _steer_report_rate(self, waiting_count: int) -> None:
-        """Follow the more loaded of the polls and the broadcast."""
-        self._waiting_count += PRESSURE_SMOOTHING * (waiting_count - self._waiting_count)
-        load = max(
-            (self._waiting_count / BROADCAST_ROW_COUNT) ** 2,
-            self.polling.backlog_count / TARGET_BACKLOG_COUNT,
-        )
-        cycle_us = self._cycle_us * (1 + CONTROL_GAIN * (min(load, 3) - 1))
-        self._cycle_us = min(
-            max(self._context.scale_delay_us(MIN_CYCLE_S), cycle_us),
-            MAX_CYCLE_US,
+            polls,
+            invitations,
+            self._choose_tiers() if has_tiers else (),
         )
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:

@@ -6,9 +6,9 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.replication.backlog import Priority, Task
-from cellmesh.protocol.replication.packing import Packer, TaskFilter
+from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
@@ -16,11 +16,8 @@ from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Header, Role, Sc
 from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 
 FORWARD_SIZE_BYTES = 110
-OWN_LEAD_ROUNDS = 4  # A poll takes the repeater's own row this long before it is due.
+
 ROW_RETRY_ROUNDS = 3
-HURRIED_COUNT = 20  # Over the number of omitted owners: the chance to forward overdue evidence.
-EVIDENCE_SIZE_BYTES = 2
-EVIDENCE_WEIGHT = 0.4  # In rows.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
 MAX_LACKING_COUNT = 30  # A repeater that lacks more rows and entries does not bid to be root.
@@ -38,22 +35,20 @@ class Gathering:
         self._agenda = agenda
         self._period_us = 0
         self._poll_size_bytes = 0
-        self._is_hurried = False
+        self._is_repeat = False
+        self._reported_us = DISTANT_PAST_US
         self._pass: tuple[Frame, int, int] | None = None  # With its index and the next round.
         self.should_request = False
 
     def begin_round(self, layout: Layout, schedule: Schedule) -> None:
-        liveness, context = self._replicator.liveness, self._context
-        self._period_us = layout.period_us
-        self._is_hurried = (
-            context.rng.random() * max(liveness.omitted_count, 2 * HURRIED_COUNT) < HURRIED_COUNT
-        )
+        context, self._period_us = self._context, layout.period_us
         spans_us = pairwise((*layout.polls_us, layout.uplink_us))
         for poll, (start_us, end_us) in zip(schedule.polls, spans_us, strict=True):
             if poll.address == context.address:
                 self._poll_size_bytes = context.radio.get_max_size_bytes(
                     end_us - start_us - GUARD_US
                 )
+                self._is_repeat = poll.is_repeat
                 self._agenda.plan_action(start_us, self._send_poll)
 
     def plan_pass(self, frame: Frame, index: int, time_us: int, next_round_us: int) -> None:
@@ -66,32 +61,38 @@ class Gathering:
         return (
             state.backlog.get_due_us(Priority.URGENT) <= now_us
             or (publisher.is_urgent and publisher.get_due_us() <= now_us)
-            or (self._is_hurried and bool(self._replicator.liveness.overdue_addresses))
+            or any(task.forward_us <= now_us for task in state.backlog.list_tasks())
         )
 
     def send_forward(self, now_us: int) -> None:
         packer = self._begin_frame(Role.GATHER, FORWARD_SIZE_BYTES, now_us, can_overflow=True)
         if self._state.publisher.is_urgent:
             packer.add_own_record()
-        self._add_evidence(packer, now_us)
+
+        def is_uninvited(task: Task) -> bool:
+            return task.forward_us != NEVER_US and task.due_us <= now_us
+
+        packer.add_items(is_uninvited)
+        packer.add_rows(is_uninvited)
         self._send_frame(packer, now_us)
 
     def _send_poll(self, now_us: int) -> None:
         """The core takes over the content of a repeater that the root may not hear."""
         state, publisher = self._state, self._state.publisher
         role = Role.GATHER if state.is_core else Role.OFFER
+        self._review_sent_rows(now_us)
         packer = self._begin_frame(role, self._poll_size_bytes, now_us)
 
         def is_due(task: Task) -> bool:
             return task.due_us <= now_us
 
-        lead_us = 0 if publisher.attempt_count else OWN_LEAD_ROUNDS * self._period_us
+        lead_us = NEVER_US if now_us - self._reported_us > publisher.report_delay_us // 2 else 0
+        if self._is_repeat:
+            lead_us = NEVER_US
         if publisher.get_due_us() <= now_us + lead_us:
             packer.add_own_record()
         packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
         self._add_request(packer, now_us)
-        self._add_rows(packer, is_due, now_us)
-        self._add_evidence(packer, now_us)
         packer.add_rows(is_due)
         address = packer.refused_address
         if address is not None and packer.is_empty and self._poll_size_bytes >= LARGE_POLL_BYTES:
@@ -101,6 +102,16 @@ class Gathering:
                 del state.backlog.rows[address]
         packer.add_items(is_due)
         self._send_frame(packer, now_us)
+
+    def _review_sent_rows(self, now_us: int) -> None:
+        """The root has the rows of the last poll, unless it asks for a repeat."""
+        rows = self._state.backlog.rows
+        for address, task in list(rows.items()):
+            if task.send_count and task.priority is not Priority.URGENT:
+                if self._is_repeat:
+                    task.due_us = now_us
+                elif task.forward_us == NEVER_US:
+                    del rows[address]
 
     def _begin_frame(
         self, role: Role, size_bytes: int, now_us: int, can_overflow: bool = False
@@ -131,22 +142,21 @@ class Gathering:
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         state, publisher, period_us = self._state, self._state.publisher, self._period_us
         if (record := packer.content.own_record) is not None:
+            self._reported_us = now_us
             round_count = 1 if publisher.is_urgent else ROW_RETRY_ROUNDS
             publisher.note_sent(record, now_us + round_count * period_us)
         sent_count = len(packer.content.items) + len(packer.addresses)
         count = sum(task.due_us <= now_us for task in state.backlog.list_tasks()) - sent_count
         count += OVERSIZE_COUNT * (count > 0 and not sent_count)
-        count += int(EVIDENCE_WEIGHT * len(self._replicator.liveness.unreported_addresses))
+
         packer.header = packer.header._replace(backlog_count=min(count, MAX_BACKLOG_COUNT))
 
         def get_repeat_delay_us(task: Task) -> int:
-            is_urgent = task.priority is Priority.URGENT
-            if not is_urgent:
-                return (
-                    period_us // 2
-                    if is_small_mesh(self._context.network)
-                    else ROW_RETRY_ROUNDS * period_us
-                )
+            if task.priority is not Priority.URGENT:
+                delay_us = ROW_RETRY_ROUNDS * period_us
+                if task.forward_us != NEVER_US:
+                    task.forward_us = now_us + delay_us
+                return delay_us
             # Forwards that collided twice must not meet again.
             return period_us // 2 + period_us * self._context.rng.randint(0, task.send_count > 1)
 
@@ -160,24 +170,6 @@ class Gathering:
                 interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
                 requester.note_request_sent(request, interval_us, now_us)
         self.should_request = False
-
-    def _add_rows(self, packer: Packer, is_due: TaskFilter, now_us: int) -> None:
-        """Leave room for the evidence of the owners that were heard without a new row."""
-        liveness, size_bytes = self._replicator.liveness, packer.max_size_bytes
-        count = len(liveness.unreported_addresses)
-        packer.max_size_bytes -= min(EVIDENCE_SIZE_BYTES * count, size_bytes // 2)
-        packer.add_rows(is_due)
-        packer.max_size_bytes = size_bytes
-
-    def _add_evidence(self, packer: Packer, now_us: int) -> None:
-        liveness = self._replicator.liveness
-        liveness.note_gathered(record.address for record in packer.content.records)
-        addresses = liveness.list_unreported_addresses()
-        while addresses and not packer.add_fields(
-            liveness=liveness.describe_evidence(addresses, now_us)
-        ):
-            addresses.pop()
-        liveness.note_gathered(addresses)
 
     def _send_pass(self, now_us: int) -> None:
         state, radio = self._state, self._context.radio

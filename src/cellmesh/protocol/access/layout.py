@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
-from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-RETRY_SLOT_COUNT = 2  # A large mesh has one more.
-MESSAGE_WINDOW_SLOT_COUNT = 2  # Most messages fit one window. Only a small mesh has no second.
+OPEN_SLOT_COUNT = int(T("os", 1))  # For any frame that no invitation covers.
+MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
@@ -44,8 +44,8 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    message_slot = schedule.turn_count + RETRY_SLOT_COUNT + is_large_mesh(context.network)
-    slot_count = message_slot + MESSAGE_WINDOW_SLOT_COUNT * (2 - is_small_mesh(context.network))
+    message_slot = schedule.turn_count + OPEN_SLOT_COUNT
+    slot_count = message_slot + MESSAGE_SLOT_COUNT
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
     *polls_us, uplink_us = accumulate(

@@ -2,113 +2,107 @@
 
 from dataclasses import dataclass
 
-from cellmesh.protocol.access.turns import find_turn_slot, get_cycle_us
-from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.access.visits import Visit
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Poll, Schedule
-from cellmesh.protocol.wire.header_codec import MAX_POLL_STEP_COUNT, MIN_POLL_STEP_COUNT
+from cellmesh.protocol.wire.frames import Poll
+from cellmesh.protocol.wire.header_codec import (
+    MAX_LIST_SIZE,
+    MAX_POLL_STEP_COUNT,
+    MIN_POLL_STEP_COUNT,
+)
 
 STEP_SIZE_BYTES = 5.5
-EMPTY_POLL_STEP_COUNT = 8
-MAX_TOTAL_STEP_COUNT = 90
-RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
+EMPTY_POLL_STEP_COUNT = T("es", 9)
+RECORD_SIZES_BYTES = (4.5, 6.5, 13.5)  # Typical, by form.
 SIZE_SMOOTHING = 0.02
-BACKLOG_SMOOTHING = 0.1
-MIN_POLLED_COUNT = 3.5  # Rows that make a poll after the first worth its header.
-REPEATERS_PER_POLLED_ROW = 12  # With more repeaters, a poll must bring more rows.
-MIN_RATE = 0.2  # Rows that any repeater is assumed to collect in one round.
-PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
-MOVING_TICK_COUNT = 4
-STATIC_INTERVAL_US = 350 * SECOND_US  # Between the records of an owner that does not move.
-FAILURE_DISCOUNT = 0.6
-MAX_FAILURE_COUNT = 4
+MIN_STRAY_COUNT = 4  # Rows that earn a poll without a visit.
+MAX_ATTEMPT_COUNT = 3
 
 
 @dataclass(slots=True, eq=False)
 class Collector:
-    expected_count: float = 1
-    failure_count: int = 0
+    address: int
+    stray_count: float = 0  # The rows that it probably holds, other than those of a visit.
+    visit: Visit | None = None  # One whose invitations are all sent.
+    due_us: int | None = None  # Since when a poll is needed.
+    attempt_count: int = 0  # Unanswered polls.
+    is_answered: bool = False
 
     @property
-    def merit(self) -> float:
-        return self.expected_count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
+    def row_count(self) -> float:
+        pending = self.visit.list_pending_reporters() if self.visit else []
+        return self.stray_count + sum(each.success_probability for each in pending)
 
 
 class Polling:
-    def __init__(self, state: NodeState, repeaters: list[int]) -> None:
-        self._state = state
-        self._collectors = {address: Collector() for address in repeaters}
-        self._unanswered: set[int] = set()
-        self._sources: dict[int, Collector] = {}  # By owner.
-        self._awaited: dict[int, tuple[Collector, float]] = {}  # With its share of the count.
-        self._row_size_bytes = float(RECORD_SIZES_BYTES[-1])
-        self.backlog_count = 0.0  # The recent mean of the rows that a poll leaves behind.
+    def __init__(self, repeaters: list[int]) -> None:
+        self.collectors = {address: Collector(address) for address in repeaters}
+        self.row_size_bytes = RECORD_SIZES_BYTES[-1]
+        self._polled: list[Collector] = []
 
     def note_frame(self, frame: Frame) -> None:
-        collector, backlog_count = self._collectors.get(frame.sender), frame.header.backlog_count
-        if collector is None:
+        for address in (frame.sender, *(record.address for record in frame.content.records)):
+            if (known := self.collectors.get(address)) and known.attempt_count >= MAX_ATTEMPT_COUNT:
+                known.attempt_count = MAX_ATTEMPT_COUNT - 1  # It runs, so it gets another poll.
+        collector, backlog_count = self.collectors.get(frame.sender), frame.header.backlog_count
+        if collector is None or backlog_count is None:
             return
         for record in frame.content.records:
             size_bytes = RECORD_SIZES_BYTES[record.form]
-            self._row_size_bytes += SIZE_SMOOTHING * (size_bytes - self._row_size_bytes)
-            self._sources[record.address] = collector
-            if (awaited := self._awaited.pop(record.address, None)) is not None:
-                awaited[0].expected_count = max(0, awaited[0].expected_count - awaited[1])
-        if backlog_count is None:
-            return
-        if frame.sender in self._unanswered:
-            self._unanswered.remove(frame.sender)
-            self.backlog_count += BACKLOG_SMOOTHING * (backlog_count - self.backlog_count)
-        collector.expected_count, collector.failure_count = backlog_count, 0
-        self._awaited = {
-            key: each for key, each in self._awaited.items() if each[0] is not collector
-        }
+            self.row_size_bytes += SIZE_SMOOTHING * (size_bytes - self.row_size_bytes)
+        if collector in self._polled:
+            collector.stray_count, collector.is_answered = backlog_count, True
 
-    def choose_polls(self, room_bytes: int) -> tuple[Poll, ...]:
+    def close_polls(self) -> list[Visit]:
+        """Return the visits that the last round's polls have ended."""
+        visits = []
+        for collector in self._polled:
+            collector.attempt_count = 0 if collector.is_answered else collector.attempt_count + 1
+            visit = collector.visit
+            if collector.is_answered:
+                left_count = (
+                    min(collector.stray_count, len(visit.list_pending_reporters())) if visit else 0
+                )
+                if left_count >= MIN_STRAY_COUNT / 2:  # The poll was too short.
+                    collector.stray_count -= left_count
+                    continue
+            elif collector.attempt_count < MAX_ATTEMPT_COUNT:
+                continue
+            else:
+                collector.stray_count = 0
+            visits += [visit] if visit else []
+            collector.visit = collector.due_us = None
+        self._polled = []
+        return visits
+
+    def queue_strays(self, now_us: int) -> None:
+        for collector in self.collectors.values():
+            if collector.due_us is None and collector.stray_count >= MIN_STRAY_COUNT:
+                collector.due_us = now_us
+
+    def choose_polls(self, room_bytes: float, now_us: int) -> tuple[Poll, ...]:
         """Return polls that bring about `room_bytes` of rows."""
-        for address in self._unanswered:
-            collector = self._collectors[address]
-            collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
-            if collector.failure_count > 1:
-                collector.expected_count = 0
-        if self._state.schedule is not None and self._collectors:
-            self._await_reports(self._state.schedule)
-        min_count = MIN_POLLED_COUNT + len(self._collectors) / REPEATERS_PER_POLLED_ROW
+        self.queue_strays(now_us)
+        due = [each for each in self.collectors.values() if each.due_us is not None]
         polls: list[Poll] = []
-        free_count = MAX_TOTAL_STEP_COUNT
-        for address, collector in sorted(self._collectors.items(), key=lambda each: -each[1].merit):
-            if polls and (room_bytes <= 0 or collector.merit < min_count):
-                break
-            size_bytes = collector.expected_count * self._row_size_bytes
-            step_count = EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES)
+        for collector in sorted(due, key=lambda each: (each.due_us, -each.row_count)):
+            size_bytes = (collector.row_count + 0.5) * self.row_size_bytes
+            step_count = int(EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES))
             step_count = min(max(step_count, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
-            if step_count > free_count + EMPTY_POLL_STEP_COUNT:
+            cost_bytes = (step_count - EMPTY_POLL_STEP_COUNT + 2) * STEP_SIZE_BYTES
+            if room_bytes < (cost_bytes / 2 if polls else 0) or len(polls) == MAX_LIST_SIZE:
                 break
-            polls.append(Poll(address, step_count))
-            free_count -= step_count
-            room_bytes -= int((step_count - EMPTY_POLL_STEP_COUNT) * STEP_SIZE_BYTES)
-        self._unanswered = {poll.address for poll in polls}
+            polls.append(Poll(collector.address, step_count, collector.attempt_count > 0))
+            collector.is_answered = False
+            self._polled.append(collector)
+            room_bytes -= cost_bytes
         return tuple(polls)
 
-    def _await_reports(self, schedule: Schedule) -> None:
-        """Expect each owner whose turn has passed at the repeater that last delivered its row."""
-        network, records = self._state.context.network, self._state.replica.records
-        static_count = min(1, get_cycle_us(network, schedule) / STATIC_INTERVAL_US)
-        unplaced_count = 0.0
-        for address in network.roster:
-            if find_turn_slot(network, schedule, address) is None:
-                continue
-            record, collector = records[address], self._sources.get(address)
-            if record is None or collector is None:
-                unplaced_count += 1
-                continue
-            cell = record.row.cells[POSITION]
-            fix_tick = 0 if cell is None else cell.sequence >> SUBTICK_BITS
-            count = 1 if record.row.tick - fix_tick < MOVING_TICK_COUNT else static_count
-            collector.expected_count += PLACED_SHARE * count
-            unplaced_count += (1 - PLACED_SHARE) * count
-            self._awaited[address] = (collector, PLACED_SHARE * count)
-        for collector in self._collectors.values():
-            collector.expected_count += MIN_RATE + unplaced_count / len(self._collectors)
+    def measure_backlog_bytes(self) -> float:
+        """Return the size of the rows that wait for the polls of later rounds."""
+        return self.row_size_bytes * sum(
+            each.row_count + 2
+            for each in self.collectors.values()
+            if each.due_us is not None and each not in self._polled
+        )

@@ -17,7 +17,6 @@ from cellmesh.protocol.access.layout import (
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.sequence import ForwardSequence
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mesh_size import is_large_mesh
@@ -71,9 +70,7 @@ class RoundAccess:
         """`start_us` is the time of the frame's first symbol."""
         state, header, address = self._state, frame.header, self._context.address
         if state.router.is_root:
-            if header.backlog_count is not None:
-                self.conductor.note_score(header.score, frame.sender, arrival_us)
-            self.conductor.polling.note_frame(frame)
+            self.conductor.note_frame(frame, arrival_us)
         if header.role.is_downlink:
             if not state.router.is_root:
                 self._sequence.leave_sequence()
@@ -125,10 +122,12 @@ class RoundAccess:
         if state.schedule is None and not state.router.is_root:
             state.backlog.rows.clear()  # What it queued as a relay would now go to the root.
             state.router.children.clear()
+        if state.schedule is not None and not schedule.tiers:
+            schedule = schedule._replace(tiers=state.schedule.tiers)
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
         self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
-        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
+        state.publisher.report_delay_us = schedule.cycle_round_count * schedule.period_us
         state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
     def leave_rounds(self) -> None:
@@ -173,6 +172,7 @@ class RoundAccess:
                 self._sequence.join_sequence(
                     order, layout.forward_us, gathering.has_forward, gathering.send_forward
                 )
+                self._uplink.plan_report(layout, schedule)
                 return
         elif (
             needs_server
@@ -192,6 +192,7 @@ class RoundAccess:
                 self._uplink.beacon_us = now_us + LEAF_BEACON_ROUNDS * schedule.period_us
             else:
                 router.parent = None
+        self._uplink.plan_report(layout, schedule)
         self._uplink.begin_round(schedule, now_us)
         self._uplink.plan_frame(layout, now_us)
 

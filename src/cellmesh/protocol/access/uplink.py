@@ -5,38 +5,31 @@ import math
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import find_turn_slot
-from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import Header, Notice, NoticeKind, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 300
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
-# A first attempt that would arrive stronger is sent at lower power, so that weak radios can win.
-FIRST_MARGIN_DB = 22
-MAX_FIRST_REDUCTION_DB = 8
-
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
-
-BEAT_INTERVAL_US = 110 * SECOND_US  # An owner with nothing to report uses a turn this often.
-RETRY_INTERVAL_US = 25 * SECOND_US
-RETRY_COUNT = 7  # Frames of omitted owners in one round.
-EXPIRING_US = 80 * SECOND_US  # An owner that is omitted for this long gets three times its share.
-MIN_OMITTED_COUNT = 10
-RETRY_WEIGHT = 60  # Over the members: the chance of a retry in a round of a medium mesh.
-INTRODUCTION_PROBABILITY = 0.2
+VOLUNTEER_COUNT = 1.5  # Uninvited reports in one round, of all the owners that the root lacks.
+MIN_LACKING_COUNT = 2
+LACKING_AGE_US = 600 * SECOND_US
+WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
+OVERDUE_CYCLES = 1.5
 
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
 MESSAGE_REQUEST_INTERVAL_S = 20
 ROW_REQUEST_INTERVAL_S = 60
-POLL_CYCLE_PER_REPEATER_S = 1.8  # How long a report may wait for a poll.
+ECHO_TIMEOUT_ROUNDS = 5
 
 
 class Uplink:
@@ -48,12 +41,9 @@ class Uplink:
         self._agenda = agenda
         self._max_size_bytes = 0
         self._period_us = 0
-        self._turn_slot: int | None = None
         self._turn_count = 0
-        self._sent_us = 0
         self._is_large = is_large_mesh(self._context.network)
-        self._is_introducing = False
-        self._is_repair_round = self._is_retry_round = self._needs_beat = False
+        self._is_repair_round = self._is_volunteering = False
         self._is_message = False
         self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -81,38 +71,52 @@ class Uplink:
         publisher = self._state.publisher
         if self._is_own_urgent:
             return period_us * (1 + 2 * min(publisher.attempt_count, 4)) // 2
-        repeater_count = len(list_roster_repeaters(self._context.network))
-        cycle_s = POLL_CYCLE_PER_REPEATER_S * repeater_count
         if self._is_small:
-            return period_us // 8 + period_us * self._context.rng.randint(
-                0, min(publisher.attempt_count // 3, 4)
-            )
-        return 2 * period_us + self._context.draw_delay_us(0.8 * cycle_s, 1.2 * cycle_s)
+            return period_us * (1 + self._context.rng.randint(0, min(publisher.attempt_count, 4)))
+        return period_us * ECHO_TIMEOUT_ROUNDS
+
+    def plan_report(self, layout: Layout, schedule: Schedule) -> None:
+        self._period_us = layout.period_us
+        if (slot := schedule.find_slot(self._context.address)) is not None:
+            self._agenda.plan_action(layout.get_slot_start_us(slot), self._send_report)
+
+    def _send_report(self, now_us: int) -> None:
+        state = self._state
+        header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater)
+        packer = Packer(state, state.backlog, header, REPORT_SIZE_BYTES, now_us)
+        packer.add_own_record()
+        packer.add_items(lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us)
+        self._is_volunteering = False
+        self._transmit_frame(packer, now_us)
 
     def begin_round(self, schedule: Schedule, now_us: int) -> None:
-        state, rng, liveness = self._state, self._context.rng, self._replicator.liveness
-        self._turn_slot = find_turn_slot(self._context.network, schedule, self._context.address)
+        rng = self._context.rng
         self._turn_count = schedule.turn_count
-        self._is_repair_round = bool(state.backlog) and rng.random() * 2**schedule.repair_level < 1
-        self._needs_beat = (
-            self._turn_slot is not None
-            and now_us - self._sent_us > BEAT_INTERVAL_US
-            and not state.can_collect
+        self._is_repair_round = (
+            bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
-        self._is_retry_round = self._is_small
-        # A repeater that the root has not confirmed speaks up, so that it can join the core.
-        self._is_introducing = (
-            state.can_collect
-            and state.publisher.is_unknown
-            and rng.random() < INTRODUCTION_PROBABILITY
-        )
-        omitted_us = now_us - liveness.omitted_since_us
-        if omitted_us >= 0 and now_us - self._sent_us > RETRY_INTERVAL_US:
-            # The more owners are omitted, the less each retries, so the load is bounded.
-            draw = rng.random() * max(liveness.omitted_count, MIN_OMITTED_COUNT)
-            self._needs_beat |= draw < RETRY_COUNT * (1 + 2 * (omitted_us > EXPIRING_US))
-        elif state.publisher.attempt_count and not (self._is_small or self._is_large):
-            self._is_retry_round = rng.random() * len(self._context.network.roster) < RETRY_WEIGHT
+        self._is_volunteering = schedule.find_slot(
+            self._context.address
+        ) is None and self._should_volunteer(now_us)
+
+    def _should_volunteer(self, now_us: int) -> bool:
+        """Return whether to report uninvited. The more owners the root lacks, the less each does."""
+        state, publisher, rng = self._state, self._state.publisher, self._context.rng
+        roster, due_us = self._context.network.roster, publisher.get_due_us()
+        if publisher.attempt_count and due_us > now_us:
+            return False
+        is_omitted = self._replicator.liveness.is_omitted
+        is_overdue = due_us + OVERDUE_CYCLES * publisher.report_delay_us < now_us
+        if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
+            return True
+        if not (is_omitted or is_overdue or publisher.is_unknown):
+            return False
+        heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US
+        lacking_count = sum(heard_us[address] < since_us for address in roster)
+        probability = VOLUNTEER_COUNT / max(lacking_count, MIN_LACKING_COUNT)
+        if self._context.address not in roster:
+            probability = max(probability, WALK_IN_PROBABILITY)
+        return rng.random() < probability / (1 if is_omitted or publisher.is_unknown else 4)
 
     def _is_admitted(self, task: Task) -> bool:
         """Return whether `task` may use this round. Unlimited retries collapse the uplink."""
@@ -134,26 +138,13 @@ class Uplink:
 
     def _get_own_due_us(self) -> int:
         publisher = self._state.publisher
-        if self._is_introducing:
+        if self._is_volunteering:
             return 0
-        if (
-            self._context.is_repeater
-            and not publisher.is_urgent
-            and self._state.get_root_margin_db() > -math.inf
-        ):
-            return NEVER_US
-        if publisher.is_urgent or (
-            (publisher.attempt_count or self._is_small)
-            and self._is_retry_round
-            and self._turn_slot is None
-            and not publisher.is_unknown
-        ):
-            return publisher.get_due_us()
-        return NEVER_US if self._turn_slot is None else publisher.get_turn_due_us()
+        return publisher.get_due_us() if publisher.is_urgent else NEVER_US
 
     def plan_frame(self, layout: Layout, now_us: int) -> None:
         state, rng = self._state, self._context.rng
-        due_us = 0 if self._needs_beat else min(self._get_own_due_us(), self.beacon_us)
+        due_us = min(self._get_own_due_us(), self.beacon_us)
         if state.backlog:
             due_us = min(
                 due_us,
@@ -167,23 +158,20 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
-        last = (layout.slot_count if self._is_message else layout.message_slot) - width
-        if self._is_introducing and not self._is_message:
-            first = last = rng.randint(first, max(first, last))
-        elif self._turn_slot is not None and not self._is_message:
-            last = min(last, self._turn_slot)
-            first = max(first, last)
-        elif self._is_message:
+        # A frame that is too long for its slots starts earlier, and so displaces reports.
+        last = max(0, layout.slot_count - width)
+        if self._is_message:
             first = max(first, min(last, layout.message_slot))
         else:
+            last = min(last, max(self._turn_count, layout.message_slot - width))
             first = max(first, min(last, self._turn_count))
-        if first > max(0, last):
+        if first > last:
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
             width * layout.slot_us - GUARD_US
         )
         # Frames of one width start on one grid, because a frame that starts first blocks others.
-        index = rng.choice(range(max(0, last), first - 1, -width))
+        index = rng.choice(range(last, first - 1, -width))
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
 
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
@@ -198,9 +186,6 @@ class Uplink:
                 router.choose_parent(now_us)
             route = router.describe_route(now_us)
         reduction_db = REPEATER_REDUCTION_DB * self._context.is_repeater
-        if repeater is not None and route is None and not self._is_small and not self._is_retry():
-            excess_db = state.neighbours.get_power_reduction_db(repeater, FIRST_MARGIN_DB)
-            reduction_db = max(reduction_db, min(excess_db, MAX_FIRST_REDUCTION_DB))
         header = Header(Role.OFFER, reduction_db, route)
         packer = Packer(state, backlog, header, self._max_size_bytes, now_us)
 
@@ -220,21 +205,18 @@ class Uplink:
             packer.add_fields(can_overflow=True, request=request)
         return packer
 
-    def _is_retry(self) -> bool:
-        if not self._is_message:
-            return self._state.publisher.attempt_count > 0
-        return any(task.send_count for task in self._state.backlog.list_tasks())
-
     def _send_frame(self, now_us: int) -> None:
-        state, period_us = self._state, self._period_us
         packer = self._fill_frame(now_us, now_us)
-        if packer.is_empty and packer.header.route is None and not self._needs_beat:
-            return
-        self._sent_us, self._needs_beat = now_us, False
         if packer.header.route is not None:
             self.beacon_us = NEVER_US
+        elif packer.is_empty:
+            return
+        self._transmit_frame(packer, now_us)
+
+    def _transmit_frame(self, packer: Packer, now_us: int) -> None:
+        state, period_us = self._state, self._period_us
         if (record := packer.content.own_record) is not None:
-            self._turn_slot = None
+            self._is_volunteering = False
             state.publisher.note_sent(record, now_us + self.get_row_timeout_us(period_us))
         if (request := packer.content.request) is not None:
             requester = self._replicator.requester
@@ -247,7 +229,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
             # With one window, two messages that collided must part at once.
-            backoff = min(max(0, task.send_count - (1 if self._is_small else 4)), 4)
+            backoff = min(max(0, task.send_count - int(T("bo", 2))), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

@@ -33,7 +33,7 @@ class Publisher:
         self.report_delay_us = 0
         self.uses_fixes = False
         self.is_broadcaster = False  # The root of rounds: only a complete record can be confirmed.
-        self._is_whole_pending = False
+
         self._heartbeat_interval_us = min(
             MIN_HEARTBEAT_INTERVAL_US
             + HEARTBEAT_INTERVAL_PER_MEMBER_US * len(context.network.roster),
@@ -86,13 +86,6 @@ class Publisher:
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
-    def get_turn_due_us(self) -> int:
-        """Return from when a turn is worth using, if turns come once in each report delay."""
-        if self._base_row is None or (self.attempt_count and self._is_whole_pending):
-            return 0
-        writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
-        return min(*writes_us, self.get_due_us() - self.report_delay_us // 2)
-
     def describe_own_row(self, now_us: int) -> Record:
         owner, base = self._owner, self._base_row
         owner.advance_tick(now_us)
@@ -116,7 +109,7 @@ class Publisher:
         self._first_writes_us[0] = NEVER_US
         if record.form is not Form.FIX:
             self._first_writes_us[1] = NEVER_US
-        self._is_whole_pending = record.form is not Form.FIX
+
         self.attempt_count += 1
         self._retry_us = retry_us
 

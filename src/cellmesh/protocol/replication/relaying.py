@@ -7,8 +7,8 @@ what they collect until the root has broadcast it.
 from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.mesh_size import is_large_mesh
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
@@ -39,6 +39,7 @@ MAX_CONTROL_SEND_COUNT = 3
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
 UNCOLLECTED_WAIT_ROUNDS = 20
+FORWARD_WAIT_ROUNDS = 3.5
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
@@ -103,6 +104,10 @@ class Relaying:
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
+                if is_urgent or (
+                    state.schedule and state.schedule.find_slot(record.address) is None
+                ):
+                    self._limit_wait(backlog.rows[record.address], now_us)
         if news and news[0].record is content.own_record and content.own_record.is_ended:
             self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
@@ -141,7 +146,17 @@ class Relaying:
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, send_count)
+            self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _limit_wait(self, task: Task | None, now_us: int) -> None:
+        """The root does not know of an uninvited frame, so no poll may come for a long time."""
+        state = self._state
+        if task and state.schedule and state.is_core and not state.router.is_root:
+            round_count = FORWARD_WAIT_ROUNDS if is_large_mesh(self._context.network) else 1.5
+            task.forward_us = min(
+                task.forward_us, now_us + int(round_count * state.schedule.period_us)
+            )
 
     def _note_row_holder(self, frame: Frame) -> None:
         state = self._state
@@ -233,6 +248,8 @@ class Relaying:
             count = 1
         elif state.schedule is not None and not state.router.is_root:
             count = ENTRY_GATHER_COUNT if is_urgent else ROW_GATHER_COUNT
+        elif state.schedule and not is_urgent and not is_small_mesh(self._context.network):
+            count = 1
         else:
             count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
         form = min(record.form, Form.BRIEF)
@@ -316,6 +333,8 @@ class Relaying:
                     and is_taken
                 ):
                     task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)
+                elif task.forward_us != NEVER_US and role is Role.GATHER and state.schedule:
+                    task.due_us = task.forward_us = now_us + 3 * state.schedule.period_us
                 elif task.priority is Priority.REPAIR:
                     if record.session == (row.epoch, row.session_id) and state.schedule is not None:
                         del backlog.rows[record.address]

@@ -123,6 +123,12 @@ class Route(NamedTuple):
 class Poll(NamedTuple):
     address: int
     step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
+    is_repeat: bool = False  # The root missed this repeater's last poll.
+
+
+class Invitation(NamedTuple):
+    address: int
+    slot: int
 
 
 class Schedule(NamedTuple):
@@ -130,17 +136,24 @@ class Schedule(NamedTuple):
 
     start_offset_us: int  # After the first symbol of this frame; in a reply, before it.
     period_us: int  # The recent mean length of a round.
-
-    first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
-    turn_count: int
+    cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     polls: tuple[Poll, ...]
-    tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of ascending addresses.
+    invitations: tuple[Invitation, ...]  # In address order.
+    tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
+
+    @property
+    def turn_count(self) -> int:
+        """Return the number of report slots."""
+        return 1 + max((each.slot for each in self.invitations), default=0)
 
     @property
     def core(self) -> tuple[int, ...]:
         """Return the repeaters of the forward sequence, in its order."""
         return tuple(address for tier in self.tiers for address in tier)
+
+    def find_slot(self, address: int) -> int | None:
+        return next((each.slot for each in self.invitations if each.address == address), None)
 
 
 class Header(NamedTuple):

@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.provisioning import ADDRESS_BITS, Network, NodeKind
+from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network, NodeKind
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import (
     MAX_COST,
@@ -12,6 +12,7 @@ from cellmesh.protocol.wire.frames import (
     POWER_STEP_DB,
     TIER_COUNT,
     Header,
+    Invitation,
     Poll,
     Role,
     Route,
@@ -22,12 +23,15 @@ from cellmesh.protocol.wire.value_codec import read_age, write_age
 POWER_BITS = 4
 SCORE_BITS = MAX_SCORE.bit_length()
 ROOT_AGE_UNIT_US = 2 * SECOND_US
-TURN_BITS = 13
+
 LEVEL_BITS = 3
 OFFSET_BITS = 14  # In half symbols.
 PERIOD_BITS = 6
 PERIOD_UNIT_SYMBOLS = 48
-TURN_COUNT_BITS = 4
+SLOT_BITS = 3
+CYCLE_BITS = 6
+NEAR_GAP_COUNT = 7  # A smaller gap between invited addresses has a code of order 0.
+FAR_GAP_ORDER = 5
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
 POLL_STEP_BITS = 5
@@ -83,17 +87,44 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(round(schedule.start_offset_us / (symbol_us // 2)), OFFSET_BITS)
     period = schedule.period_us // (PERIOD_UNIT_SYMBOLS * symbol_us)
     writer.write_bits(min(max(1, period), (1 << PERIOD_BITS) - 1), PERIOD_BITS)
-    writer.write_bits(schedule.turn_count, TURN_COUNT_BITS)
-    writer.write_bits(schedule.first_turn, TURN_BITS)
-
+    writer.write_bits(min(schedule.cycle_round_count, (1 << CYCLE_BITS) - 1), CYCLE_BITS)
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
         writer.write_bits(poll.step_count - MIN_POLL_STEP_COUNT, POLL_STEP_BITS)
-    codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
-    for address in list_roster_repeaters(network):
-        writer.write_bits(codes.get(address, 0), TIER_COUNT.bit_length())
+        writer.write_flag(poll.is_repeat)
+    _write_invitations(writer, schedule.invitations)
+    if writer.write_flag(bool(schedule.tiers)):
+        codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
+        for address in list_roster_repeaters(network):
+            writer.write_bits(codes.get(address, 0), TIER_COUNT.bit_length())
+
+
+def _write_invitations(writer: BitWriter, invitations: tuple[Invitation, ...]) -> None:
+    """The members of a crew have near addresses, and report in successive slots."""
+    writer.write_unsigned(len(invitations), 3)
+    address = slot = -1
+    for each in invitations:
+        gap = each.address - address - 1
+        is_near = writer.write_flag(gap < NEAR_GAP_COUNT)
+        writer.write_unsigned(gap, 0 if is_near else FAR_GAP_ORDER)
+        if not (is_near and writer.write_flag(each.slot == slot + 1)):
+            writer.write_bits(each.slot, SLOT_BITS)
+        address, slot = each
+
+
+def _read_invitations(reader: BitReader) -> tuple[Invitation, ...]:
+    invitations, address, slot = [], -1, -1
+    for _ in range(reader.read_unsigned(3, MAX_NODE_COUNT)):
+        is_near = reader.read_flag()
+        order = 0 if is_near else FAR_GAP_ORDER
+        address += 1 + reader.read_unsigned(order, MAX_NODE_COUNT - 2 - address)
+        slot = slot + 1 if is_near and reader.read_flag() else reader.read_bits(SLOT_BITS)
+        if slot >> SLOT_BITS:
+            raise MalformedFrameError(f"{slot=} exceeds {SLOT_BITS=}")
+        invitations.append(Invitation(address, slot))
+    return tuple(invitations)
 
 
 def _write_passes(writer: BitWriter, network: Network, passes: tuple[tuple[int, ...], ...]) -> None:
@@ -118,24 +149,31 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     symbol_us = network.radio.symbol_us
     start_offset_us = reader.read_bits(OFFSET_BITS) * (symbol_us // 2)
     period_us = reader.read_bits(PERIOD_BITS) * PERIOD_UNIT_SYMBOLS * symbol_us
-    turn_count = reader.read_bits(TURN_COUNT_BITS)
-    if not period_us or not turn_count:
-        raise MalformedFrameError(f"empty round: {period_us=}, {turn_count=}")
-    first_turn = reader.read_bits(TURN_BITS)
-    repair_level = reader.read_bits(LEVEL_BITS)
+    if not period_us:
+        raise MalformedFrameError("empty round: period_us=0")
+    cycle_round_count, repair_level = reader.read_bits(CYCLE_BITS), reader.read_bits(LEVEL_BITS)
     polls = tuple(
         Poll(
-            _read_repeater(reader, network), MIN_POLL_STEP_COUNT + reader.read_bits(POLL_STEP_BITS)
+            _read_repeater(reader, network),
+            MIN_POLL_STEP_COUNT + reader.read_bits(POLL_STEP_BITS),
+            reader.read_flag(),
         )
         for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
+    invitations = _read_invitations(reader)
+    tiers = _read_tiers(reader, network) if reader.read_flag() else ()
+    return Schedule(
+        start_offset_us, period_us, cycle_round_count, repair_level, polls, invitations, tiers
+    )
+
+
+def _read_tiers(reader: BitReader, network: Network) -> tuple[tuple[int, ...], ...]:
     codes = {
         each: reader.read_bits(TIER_COUNT.bit_length()) for each in list_roster_repeaters(network)
     }
-    tiers = tuple(
+    return tuple(
         tuple(each for each in codes if codes[each] == 1 + index) for index in range(TIER_COUNT)
     )
-    return Schedule(start_offset_us, period_us, first_turn, turn_count, repair_level, polls, tiers)
 
 
 def encode_header(network: Network, header: Header) -> BitWriter:

@@ -1,0 +1,118 @@
+"""A visit invites the owners around one repeater to report, and ends with that repeater's poll.
+
+Visits that are far apart share slots. The model is nominal: power falls with the fourth power of
+the distance between the positions on the root's map. A wrong prediction costs a retry.
+"""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
+from cellmesh.protocol.tune import T
+
+MAX_MEMBER_COUNT = 18
+MIN_URGENCY_SHARE = T("th", 0.55)  # Of the urgency at which visits happen.
+REFERENCE_QUANTILE = 0.85
+POLL_COST = T("pc", 3)  # The fixed cost of a poll, in rows.
+MIN_DISTANCE_M = 300
+# An owner can join the visit of a repeater that is at most this much farther than its nearest.
+DETOUR_FACTOR = T("df", 1.3)
+DETOUR_M = T("dm", 400)
+SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
+FAILED_SOURCE_FACTOR = 3
+MIN_POWER_RATIO = 10 ** (T("sir", 14) / 10)
+RETRY_POWER_RATIO = 2  # A further factor for each failure, up to `MAX_RETRY_COUNT`.
+MAX_RETRY_COUNT = 3
+
+
+class Site(NamedTuple):
+    address: int
+    point: Point
+    distance_factor: float  # Below 1 for a repeater that is cheap to poll.
+    is_root: bool
+
+
+@dataclass(slots=True, eq=False)
+class Visit:
+    site: Site
+    merit: float
+    waiting: list[Candidate]  # In descending address order.
+    invited: list[Reporter] = field(default_factory=list)
+
+    def list_pending_reporters(self) -> list[Reporter]:
+        return [each for each in self.invited if each.invited_us is not None]
+
+
+def compute_reference_urgency_us(candidates: list[Candidate]) -> float:
+    urgencies_us = sorted(each.urgency_us for each in candidates)
+    return urgencies_us[int(REFERENCE_QUANTILE * len(urgencies_us))] if candidates else 0
+
+
+def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: float) -> list[Visit]:
+    """Return a visit for each site with urgent owners, the best first. They may share members."""
+    columns = {site.address: index for index, site in enumerate(sites)}
+    own_urgencies_us = {
+        each.reporter.address: each.urgency_us
+        for each in candidates
+        if each.reporter.address in columns
+    }
+    members = [
+        each
+        for each in candidates
+        if each.urgency_us >= least_us and each.reporter.address not in columns
+    ]
+    members.sort(key=lambda each: -each.urgency_us)
+    points_m = np.array([each.point or (0, 0) for each in members]).reshape(-1, 1, 2)
+    distances_m = np.sqrt(((points_m - np.array([site.point for site in sites])) ** 2).sum(axis=2))
+    distances_m = np.maximum(distances_m, MIN_DISTANCE_M)
+    for row, member in zip(distances_m, members, strict=True):
+        reporter = member.reporter
+        if member.point is None:
+            row[:] = 10 * MIN_DISTANCE_M
+        if reporter.source in columns:
+            row[columns[reporter.source]] *= SOURCE_FACTOR if member.point else 0.4
+        if reporter.failed_source in columns:
+            row[columns[reporter.failed_source]] *= FAILED_SOURCE_FACTOR
+    distances_m *= np.array([site.distance_factor for site in sites])
+    is_near = distances_m <= DETOUR_FACTOR * distances_m.min(axis=1, keepdims=True) + DETOUR_M
+    visits = []
+    for site, column in zip(sites, is_near.T, strict=True):
+        chosen = [members[index] for index in np.flatnonzero(column)[:MAX_MEMBER_COUNT]]
+        own_us = own_urgencies_us.get(site.address, 0)
+        if chosen or own_us >= max(least_us, 1):
+            gain = own_us**2 + sum(each.urgency_us**2 for each in chosen)
+            merit = gain / (len(chosen) + POLL_COST * (not site.is_root))
+            chosen.sort(key=lambda each: -each.reporter.address)
+            visits.append(Visit(site, merit, chosen))
+    return sorted(visits, key=lambda visit: -visit.merit)
+
+
+def _get_power(distance_m: float) -> float:
+    return float(max(distance_m, MIN_DISTANCE_M) ** -4)
+
+
+class SlotPlan:
+    """The reports of one slot, each of which its own repeater is expected to capture."""
+
+    def __init__(self) -> None:
+        self._links: list[tuple[Point, Point]] = []  # Of the owner and its repeater.
+        self._allowances: list[float] = []  # The interference that each report can still take.
+
+    def add_report(self, member: Candidate, site: Site) -> bool:
+        point = member.point or site.point
+        retry_count = min(member.reporter.failure_count, MAX_RETRY_COUNT)
+        allowance = _get_power(math.hypot(math.dist(point, site.point), member.drift_m))
+        allowance /= MIN_POWER_RATIO * RETRY_POWER_RATIO**retry_count
+        allowance -= sum(_get_power(math.dist(other, site.point)) for other, _ in self._links)
+        allowances = [
+            each - _get_power(math.dist(point, other))
+            for each, (_, other) in zip(self._allowances, self._links, strict=True)
+        ]
+        if min((allowance, *allowances)) < 0:
+            return False
+        self._links.append((point, site.point))
+        self._allowances = [*allowances, allowance]
+        return True
