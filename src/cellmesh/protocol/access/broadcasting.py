@@ -9,16 +9,21 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.cells.records import TEXT_KINDS, Form
+from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
+from cellmesh.protocol.cells.rows import SUBTICK_BITS
 from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     Content,
+    Entry,
     Header,
+    Notice,
+    NoticeKind,
     Role,
     Schedule,
     Topic,
@@ -29,6 +34,8 @@ LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep th
 REPEAT_SIZE_BYTES = 105
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
+MAX_HELD_COUNT = 8
+NEW_TEXT_TICK_COUNT = 8
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
 MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
 MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
@@ -39,15 +46,22 @@ FINAL_REPEAT_ROUNDS = {2: 3, 1: 9}  # By the number of sends that remain.
 STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
-def select_lasting_content(content: Content) -> Content:
+def select_lasting_content(network: Network, content: Content) -> Content:
     """Return what the second pass carries: all that no later update would replace."""
-    records = tuple(
-        record
-        for record in content.records
-        if record.form is Form.COMPLETE
-        or any((cell := record.cells[kind]) and cell.value is not None for kind in TEXT_KINDS)
-    )
-    return replace(content, records=records)
+
+    def is_lasting(record: Record) -> bool:
+        return (
+            record.is_ended
+            or (record.form is Form.COMPLETE and not is_large_mesh(network))
+            or any(
+                (cell := record.cells[kind])
+                and cell.value is not None
+                and record.tick - (cell.sequence >> SUBTICK_BITS) < NEW_TEXT_TICK_COUNT
+                for kind in TEXT_KINDS
+            )
+        )
+
+    return replace(content, records=tuple(filter(is_lasting, content.records)))
 
 
 def _is_unsent(task: Task) -> bool:
@@ -100,11 +114,30 @@ class Broadcasting:
         self._send_frame(packer, now_us)
         return schedule, start_us
 
+    def send_restart(self, now_us: int) -> int:
+        """Restart the forward sequence, and list the messages that it has brought so far."""
+        state, radio = self._state, self._context.radio
+        ids = [
+            item.id
+            for item, task in state.backlog.items.items()
+            if isinstance(item, Entry) and _is_new_message(task) and state.rings.sync_entry(item.id)
+        ]
+        notices = tuple(Notice(NoticeKind.HELD, each) for each in ids[-MAX_HELD_COUNT:])
+        transmission = state.envelope.seal_frame(
+            now_us, Header(Role.GATHER), Content(items=notices)
+        )
+        self._transmitter.transmit(transmission, now_us)
+        return self._transmitter.idle_us - radio.turnaround_us
+
     def _measure_frames_us(self, packer: Packer) -> int:
         """Return the duration of a frame and its passes."""
         sizes_bytes = [packer.size_bytes] * min(1 + len(packer.header.passes), 2)
         if len(packer.header.passes) > 1:
-            sizes_bytes.append(packer.measure_content(select_lasting_content(packer.content)))
+            sizes_bytes.append(
+                packer.measure_content(
+                    select_lasting_content(self._context.network, packer.content)
+                )
+            )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
     def _plan_row_frame(self, first: Packer, time_us: int) -> Packer | None:
@@ -126,7 +159,7 @@ class Broadcasting:
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
-        lasting = select_lasting_content(packer.content)
+        lasting = select_lasting_content(self._context.network, packer.content)
         if not lasting.items and len(lasting.records) < MIN_SECOND_PASS_COUNT:
             packer.header = header._replace(passes=header.passes[:1])
         self._row_frame = (packer.header, packer.size_bytes)

@@ -6,6 +6,7 @@ import numpy as np
 
 from cellmesh.protocol.access.inviting import Inviting
 from cellmesh.protocol.access.relay_planning import RelayPlanner
+from cellmesh.protocol.access.reporters import get_point
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
@@ -36,6 +37,7 @@ HANDOVER_MARGIN = 2
 MARGIN_STEP_US = 200 * SECOND_US  # Each such time under one root adds one to that margin.
 SETTLED_US = 1000 * SECOND_US
 MIN_CORE_MARGIN_DB = 6
+CORE_HYSTERESIS_DB = 4
 MIN_RELAY_MARGIN_DB = 7
 RELAY_MEMORY_S = 400
 
@@ -49,7 +51,7 @@ class Conductor:
         self._planner: RelayPlanner | None = None
         self._inviting: Inviting | None = None  # While this node conducts.
         self._round_count = 0
-        self._scores: dict[int, int] = {}
+
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
         self.successor: tuple[int, int] | None = None  # Score and address of a better root.
@@ -92,7 +94,7 @@ class Conductor:
     def _note_score(self, score: int, sender: int, now_us: int) -> None:
         """A root that has served for longer hands over only to a clearly better one."""
         router = self._state.router
-        self._scores[sender] = score
+
         margin = HANDOVER_MARGIN + min(now_us - router.root_since_us, SETTLED_US) // MARGIN_STEP_US
         best_score = router.root_score + margin if self.successor is None else self.successor[0]
         if score > best_score and sender in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB):
@@ -141,9 +143,17 @@ class Conductor:
         return [each.address for each in audible if each.margin_db >= least_margin_db]
 
     def _choose_tiers(self) -> tuple[tuple[int, ...], ...]:
-        """The repeaters that all others hear forward first, which leaves little to collide."""
-        core = self._list_audible_repeaters(MIN_CORE_MARGIN_DB)
-        core.sort(key=lambda each: -self._scores.get(each, 0))
+        """Return the core in bands across the longest extent of the map."""
+        state = self._state
+        audible = self._list_audible_repeaters(MIN_CORE_MARGIN_DB)
+        kept = self._list_audible_repeaters(MIN_CORE_MARGIN_DB - CORE_HYSTERESIS_DB)
+        members = () if state.schedule is None else state.schedule.core
+        points = {
+            address: get_point(state, address) or (0, 0)
+            for address in sorted({*audible, *(each for each in kept if each in members)})
+        }
+        first = max(points.values(), key=lambda point: math.hypot(*point), default=(0, 0))
+        core = sorted(points, key=lambda address: math.dist(first, points[address]))
         size = -(-len(core) // TIER_COUNT)
         return tuple(tuple(sorted(core[index * size :][:size])) for index in range(TIER_COUNT))
 

@@ -12,7 +12,14 @@ from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Header, Role, Schedule
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    Entry,
+    Header,
+    Notice,
+    Role,
+    Schedule,
+)
 from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 
 FORWARD_SIZE_BYTES = 110
@@ -54,6 +61,13 @@ class Gathering:
     def plan_pass(self, frame: Frame, index: int, time_us: int, next_round_us: int) -> None:
         self._pass = (frame, index, next_round_us)
         self._agenda.plan_action(time_us, self._send_pass)
+
+    def note_restart(self, frame: Frame, now_us: int) -> None:
+        """`frame` lists the messages that the root has; all others are due again."""
+        held_ids = {item.id for item in frame.content.items if isinstance(item, Notice)}
+        for item, task in self._state.backlog.items.items():
+            if isinstance(item, Entry) and task.priority is Priority.URGENT:
+                task.due_us = now_us + self._period_us // 2 * (item.id in held_ids)
 
     def has_forward(self, now_us: int) -> bool:
         """Return whether this repeater holds something that cannot wait for a poll."""
@@ -175,7 +189,9 @@ class Gathering:
         state, radio = self._state, self._context.radio
         assert self._pass is not None
         frame, index, next_round_us = self._pass
-        content = select_lasting_content(frame.content) if index else frame.content
+        content = (
+            select_lasting_content(self._context.network, frame.content) if index else frame.content
+        )
         schedule, route = frame.header.schedule, frame.header.route
         assert route is not None
         offset_us = next_round_us - now_us - radio.turnaround_us

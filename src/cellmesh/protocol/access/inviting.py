@@ -6,7 +6,13 @@ It invites only as many reports as its polls and broadcasts can carry, so no row
 import math
 
 from cellmesh.protocol.access.polling import MAX_ATTEMPT_COUNT, Polling
-from cellmesh.protocol.access.reporters import DEADLINE_US, Candidate, Reporter, Reporters
+from cellmesh.protocol.access.reporters import (
+    DEADLINE_US,
+    Candidate,
+    Reporter,
+    Reporters,
+    get_point,
+)
 from cellmesh.protocol.access.visits import (
     MIN_URGENCY_SHARE,
     Site,
@@ -23,14 +29,14 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Invitation, Poll
 
 MAX_SLOT_COUNT = int(T("ms", 8))
-MIN_MERIT_SHARE = T("mm", 0.35)  # Of the best proposal's merit: a lesser visit does not start.
+MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
 MIN_AUDIBLE_MARGIN_DB = 4
 CYCLE_SMOOTHING = 0.1
 # Owners without a row report several to a slot, to whichever repeaters hear them.
-UNKNOWN_URGENCY_US = T("uu", 700) * SECOND_US
+UNKNOWN_URGENCY_US = T("uu", 880) * SECOND_US
 UNKNOWN_RETRY_ROUNDS_PER_REPEATER = 0.6
 MAX_UNKNOWN_RETRY_US = 600 * SECOND_US
 
@@ -83,14 +89,18 @@ class Inviting:
         invitations: list[Invitation] = []
         slot = 0
         while slot < MAX_SLOT_COUNT and (
-            polling.measure_backlog_bytes() + self._own_size_bytes < room_bytes
+            polling.measure_backlog_bytes(now_us) + self._own_size_bytes < room_bytes
         ):
             is_overdue = any(
-                each.urgency_us >= UNKNOWN_URGENCY_US
+                each.urgency_us >= UNKNOWN_URGENCY_US and not each.reporter.failure_count
                 for visit in (*self._visits, *proposals[:1])
                 for each in visit.waiting
             )
-            if unknown and not is_overdue:
+            if (
+                unknown
+                and not (is_overdue and slot % 3)
+                and (not unknown[0].failure_count or slot == 0)
+            ):
                 addresses = self._invite_unknown_owners(unknown, period_us, now_us)
             else:
                 addresses = self._fill_slot(proposals, now_us)
@@ -113,7 +123,7 @@ class Inviting:
     def _list_sites(self) -> list[Site]:
         state, address = self._state, self._context.address
         is_small = is_small_mesh(self._context.network)
-        own_point = self._reporters.get_point(address) or (0, 0)
+        own_point = get_point(state, address) or (0, 0)
         factor = SMALL_ROOT_DISTANCE_FACTOR if is_small else ROOT_DISTANCE_FACTOR
         sites = [Site(address, own_point, factor, True)]
         for address, collector in self._polling.collectors.items():
@@ -121,7 +131,7 @@ class Inviting:
             is_audible = neighbour is not None and neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB
             if state.replica.is_alive(address) and collector.attempt_count < MAX_ATTEMPT_COUNT:
                 factor = 1 if is_audible else INAUDIBLE_DISTANCE_FACTOR
-                point = self._reporters.get_point(address) or own_point
+                point = get_point(state, address) or own_point
                 sites.append(Site(address, point, factor, False))
 
         return sites
@@ -175,9 +185,13 @@ class Inviting:
         """Return the other unknown owners, those with the fewest failures first."""
         collectors = self._polling.collectors
         for reporter in unknown:
+            for each in (
+                collectors.values() if reporter.failure_count and len(collectors) < 6 else ()
+            ):
+                each.due_us = each.due_us or (now_us if reporter in each.unknown else None)
             if (collector := collectors.get(reporter.address)) is not None:
                 collector.due_us = collector.due_us or now_us
-                collector.stray_count = max(collector.stray_count, 1)
+                collector.stray_count = max(collector.stray_count, 0.5)
                 self._postpone_retry(reporter, period_us, now_us)
         others = [each for each in unknown if each.address not in collectors]
         return sorted(others, key=lambda each: each.failure_count)
@@ -187,16 +201,18 @@ class Inviting:
     ) -> list[int]:
         """Near addresses are often near in space too, so a slot takes distant ones."""
         collectors = [each for each in self._polling.collectors.values() if not each.attempt_count]
-        lane_count = 1 if is_small_mesh(self._context.network) else math.isqrt(len(collectors) + 1)
+        lane_count = (
+            1
+            if is_small_mesh(self._context.network)
+            else max(1, round(T("ul", 0.8) * math.sqrt(len(collectors) + 1)))
+        )
         chosen = unknown[:: -(-len(unknown) // lane_count)]
         for reporter in chosen:
             unknown.remove(reporter)
-            share = 0.5**reporter.failure_count / (len(collectors) + 1)
-            self._own_size_bytes += share * self.row_size_bytes
+            self._own_size_bytes += self.row_size_bytes / (len(collectors) + 1)
             for collector in collectors:
-                collector.stray_count += share
+                collector.unknown.append(reporter)
             self._postpone_retry(reporter, period_us, now_us)
-        self._polling.queue_strays(now_us)
         return [reporter.address for reporter in chosen]
 
     def _postpone_retry(self, reporter: Reporter, period_us: int, now_us: int) -> None:

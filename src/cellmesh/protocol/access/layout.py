@@ -13,6 +13,7 @@ from cellmesh.protocol.wire.frames import Schedule
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
 OPEN_SLOT_COUNT = int(T("os", 1))  # For any frame that no invitation covers.
+OPEN_SIZE_BYTES = 32
 MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
@@ -31,6 +32,7 @@ class Layout:
     polls_us: tuple[int, ...]  # The start of each poll.
     uplink_us: int
     slot_us: int
+    open_extension_us: int  # The open slot is longer than the others by this.
     message_slot: int
     slot_count: int
     period_us: int
@@ -40,7 +42,8 @@ class Layout:
         return self.get_slot_start_us(self.slot_count)
 
     def get_slot_start_us(self, index: int) -> int:
-        return self.uplink_us + index * self.slot_us
+        is_later = index >= self.message_slot
+        return self.uplink_us + index * self.slot_us + is_later * self.open_extension_us
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
@@ -56,6 +59,7 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
         tuple(polls_us),
         uplink_us,
         get_slot_us(context),
+        airtime_us[OPEN_SIZE_BYTES] - airtime_us[REPORT_SIZE_BYTES],
         message_slot,
         slot_count,
         schedule.period_us,

@@ -1,7 +1,8 @@
 """The root's choice of the repeaters to poll, from an estimate of the rows that each one holds."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from cellmesh.protocol.access.reporters import Reporter
 from cellmesh.protocol.access.visits import Visit
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
@@ -16,7 +17,8 @@ STEP_SIZE_BYTES = 5.5
 EMPTY_POLL_STEP_COUNT = T("es", 9)
 RECORD_SIZES_BYTES = (4.5, 6.5, 13.5)  # Typical, by form.
 SIZE_SMOOTHING = 0.02
-MIN_STRAY_COUNT = 4  # Rows that earn a poll without a visit.
+HEARING_COUNT = T("hc", 3)  # The repeaters that capture one report.
+MIN_STRAY_COUNT = T("sc", 8)  # Rows that earn a poll without a visit.
 MAX_ATTEMPT_COUNT = 3
 
 
@@ -28,16 +30,30 @@ class Collector:
     due_us: int | None = None  # Since when a poll is needed.
     attempt_count: int = 0  # Unanswered polls.
     is_answered: bool = False
+    # The unknown owners invited since its last poll, and the share of them that it has heard.
+    unknown: list[Reporter] = field(default_factory=list)
+    unknown_share: float = 0
+
+    @property
+    def unknown_count(self) -> float:
+        return self.unknown_share * sum(2 * 0.5**each.failure_count for each in self.unknown)
 
     @property
     def row_count(self) -> float:
         pending = self.visit.list_pending_reporters() if self.visit else []
-        return self.stray_count + sum(each.success_probability for each in pending)
+        return (
+            self.stray_count
+            + self.unknown_count
+            + sum(each.success_probability for each in pending)
+        )
 
 
 class Polling:
     def __init__(self, repeaters: list[int]) -> None:
-        self.collectors = {address: Collector(address) for address in repeaters}
+        self.collectors = {
+            address: Collector(address, unknown_share=min(0.7, HEARING_COUNT / len(repeaters)))
+            for address in repeaters
+        }
         self.row_size_bytes = RECORD_SIZES_BYTES[-1]
         self._polled: list[Collector] = []
 
@@ -64,7 +80,7 @@ class Polling:
                 left_count = (
                     min(collector.stray_count, len(visit.list_pending_reporters())) if visit else 0
                 )
-                if left_count >= MIN_STRAY_COUNT / 2:  # The poll was too short.
+                if left_count >= 2:  # The poll was too short.
                     collector.stray_count -= left_count
                     continue
             elif collector.attempt_count < MAX_ATTEMPT_COUNT:
@@ -76,17 +92,21 @@ class Polling:
         self._polled = []
         return visits
 
-    def queue_strays(self, now_us: int) -> None:
-        for collector in self.collectors.values():
-            if collector.due_us is None and collector.stray_count >= MIN_STRAY_COUNT:
-                collector.due_us = now_us
+    def _list_due_collectors(self, now_us: int) -> list[Collector]:
+        """Return those that a visit waits for, and then those that hold the most."""
+        due = []
+        for each in self.collectors.values():
+            each.unknown = [reporter for reporter in each.unknown if reporter.source is None]
+            if each not in self._polled and (
+                each.due_us is not None or each.row_count >= MIN_STRAY_COUNT
+            ):
+                due.append(each)
+        return sorted(due, key=lambda each: (each.due_us or now_us + 1, -each.row_count))
 
     def choose_polls(self, room_bytes: float, now_us: int) -> tuple[Poll, ...]:
         """Return polls that bring about `room_bytes` of rows."""
-        self.queue_strays(now_us)
-        due = [each for each in self.collectors.values() if each.due_us is not None]
         polls: list[Poll] = []
-        for collector in sorted(due, key=lambda each: (each.due_us, -each.row_count)):
+        for collector in self._list_due_collectors(now_us):
             size_bytes = (collector.row_count + 0.5) * self.row_size_bytes
             step_count = int(EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES))
             step_count = min(max(step_count, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
@@ -94,15 +114,14 @@ class Polling:
             if room_bytes < (cost_bytes / 2 if polls else 0) or len(polls) == MAX_LIST_SIZE:
                 break
             polls.append(Poll(collector.address, step_count, collector.attempt_count > 0))
-            collector.is_answered = False
+            collector.stray_count += collector.unknown_count
+            collector.is_answered, collector.unknown = False, []
+            collector.due_us = collector.due_us or now_us
             self._polled.append(collector)
             room_bytes -= cost_bytes
         return tuple(polls)
 
-    def measure_backlog_bytes(self) -> float:
+    def measure_backlog_bytes(self, now_us: int) -> float:
         """Return the size of the rows that wait for the polls of later rounds."""
-        return self.row_size_bytes * sum(
-            each.row_count + 2
-            for each in self.collectors.values()
-            if each.due_us is not None and each not in self._polled
-        )
+        due = self._list_due_collectors(now_us)
+        return self.row_size_bytes * sum(each.row_count + 1 for each in due)

@@ -45,9 +45,18 @@ class Reporter:
 
 class Candidate(NamedTuple):
     reporter: Reporter
+    weighted_age_us: float
     urgency_us: float
     point: Point | None
     drift_m: float  # How far from `point` it may be by now.
+
+
+def get_point(state: NodeState, address: int) -> Point | None:
+    record = state.replica.records[address]
+    row = state.owner.row if address == state.context.address else record and record.row
+    cell = row.cells[POSITION] if row else None
+    size_m = state.context.network.position_tolerance_m
+    return cell and (cell.value[0] * size_m, cell.value[1] * size_m)
 
 
 class Reporters:
@@ -57,14 +66,6 @@ class Reporters:
         self.table = {
             address: Reporter(address) for address in sorted(state.context.network.roster)
         }
-
-    def get_point(self, address: int) -> Point | None:
-        state = self._state
-        record = state.replica.records[address]
-        row = state.owner.row if address == self._context.address else record and record.row
-        cell = row.cells[POSITION] if row else None
-        size_m = self._context.network.position_tolerance_m
-        return cell and (cell.value[0] * size_m, cell.value[1] * size_m)
 
     def note_row(self, address: int, source: int, now_us: int) -> None:
         """Take a row that has reached the root from `source`, and that the replica has merged."""
@@ -79,7 +80,7 @@ class Reporters:
             reported_us = reporter.invited_us
         elif reported_us < reporter.reported_us + TICK_US:
             return
-        point, interval_us = self.get_point(address), reported_us - reporter.reported_us
+        point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
         if point and reporter.point:
             reporter.speed_m_per_us = math.dist(point, reporter.point) / max(interval_us, TICK_US)
         reporter.reported_us, reporter.point, reporter.source = reported_us, point, source
@@ -118,7 +119,16 @@ class Reporters:
         is_moving = cell and held.row.tick - (cell.sequence >> SUBTICK_BITS) < MOVING_TICK_COUNT
         if not is_moving and self._state.publisher.uses_fixes:
             urgency_us *= STATIC_WEIGHT
-        urgency_us = min(urgency_us + DEADLINE_GAIN * max(0, age_us - DEADLINE_US), MAX_URGENCY_US)
+        age_weight_us, urgency_us = (
+            urgency_us,
+            min(urgency_us + DEADLINE_GAIN * max(0, age_us - DEADLINE_US), MAX_URGENCY_US),
+        )
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
-        point = self.get_point(reporter.address)
-        return Candidate(reporter, urgency_us * reporter.success_probability, point, drift_m)
+        point = get_point(self._state, reporter.address)
+        return Candidate(
+            reporter,
+            age_weight_us * reporter.success_probability,
+            urgency_us * reporter.success_probability,
+            point,
+            drift_m,
+        )

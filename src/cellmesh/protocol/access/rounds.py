@@ -15,7 +15,7 @@ from cellmesh.protocol.access.layout import (
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
-from cellmesh.protocol.access.sequence import ForwardSequence
+from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
@@ -49,8 +49,13 @@ class RoundAccess:
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
-        self._sequence = ForwardSequence(self._state, self._agenda)
+        self._member = SequenceMember(
+            self._context, self._agenda, self._gathering.has_forward, self._gathering.send_forward
+        )
         self._broadcasting = Broadcasting(replicator, transmitter, self._agenda, self.conductor)
+        self._monitor = SequenceMonitor(
+            self._context, self._agenda, self._broadcasting.send_restart, self._send_broadcast
+        )
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
@@ -58,7 +63,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._sequence.is_sensing
+        return self._member.is_sensing or self._monitor.is_sensing
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -71,11 +76,16 @@ class RoundAccess:
         state, header, address = self._state, frame.header, self._context.address
         if state.router.is_root:
             self.conductor.note_frame(frame, arrival_us)
-        if header.role.is_downlink:
-            if not state.router.is_root:
-                self._sequence.leave_sequence()
+            self._monitor.note_frame(frame.sender, start_us, arrival_us)
+        elif header.role.is_downlink:
+            self._member.leave_sequence()
+            self._monitor.leave_sequence()
         elif header.role is Role.GATHER and self._layout and arrival_us > self._layout.forward_us:
-            self._sequence.note_frame(frame.sender, arrival_us)
+            if frame.sender == state.router.root and state.is_core:
+                self._gathering.note_restart(frame, arrival_us)
+                self._member.restart_sequence(arrival_us)
+            else:
+                self._member.note_frame(frame.sender, arrival_us)
         schedule, route = header.schedule, header.route
         if route is None or route.root != state.router.root:
             return
@@ -115,7 +125,9 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        self._sequence.handle_carrier_sense(now_us, is_busy)
+        (self._member if self._member.is_sensing else self._monitor).handle_carrier_sense(
+            now_us, is_busy
+        )
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
@@ -134,7 +146,8 @@ class RoundAccess:
         self._state.schedule = self._layout = None
         self._state.replies = Backlog()
         self._next_round_us = self._timeout_us = NEVER_US
-        self._sequence.leave_sequence()
+        self._member.leave_sequence()
+        self._monitor.leave_sequence()
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
@@ -150,12 +163,11 @@ class RoundAccess:
         layout = self._layout = compute_layout(self._context, schedule, self._start_us)
         self._next_round_us = NEVER_US
         self._agenda.clear_actions()
-        self._sequence.leave_sequence()
+        self._member.leave_sequence()
+        self._monitor.leave_sequence()
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
-            self._sequence.join_sequence(
-                order, layout.forward_us, lambda _: True, self._send_broadcast
-            )
+            self._monitor.join_sequence(order, layout.forward_us)
             return
         is_repairing = self._repair.plan_reply(layout, now_us)
         needs_server = (
@@ -169,9 +181,7 @@ class RoundAccess:
             gathering.should_request |= needs_server
             gathering.begin_round(layout, schedule)
             if state.is_core:
-                self._sequence.join_sequence(
-                    order, layout.forward_us, gathering.has_forward, gathering.send_forward
-                )
+                self._member.join_sequence(order, layout.forward_us)
                 self._uplink.plan_report(layout, schedule)
                 return
         elif (

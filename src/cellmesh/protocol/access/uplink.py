@@ -114,6 +114,8 @@ class Uplink:
         heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US
         lacking_count = sum(heard_us[address] < since_us for address in roster)
         probability = VOLUNTEER_COUNT / max(lacking_count, MIN_LACKING_COUNT)
+        if not self._is_small:  # After a cold start, invitations are cheaper.
+            probability *= (1 - lacking_count / len(roster)) ** 2
         if self._context.address not in roster:
             probability = max(probability, WALK_IN_PROBABILITY)
         return rng.random() < probability / (1 if is_omitted or publisher.is_unknown else 4)
@@ -156,19 +158,20 @@ class Uplink:
         self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.period_us
         packer = self._fill_frame(now_us, max(now_us, layout.uplink_us))
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
-        width = -(-(airtime_us + GUARD_US) // layout.slot_us)
+        extension_us = 0 if self._is_message else layout.open_extension_us
+        width = max(1, -(-(airtime_us + GUARD_US - extension_us) // layout.slot_us))
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
         last = max(0, layout.slot_count - width)
         if self._is_message:
             first = max(first, min(last, layout.message_slot))
         else:
-            last = min(last, max(self._turn_count, layout.message_slot - width))
+            last = max(0, layout.message_slot - width)
             first = max(first, min(last, self._turn_count))
         if first > last:
             return
         self._max_size_bytes = self._context.radio.get_max_size_bytes(
-            width * layout.slot_us - GUARD_US
+            width * layout.slot_us + extension_us - GUARD_US
         )
         # Frames of one width start on one grid, because a frame that starts first blocks others.
         index = rng.choice(range(last, first - 1, -width))

@@ -13,14 +13,14 @@ import numpy as np
 from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
 from cellmesh.protocol.tune import T
 
-MAX_MEMBER_COUNT = 18
-MIN_URGENCY_SHARE = T("th", 0.55)  # Of the urgency at which visits happen.
+MAX_MEMBER_COUNT = int(T("mc", 20))
+MIN_URGENCY_SHARE = T("th", 0.5)  # Of the urgency at which visits happen.
 REFERENCE_QUANTILE = 0.85
-POLL_COST = T("pc", 3)  # The fixed cost of a poll, in rows.
+POLL_COST = T("pc", 5)  # The fixed cost of a poll, in rows.
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
-DETOUR_FACTOR = T("df", 1.3)
-DETOUR_M = T("dm", 400)
+DETOUR_FACTOR = T("df", 1.4)
+DETOUR_M = T("dm", 1000)
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
 FAILED_SOURCE_FACTOR = 3
 MIN_POWER_RATIO = 10 ** (T("sir", 14) / 10)
@@ -47,7 +47,7 @@ class Visit:
 
 
 def compute_reference_urgency_us(candidates: list[Candidate]) -> float:
-    urgencies_us = sorted(each.urgency_us for each in candidates)
+    urgencies_us = sorted(each.weighted_age_us for each in candidates)
     return urgencies_us[int(REFERENCE_QUANTILE * len(urgencies_us))] if candidates else 0
 
 

@@ -164,7 +164,9 @@ class Packer:
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
+            BROADCAST_COMPLETE_COUNT
+            if self._state.schedule is None or self.header.role is Role.BROADCAST
+            else 1,
             task.priority is Priority.URGENT,
             self._now_us,
         )

@@ -9,7 +9,7 @@ from dataclasses import replace
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
-from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
+TEXT_SEND_COUNT = 3
 
 SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
@@ -248,8 +249,8 @@ class Relaying:
             count = 1
         elif state.schedule is not None and not state.router.is_root:
             count = ENTRY_GATHER_COUNT if is_urgent else ROW_GATHER_COUNT
-        elif state.schedule and not is_urgent and not is_small_mesh(self._context.network):
-            count = 1
+        elif state.schedule and not (record.is_ended or is_small_mesh(self._context.network)):
+            count = TEXT_SEND_COUNT if is_urgent else 1
         else:
             count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
         form = min(record.form, Form.BRIEF)
@@ -276,9 +277,6 @@ class Relaying:
         priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
-        if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
-            # It takes over in the next round if the root missed the forward.
-            backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
         # The core nearly always hears a message too. A retry shows that it did not.
         if (
             state.schedule

@@ -19,7 +19,7 @@ BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
-TIER_COUNT = 3
+TIER_COUNT = 7
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
