@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
+FIRST_LIVENESS_US = 60 * SECOND_US
 LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
 REPEAT_SIZE_BYTES = 105
@@ -37,8 +38,9 @@ DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8
 NEW_TEXT_TICK_COUNT = 8
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
-MIN_ROW_FRAME_COUNT = 10  # Fewer rows wait for the next round rather than get a second frame.
-MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
+MAX_FRAME_COUNT = 3
+MIN_ROW_FRAME_COUNT = 12  # Fewer rows wait for the next round rather than get a second frame.
+MAX_OFFSET_FRAME_COUNT = 10  # The schedule's offset holds this many of the longest frames.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
 OWN_RETRY_ROUNDS = 3
@@ -82,8 +84,9 @@ class Broadcasting:
         self._transmitter = transmitter
         self._agenda = agenda
         self._conductor = conductor
-        self._period_us = self._liveness_us = 0
-        self._row_frame = (Header(Role.BROADCAST), 0)  # The header and size that were planned.
+        self._period_us = 0
+        self._liveness_us = FIRST_LIVENESS_US
+        self._row_frames: list[tuple[int, Header, int]] = []  # The planned time, header and size.
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
@@ -101,9 +104,12 @@ class Broadcasting:
         packer = self._fill_frame(header, now_us)
         start_us = now_us + self._measure_frames_us(packer)
         airtime_us = radio.airtime_us[packer.size_bytes]
-        if (row_packer := self._plan_row_frame(packer, start_us)) is not None:
-            start_us += self._measure_frames_us(row_packer)
-            airtime_us += radio.airtime_us[row_packer.size_bytes]
+        packers, self._row_frames = [packer], []
+        while len(packers) < MAX_FRAME_COUNT and (later := self._plan_row_frame(packers, start_us)):
+            packers.append(later)
+            self._row_frames.append((start_us, later.header, later.size_bytes))
+            start_us += self._measure_frames_us(later)
+            airtime_us += radio.airtime_us[later.size_bytes]
         if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
             start_us += max(0, int(airtime_us / state.duty.share) - schedule.period_us)
         start_us = min(start_us + GUARD_US, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
@@ -140,41 +146,44 @@ class Broadcasting:
             )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
-    def _plan_row_frame(self, first: Packer, time_us: int) -> Packer | None:
+    def _plan_row_frame(self, earlier: list[Packer], time_us: int) -> Packer | None:
         state = self._state
+        addresses = {address for packer in earlier for address in packer.addresses}
+        items = {item for packer in earlier for item in packer.content.items}
         waiting = {
             task
             for address, task in state.backlog.rows.items()
-            if _is_unsent(task) and address not in first.addresses
+            if _is_unsent(task) and address not in addresses
         }
         overflow = {
             task
             for item, task in state.backlog.items.items()
-            if _is_new_message(task) and item not in first.content.items
+            if _is_new_message(task) and item not in items
         }
-        is_blocked = bool(waiting) and not first.addresses  # Perhaps by one very large row.
+        is_blocked = bool(waiting) and len(earlier) == 1 and not addresses  # By one very large row.
         if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
             return None
-        header = first.header._replace(schedule=None)
+        header = earlier[0].header._replace(schedule=None)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
         lasting = select_lasting_content(self._context.network, packer.content)
         if not lasting.items and len(lasting.records) < MIN_SECOND_PASS_COUNT:
             packer.header = header._replace(passes=header.passes[:1])
-        self._row_frame = (packer.header, packer.size_bytes)
-        self._agenda.plan_action(time_us, self._send_row_frame)
         return packer
 
     def _send_row_frame(self, now_us: int) -> None:
         state = self._state
-        packer = Packer(state, state.backlog, *self._row_frame, now_us)
+        _, header, size_bytes = self._row_frames.pop(0)
+        packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.add_items(_is_new_message)
         packer.add_rows(_is_unsent)
         self._send_frame(packer, now_us)
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         self._transmitter.transmit(packer.seal_frame(self._get_repeat_delay_us), now_us)
+        if self._row_frames:
+            self._agenda.plan_action(self._row_frames[0][0], self._send_row_frame)
 
     def _get_repeat_delay_us(self, task: Task) -> int:
         """The last repeats of a status are late, for the readers that were briefly away."""

@@ -11,7 +11,6 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, TIER_COUNT, Schedule
 from cellmesh.protocol.wire.header_codec import (
@@ -30,7 +29,7 @@ MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeat
 ACQUAINTANCE_PER_REPEATER_S = 1.6
 INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.1
-ROW_ROOM_BYTES = T("room", 200)  # Of a round's broadcast.
+
 TIER_INTERVAL_ROUNDS = 6
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 HANDOVER_MARGIN = 2
@@ -119,9 +118,7 @@ class Conductor:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us, period_us = now_us, int(self._period_us)
         waiting_bytes = state.backlog.count_unsent_rows() * self._inviting.row_size_bytes
-        polls, invitations = self._inviting.plan_round(
-            ROW_ROOM_BYTES, max(0, waiting_bytes - ROW_ROOM_BYTES), period_us, now_us
-        )
+        polls, invitations = self._inviting.plan_round(waiting_bytes, period_us, now_us)
         has_tiers = self._round_count < 2 or self._round_count % TIER_INTERVAL_ROUNDS == 0
         self._round_count += 1
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))

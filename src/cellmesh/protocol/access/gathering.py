@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 FORWARD_SIZE_BYTES = 110
 
 ROW_RETRY_ROUNDS = 3
+STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
 MAX_LACKING_COUNT = 30  # A repeater that lacks more rows and entries does not bid to be root.
@@ -67,7 +68,10 @@ class Gathering:
         held_ids = {item.id for item in frame.content.items if isinstance(item, Notice)}
         for item, task in self._state.backlog.items.items():
             if isinstance(item, Entry) and task.priority is Priority.URGENT:
-                task.due_us = now_us + self._period_us // 2 * (item.id in held_ids)
+                if item.id in held_ids:
+                    task.due_us = now_us + self._period_us // 2
+                elif task.send_count or self._context.rng.random() < STAND_IN_PROBABILITY:
+                    task.due_us = min(task.due_us, now_us)
 
     def has_forward(self, now_us: int) -> bool:
         """Return whether this repeater holds something that cannot wait for a poll."""

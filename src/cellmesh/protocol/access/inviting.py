@@ -28,7 +28,11 @@ from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Invitation, Poll
 
-MAX_SLOT_COUNT = int(T("ms", 8))
+ROOM_BYTES = T("room", 200)  # For the rows of one round.
+MAX_ROOM_BYTES = T("mroom", 520)
+LATE_AGE_US = T("la", 480) * SECOND_US
+MAX_LATE_COUNT = 60
+MAX_SLOT_COUNT = int(T("ms", 14))
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
@@ -71,17 +75,18 @@ class Inviting:
         self._frames.clear()
 
     def plan_round(
-        self, room_bytes: float, queued_bytes: float, period_us: int, now_us: int
+        self, queued_bytes: float, period_us: int, now_us: int
     ) -> tuple[tuple[Poll, ...], tuple[Invitation, ...]]:
-        """A round's broadcast has `room_bytes` for rows, of which `queued_bytes` are taken."""
+        """`queued_bytes` is the size of the rows that the root has not yet broadcast."""
         polling, reporters = self._polling, self._reporters
         self._review_frames()
         for visit in filter(None, (*polling.close_polls(), self._own_visit)):
             for reporter in visit.list_pending_reporters():
                 reporters.note_failure(reporter, visit.site.address, period_us, now_us)
         self._own_visit, self._own_size_bytes = None, 0
-        polls = polling.choose_polls(room_bytes - queued_bytes, now_us)
         known, unknown = reporters.list_candidates(now_us)
+        room_bytes = self._choose_room_bytes(known, unknown)
+        polls = polling.choose_polls(room_bytes - max(0, queued_bytes - 1.5 * room_bytes), now_us)
         reference_us = compute_reference_urgency_us(known)
         self.cycle_us += CYCLE_SMOOTHING * (min(reference_us, DEADLINE_US) - self.cycle_us)
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * reference_us)
@@ -109,6 +114,13 @@ class Inviting:
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
         return polls, tuple(sorted(invitations))
+
+    def _choose_room_bytes(self, known: list[Candidate], unknown: list[Reporter]) -> float:
+        """Longer rounds carry more rows, but delay messages. They are for owners near expiry."""
+        late_count = sum(not each.failure_count for each in unknown) + sum(
+            each.age_us > LATE_AGE_US and not each.reporter.failure_count for each in known
+        )
+        return ROOM_BYTES + (MAX_ROOM_BYTES - ROOM_BYTES) * min(1, late_count / MAX_LATE_COUNT)
 
     def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:
         collectors, sites = self._polling.collectors, self._list_sites()

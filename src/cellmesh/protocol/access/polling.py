@@ -15,11 +15,12 @@ from cellmesh.protocol.wire.header_codec import (
 
 STEP_SIZE_BYTES = 5.5
 EMPTY_POLL_STEP_COUNT = T("es", 9)
-RECORD_SIZES_BYTES = (4.5, 6.5, 13.5)  # Typical, by form.
+RECORD_SIZES_BYTES = (4, 6.5, 13)  # Typical, by form.
 SIZE_SMOOTHING = 0.02
 HEARING_COUNT = T("hc", 3)  # The repeaters that capture one report.
 MIN_STRAY_COUNT = T("sc", 8)  # Rows that earn a poll without a visit.
 MAX_ATTEMPT_COUNT = 3
+MAX_CREDIT_BYTES = 80
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +57,7 @@ class Polling:
         }
         self.row_size_bytes = RECORD_SIZES_BYTES[-1]
         self._polled: list[Collector] = []
+        self._credit_bytes = 0.0
 
     def note_frame(self, frame: Frame) -> None:
         for address in (frame.sender, *(record.address for record in frame.content.records)):
@@ -106,6 +108,7 @@ class Polling:
     def choose_polls(self, room_bytes: float, now_us: int) -> tuple[Poll, ...]:
         """Return polls that bring about `room_bytes` of rows."""
         polls: list[Poll] = []
+        room_bytes += self._credit_bytes
         for collector in self._list_due_collectors(now_us):
             size_bytes = (collector.row_count + 0.5) * self.row_size_bytes
             step_count = int(EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES))
@@ -119,6 +122,7 @@ class Polling:
             collector.due_us = collector.due_us or now_us
             self._polled.append(collector)
             room_bytes -= cost_bytes
+        self._credit_bytes = min(max(room_bytes, -MAX_CREDIT_BYTES), MAX_CREDIT_BYTES)
         return tuple(polls)
 
     def measure_backlog_bytes(self, now_us: int) -> float:

@@ -45,6 +45,7 @@ class Reporter:
 
 class Candidate(NamedTuple):
     reporter: Reporter
+    age_us: int
     weighted_age_us: float
     urgency_us: float
     point: Point | None
@@ -127,6 +128,7 @@ class Reporters:
         point = get_point(self._state, reporter.address)
         return Candidate(
             reporter,
+            age_us,
             age_weight_us * reporter.success_probability,
             urgency_us * reporter.success_probability,
             point,

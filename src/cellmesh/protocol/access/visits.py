@@ -23,7 +23,7 @@ DETOUR_FACTOR = T("df", 1.4)
 DETOUR_M = T("dm", 1000)
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
 FAILED_SOURCE_FACTOR = 3
-MIN_POWER_RATIO = 10 ** (T("sir", 14) / 10)
+MIN_POWER_RATIO = 10 ** (T("sir", 10) / 10)
 RETRY_POWER_RATIO = 2  # A further factor for each failure, up to `MAX_RETRY_COUNT`.
 MAX_RETRY_COUNT = 3
 

@@ -14,7 +14,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Liveness, Role
 
 # A smaller age would leave out more owners, and so need more ranges.
-BROADCAST_AGE_US = 450 * SECOND_US
+BROADCAST_AGE_US = 660 * SECOND_US
 MAX_SPAN_COUNT = 44
 
 

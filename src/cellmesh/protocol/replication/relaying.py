@@ -7,11 +7,12 @@ what they collect until the root has broadcast it.
 from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
@@ -41,6 +42,9 @@ ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
 UNCOLLECTED_WAIT_ROUNDS = 20
 FORWARD_WAIT_ROUNDS = 3.5
+SURE_MARGIN_DB = T("sm", 14)
+MARGIN_PER_DECADE_DB = 14
+MIN_THINNED_CORE_SIZE = 6
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
@@ -287,6 +291,8 @@ class Relaying:
             due_us = now_us + (UNCOLLECTED_WAIT_ROUNDS if is_new else 1) * state.schedule.period_us
             if entry in state.backlog.items and frame.sender == entry.id.sender:
                 backlogs = [state.backlog]
+        if state.schedule and state.is_core and not (router.is_root or is_repair):
+            due_us += self._get_forward_delay_us(frame) * (entry not in state.backlog.items)
         if is_repair and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
@@ -307,6 +313,19 @@ class Relaying:
             state.schedule is None or router.is_root or state.is_core or not state.can_collect
         ) and state.rings.sync_entry(entry.id):
             state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
+
+    def _get_forward_delay_us(self, frame: Frame) -> int:
+        """Hidden forwards collide, so a repeater that hears the sender weakly may wait a round."""
+        state = self._state
+        sender = state.neighbours.table[frame.sender]
+        assert state.schedule is not None
+        probability = 10 ** ((sender.margin_db - SURE_MARGIN_DB) / MARGIN_PER_DECADE_DB)
+        if (
+            len(state.schedule.core) < MIN_THINNED_CORE_SIZE
+            or self._context.rng.random() < probability
+        ):
+            return 0
+        return state.schedule.period_us // 2
 
     def _drop_overheard_rows(self, frame: Frame, now_us: int) -> None:
         state, role = self._state, frame.header.role
@@ -331,8 +350,6 @@ class Relaying:
                     and is_taken
                 ):
                     task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)
-                elif task.forward_us != NEVER_US and role is Role.GATHER and state.schedule:
-                    task.due_us = task.forward_us = now_us + 3 * state.schedule.period_us
                 elif task.priority is Priority.REPAIR:
                     if record.session == (row.epoch, row.session_id) and state.schedule is not None:
                         del backlog.rows[record.address]
