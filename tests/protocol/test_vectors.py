@@ -108,6 +108,7 @@ REPLY = (
             (frames.MissingRange(6, 0xEF, 2, 3),),
             (frames.Summary(Topic.ROWS, 9, (0x12, 0x34)),),
             is_mutual=True,
+            intervals=(frames.Interval(Topic.HEADS, 20 * SECOND_US, 4 * SECOND_US),),
         ),
     ),
     "0100 00101 1 0010 0 0  0"  # Epoch, role, power, no route, schedule or own record.
@@ -115,7 +116,7 @@ REPLY = (
     f"0 1  0 0 0 1 1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
     f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
     "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010 00100"  # The request.
-    "010 1 1001 1001 00010010 00110100 1  1",
+    "010 1 1001 1001 00010010 00110100 1  010 0 010010 1010  1",
 )
 GATHER = (
     Header(Role.GATHER, backlog_count=9, score=140),

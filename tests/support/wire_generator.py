@@ -20,7 +20,11 @@ from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import MessageId, pack_telemetry
 from cellmesh.protocol.wire import frames, header_codec
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED
-from cellmesh.protocol.wire.frame_codec import MAX_BUCKET_COUNT
+from cellmesh.protocol.wire.frame_codec import (
+    INTERVAL_UNIT_US,
+    MAX_BUCKET_COUNT,
+    MAX_INTERVAL_COUNT,
+)
 from cellmesh.protocol.wire.frames import NoticeKind, Role, Topic
 from cellmesh.protocol.wire.item_codec import MAX_BODY_SIZE_BYTES, encode_preface
 from cellmesh.protocol.wire.record_codec import SHORT_AGE_UNIT_US
@@ -230,6 +234,10 @@ class WireGenerator:
         topic, salt = self._rng.choice(list(Topic)), self.draw_bits(frames.SALT_BITS)
         return frames.Summary(topic, salt, hashes)
 
+    def draw_interval(self):
+        ages_us = (self.draw_integer() * INTERVAL_UNIT_US for _ in range(2))
+        return frames.Interval(self._rng.choice(list(Topic)), *ages_us)
+
     def draw_request(self):
         ranges = tuple(
             frames.MissingRange(
@@ -238,7 +246,10 @@ class WireGenerator:
             for sender, session_id in self.draw_list(self.draw_session, 4)
         )
         addresses, summaries = tuple(self.draw_addresses(6)), self.draw_list(self.draw_summary, 2)
-        return frames.Request(self.draw_address(), addresses, ranges, summaries, self.draw_flag())
+        intervals = self.draw_list(self.draw_interval, MAX_INTERVAL_COUNT)
+        return frames.Request(
+            self.draw_address(), addresses, ranges, summaries, self.draw_flag(), intervals
+        )
 
     def draw_liveness(self):
         bounds = sorted(set(self.draw_list(lambda: self.draw_integer(MAX_NODE_COUNT), 40)))

@@ -125,7 +125,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "ignore a difference between digests",
         "replication/requester.py",
-        "if pair[0] == pair[1]:",
+        "if self._is_matched(topic, digest, now_us):",
         "if True:",
     ),
 )

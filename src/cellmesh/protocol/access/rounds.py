@@ -80,6 +80,8 @@ class RoundAccess:
         elif header.role is Role.GATHER and self._layout and arrival_us > self._layout.forward_us:
             self._sequence.note_frame(frame.sender, arrival_us)
         schedule, route = header.schedule, header.route
+        if route is None and header.role is Role.OFFER and state.router.parent is not None:
+            self._repair.replies.note_direct_radio(frame.sender, arrival_us)
         if route is None or route.root != state.router.root:
             return
         if self._context.options.access != "rounds":
@@ -100,10 +102,8 @@ class RoundAccess:
                 self._gathering.plan_pass(frame, index, time_us, self._start_us)
 
     def note_lesser_root(self, now_us: int) -> None:
-        """A neighbour does not hear the rounds. Few of those that hear it need to answer."""
-        state = self._state
-        if not state.can_collect and self._context.rng.random() * len(state.neighbours.table) < 8:
-            self._repair.offer_schedule()
+        if self._state.schedule is not None:
+            self._repair.replies.note_lesser_root(self._state.schedule.period_us, now_us)
 
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
@@ -158,12 +158,7 @@ class RoundAccess:
                 order, layout.forward_us, lambda _: True, self._send_broadcast
             )
             return
-        is_repairing = self._repair.plan_reply(layout, now_us)
-        needs_server = (
-            not is_repairing
-            and self._repair.admit_request(schedule, now_us)
-            and not self._repair.plan_request(layout, now_us)
-        )
+        needs_server = self._repair.begin_round(layout, schedule, now_us)
         self._uplink.request_server = None
         if state.can_collect:
             gathering = self._gathering
@@ -185,7 +180,8 @@ class RoundAccess:
             )
         if self._uplink.find_repeater(now_us) is None:
             router.choose_parent(now_us)
-            if router.parent and router.parent.route and not router.parent.route.is_relay:
+            route = router.parent and router.parent.route
+            if route and not (route.is_relay and route.parent is not None):
                 self._uplink.beacon_us = 0  # The parent relays only once it is named.
         if router.parent is not None and self._uplink.beacon_us == NEVER_US:
             if self._uplink.find_repeater(now_us) is None:

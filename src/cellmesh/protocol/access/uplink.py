@@ -168,7 +168,11 @@ class Uplink:
         width = -(-(airtime_us + GUARD_US) // layout.slot_us)
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         last = (layout.slot_count if self._is_message else layout.message_slot) - width
-        if self._is_introducing and not self._is_message:
+        if self.find_repeater(now_us) is None and not state.can_collect:
+            # Its parent cannot capture it among reports, and no repeater hears it among messages.
+            last = layout.slot_count - width
+            first = max(first, min(last, layout.message_slot))
+        elif self._is_introducing and not self._is_message:
             first = last = rng.randint(first, max(first, last))
         elif self._turn_slot is not None and not self._is_message:
             last = min(last, self._turn_slot)

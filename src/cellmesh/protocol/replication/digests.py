@@ -3,6 +3,7 @@
 import struct
 import zlib
 from functools import lru_cache
+from itertools import combinations
 
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
@@ -14,6 +15,7 @@ HEAD_FORMAT = struct.Struct(">HII")
 ROW_FORMAT = struct.Struct(">HI4q")
 HASH_BITS = 32
 MULTIPLIER = 0x9E3779B1
+MAX_EARLY_COUNT = 4
 
 
 def _shorten_hash(total: int, salt: int, size_bits: int) -> int:
@@ -36,13 +38,33 @@ class Digests:
         self._replica = replica
         self._rings = rings
         self._head_hashes: dict[int, int] = {}
+        # The senders whose last entries the root may not have, with their hashes before these.
+        self._early_hashes: dict[int, int] = {}
         for sender in rings.streams:
             self.update_heads(sender)
 
     def update_heads(self, sender: int) -> None:
+        self._early_hashes.setdefault(sender, self._head_hashes.get(sender, 0))
+        if len(self._early_hashes) > MAX_EARLY_COUNT:
+            del self._early_hashes[next(iter(self._early_hashes))]
         self._head_hashes[sender] = sum(
             zlib.crc32(HEAD_FORMAT.pack(sender, *head)) for head in self._rings.list_heads(sender)
         )
+
+    def confirm_heads(self, sender: int) -> None:
+        """Take a sign that the root has the last entry of `sender`."""
+        self._early_hashes.pop(sender, None)
+
+    def match_root_heads(self, digest: int) -> tuple[int, ...] | None:
+        """Return the senders in which this node is ahead, or None if `digest` differs otherwise."""
+        total, early = sum(self._head_hashes.values()), self._early_hashes
+        for count in range(len(early) + 1):
+            for senders in combinations(early, count):
+                change = sum(early[each] - self._head_hashes[each] for each in senders)
+                if _shorten_hash(total + change, 0, DIGEST_BITS) == digest:
+                    self._early_hashes = {each: early[each] for each in senders}
+                    return senders
+        return None
 
     def list_hashes(self, topic: Topic) -> dict[int, int]:
         """Return a hash for each sender's heads, or for each readable row's versions."""

@@ -52,6 +52,10 @@ class Replicator:
         for item in content.items:
             is_new = self.intake.merge_item(item, frame.sender, now_us)
             has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
+            if (role.is_downlink or role is Role.REPLY) and isinstance(item, Entry):
+                self.server.history.note_entry(item.id, now_us)
+                if role.is_downlink or is_new:
+                    state.digests.confirm_heads(item.id.sender)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
                 self.control.answer_notice(item, now_us, sender)
         if has_progress:  # Under carrier sense it may be the reply to another node.

@@ -1,14 +1,16 @@
 """Notices what this node lacks, and asks one neighbour for it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
     SALT_BITS,
     SESSION_TAG_BITS,
+    Interval,
     MissingRange,
     Request,
     Summary,
@@ -19,6 +21,10 @@ MAX_ADDRESS_COUNT = 40
 MAX_RANGE_COUNT = 10
 MAX_BUCKET_COUNTS = (32, 48)  # By topic.
 OWNERS_PER_BUCKET = (3, 1)
+PROMPT_ATTEMPT_COUNT = 4  # In rounds, so many near requests have no backoff and start no search.
+INTERVAL_ATTEMPT_COUNT = 2  # Later requests for one mismatch carry hashes.
+GUARD_DIGEST_COUNT = 5  # Of the root, which lack an entry that this node holds.
+GUARD_COUNT = 1.5  # Of the nodes in one neighbourhood, so many offer such an entry in a round.
 MAX_BACKOFF_FACTOR = 6
 MAX_RELAY_BACKOFF_FACTOR = 2  # Under carrier sense, a whole subtree waits for a relay.
 
@@ -27,6 +33,7 @@ MAX_RELAY_BACKOFF_FACTOR = 2  # Under carrier sense, a whole subtree waits for a
 class Mismatch:
     since_us: int
     is_confirmed: bool = False  # It has outlasted the time that an update takes.
+    request_count: int = 0
 
 
 class Requester:
@@ -36,9 +43,16 @@ class Requester:
         self._intake = intake
         self._mismatches: dict[Topic, Mismatch] = {}
         self._next_request_us = 0
+        self._awaits_reply = False
+        self._backoff_us = 0  # After the wait for the reply.
+        self._root_digests: tuple[int | None, int | None] = (None, None)
+        self._matched_us: int | None = None  # When the root's digest of heads last matched.
+        self._ahead_counts: dict[
+            int, int
+        ] = {}  # By sender: the digests that lacked its last entry.
+        self._progress_us = 0  # What repair has shown to be missing will not come by a repeat.
         self._jitter = state.context.rng.random()
         self.attempt_count = 0  # Requests since the last one that brought anything.
-        self.progress_count = 0
         self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
@@ -52,12 +66,11 @@ class Requester:
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         """Take the digests of the parent, or in rounds of the root."""
-        state = self._state
+        state, self._root_digests = self._state, digests
         for topic, digest in zip(Topic, digests, strict=True):
             if digest is None:
                 continue
-            pair = (digest, state.digests.compute_digest(topic))
-            if pair[0] == pair[1]:
+            if self._is_matched(topic, digest, now_us):
                 self._mismatches.pop(topic, None)
                 if not self._mismatches and not state.inbox.missing_entries:
                     self.attempt_count = 0
@@ -68,13 +81,45 @@ class Requester:
             mismatch.is_confirmed |= now_us - mismatch.since_us >= self._grace_us
             mismatch.is_confirmed |= state.schedule is None and state.router.is_relay
 
+    def _is_matched(self, topic: Topic, digest: int, now_us: int) -> bool:
+        state = self._state
+        if topic is Topic.ROWS or state.schedule is None:
+            return digest == state.digests.compute_digest(topic)
+        senders = state.digests.match_root_heads(digest)
+        if senders is None:
+            return False
+        self._matched_us = now_us
+        self._ahead_counts = {each: self._ahead_counts.get(each, 0) + 1 for each in senders}
+        for sender, count in self._ahead_counts.items():
+            if count >= GUARD_DIGEST_COUNT:
+                self._guard_entry(sender, now_us)
+        return True
+
+    def _guard_entry(self, sender: int, now_us: int) -> None:
+        """A few holders offer an entry that has not reached the root. Its sender may be dead."""
+        state, streams = self._state, self._state.rings.list_streams(sender)
+        entry = state.rings.get_whole_entry(streams[-1].get_id(streams[-1].entry_count))
+        draw = self._context.rng.random() * len(state.neighbours.table)
+        if entry and (draw < GUARD_COUNT or sender == self._context.address):
+            entry = replace(entry, is_backfill=False)
+            state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, 1)
+
     def note_progress(self, now_us: int) -> None:
         """Take repair that brought something; more of it may follow."""
-        self.attempt_count = 0
-        self.progress_count += 1
-        schedule = self._state.schedule
-        delay_us = self._grace_us // 2 if schedule is None else schedule.period_us
-        self._next_request_us = now_us + delay_us
+        self.attempt_count, self._progress_us = 0, now_us
+        if self._state.schedule is None:
+            self._next_request_us = now_us + self._grace_us // 2
+            return
+        self._next_request_us = self._backoff_us = 0
+        for topic, digest in zip(Topic, self._root_digests, strict=True):
+            if digest is not None and digest == self._state.digests.compute_digest(topic):
+                self._mismatches.pop(topic, None)
+
+    def begin_round(self, polls_end_us: int) -> None:
+        """The reply to a near request of the last round comes in this round's polls."""
+        if self._awaits_reply:
+            self._awaits_reply = False
+            self._next_request_us = polls_end_us + self._backoff_us
 
     def postpone_request(self, now_us: int) -> None:
         """Take a neighbour's request, whose broadcast reply may serve this node too."""
@@ -86,7 +131,8 @@ class Requester:
         )
         if self._intake.unresolved_us:
             due_us = min(due_us, next(iter(self._intake.unresolved_us.values())))
-        due_us += self._grace_us
+        if due_us > self._progress_us or self._state.schedule is None:
+            due_us += self._grace_us
         if any(mismatch.is_confirmed for mismatch in self._mismatches.values()):
             due_us = 0
         return max(due_us, self._next_request_us)
@@ -105,7 +151,10 @@ class Requester:
             return None
         return self._intake.head_sources.get(missing[0].id.sender)
 
-    def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
+    def build_request(
+        self, server: int, address_count: int = MAX_ADDRESS_COUNT, now_us: int | None = None
+    ) -> Request:
+        """With `now_us`, it may name the time in which entries were missed, in place of hashes."""
         ranges = tuple(
             MissingRange(
                 each.id.sender,
@@ -115,14 +164,20 @@ class Requester:
             )
             for each in self._list_missing_entries()
         )
-        summaries = tuple(
-            self._summarize(topic)
-            for topic, mismatch in self._mismatches.items()
-            if mismatch.is_confirmed
-        )
+        topics = [topic for topic, mismatch in self._mismatches.items() if mismatch.is_confirmed]
+        intervals: tuple[Interval, ...] = ()
+        if (
+            Topic.HEADS in topics
+            and self._mismatches[Topic.HEADS].request_count % 4 < INTERVAL_ATTEMPT_COUNT
+            and self._matched_us is not None
+            and now_us is not None
+        ):
+            topics.remove(Topic.HEADS)
+            intervals = (Interval(Topic.HEADS, now_us - self._matched_us),)
+        summaries = tuple(map(self._summarize, topics))
         addresses = sorted(list(self._intake.unresolved_us)[:address_count])
         is_mutual = bool(summaries) and (self._state.schedule is None or self.attempt_count > 0)
-        return Request(server, tuple(addresses), ranges, summaries, is_mutual)
+        return Request(server, tuple(addresses), ranges, summaries, is_mutual, intervals)
 
     def build_mutual_request(self) -> Request | None:
         request = self.mutual_request
@@ -130,27 +185,38 @@ class Requester:
             request.server, summaries=tuple(self._summarize(s.topic) for s in request.summaries)
         )
 
-    def note_request_sent(self, request: Request, interval_us: int, now_us: int) -> None:
+    def note_request_sent(
+        self, request: Request, interval_us: int, now_us: int, is_near: bool = False
+    ) -> None:
         owed = self.mutual_request
         if owed and not request.is_mutual and request.server == owed.server:
             self.mutual_request = None
             return
+        is_prompt = is_near and self.attempt_count < PROMPT_ATTEMPT_COUNT
         for missing in self._list_missing_entries():
-            missing.request_count += 1
+            missing.request_count += not is_prompt
             missing.requested_us = now_us
         unresolved_us = self._intake.unresolved_us
         for address in request.addresses:  # The owner's next record renews the need.
             if unresolved_us.pop(address, None) is not None and self.attempt_count < 3:
                 unresolved_us[address] = now_us
-        for summary in request.summaries:
-            if summary.topic in self._mismatches:
-                self._mismatches[summary.topic].is_confirmed = False
+        for topic in {each.topic for each in request.summaries} | {
+            each.topic for each in request.intervals
+        }:
+            if (mismatch := self._mismatches.get(topic)) is not None:
+                mismatch.is_confirmed = False
+                mismatch.request_count += 1
         self.attempt_count += 1
         self._jitter = self._context.rng.random()
         is_backbone = self._state.schedule is None and self._state.router.is_relay
         max_factor = MAX_RELAY_BACKOFF_FACTOR if is_backbone else MAX_BACKOFF_FACTOR
-        factor = min(self.attempt_count, max_factor) * (0.75 + self._jitter / 2)
+        free_count = 0 if self._state.schedule is None else PROMPT_ATTEMPT_COUNT
+        factor = min(max(1, self.attempt_count - free_count), max_factor) * (
+            0.75 + self._jitter / 2
+        )
         self._next_request_us = now_us + int(interval_us * factor)
+        self._awaits_reply = is_near
+        self._backoff_us = 0 if is_prompt else int(interval_us * factor)
 
     def _list_missing_entries(self) -> list[MissingEntry]:
         entries = [

@@ -7,11 +7,13 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
 from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
     Entry,
+    Interval,
     Item,
     MissingRange,
     Notice,
@@ -25,6 +27,7 @@ from cellmesh.protocol.wire.frames import (
 MAX_RANGE_ENTRY_COUNT = 32
 RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
 MAX_QUEUED_COUNT = 160
+INTERVAL_MARGIN_US = 1 * SECOND_US  # For the airtime of the request.
 
 
 class Server:
@@ -32,6 +35,7 @@ class Server:
         self._state = state
         self._context = state.context
         self._intake = intake
+        self.history = History()
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
         state = self._state
@@ -42,6 +46,9 @@ class Server:
         items: list[Item] = []
         for missing in request.ranges:
             items += self._list_range(missing, requester)
+        for interval in request.intervals:
+            if interval.topic is Topic.HEADS:
+                items += self._list_recent_entries(interval, requester, now_us)
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
                 addresses += self._list_differing_owners(summary, now_us)
@@ -78,6 +85,16 @@ class Server:
                         entries.append(self._prepare_entry(entry, requester))
         return entries
 
+    def _list_recent_entries(self, interval: Interval, requester: int, now_us: int) -> list[Entry]:
+        entries = []
+        for message_id in self.history.list_entry_ids(
+            now_us - interval.start_age_us - INTERVAL_MARGIN_US, now_us - interval.end_age_us
+        ):
+            stream = self._state.rings.get_stream(message_id)
+            if stream is not None and (entry := stream.get_entry(message_id.number)) is not None:
+                entries.append(self._prepare_entry(entry, requester))
+        return entries
+
     def _list_differing_owners(self, summary: Summary, now_us: int) -> list[int]:
         state = self._state
         buckets, heard_us = state.digests.find_differing_buckets(summary), state.replica.heard_us
@@ -97,6 +114,7 @@ class Server:
         items: list[Item] = []
         for sender in senders:
             is_recent = now_us - changed_us.get(sender, DISTANT_PAST_US) < RECENT_CHANGE_US
+            is_recent |= state.schedule is not None  # Each further exchange would take a round.
             for head in state.rings.list_heads(sender):
                 stream = state.rings.streams[sender][head.session_id]
                 items += self._describe_head(stream, is_recent, requester)

@@ -7,6 +7,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.wire.bits import BitReader, BitWriter
@@ -17,6 +18,7 @@ from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
     Content,
     Header,
+    Interval,
     Liveness,
     MissingRange,
     Request,
@@ -42,6 +44,8 @@ from cellmesh.protocol.wire.record_codec import (
 from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, read_age, write_age
 
 MAX_BUCKET_COUNT = 128
+MAX_INTERVAL_COUNT = 4
+INTERVAL_UNIT_US = 2 * SECOND_US
 SPAN_ORDER = 4  # Of the lengths, or in a sparse list of the gaps. The other order is 0.
 SPARSE_SPAN_SIZE = 10
 
@@ -82,6 +86,11 @@ def encode_request(network: Network, request: Request) -> BitWriter:
         for value in summary.hashes:
             writer.write_bits(value, BUCKET_HASH_BITS)
     writer.write_flag(request.is_mutual)
+    writer.write_unsigned(len(request.intervals))
+    for interval in request.intervals:
+        writer.write_bits(interval.topic, 1)
+        write_age(writer, interval.start_age_us, INTERVAL_UNIT_US)
+        write_age(writer, interval.end_age_us, INTERVAL_UNIT_US)
     writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
     return writer
 
@@ -109,7 +118,16 @@ def _read_request(reader: BitReader, network: Network) -> Request:
         for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT))
     )
     summaries = tuple(_read_summary(reader) for _ in range(reader.read_unsigned(0, len(Topic))))
-    return Request(server, tuple(addresses[1:]), ranges, summaries, reader.read_flag())
+    is_mutual = reader.read_flag()
+    intervals = tuple(
+        Interval(
+            Topic(reader.read_bits(1)),
+            read_age(reader, INTERVAL_UNIT_US),
+            read_age(reader, INTERVAL_UNIT_US),
+        )
+        for _ in range(reader.read_unsigned(0, MAX_INTERVAL_COUNT))
+    )
+    return Request(server, tuple(addresses[1:]), ranges, summaries, is_mutual, intervals)
 
 
 def _write_liveness(writer: BitWriter, liveness: Liveness) -> None:

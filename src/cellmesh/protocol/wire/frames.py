@@ -173,12 +173,21 @@ class Summary(NamedTuple):
     hashes: tuple[int, ...]
 
 
+class Interval(NamedTuple):
+    """A time in which the requester may have missed broadcasts of one topic."""
+
+    topic: Topic
+    start_age_us: int
+    end_age_us: int = 0
+
+
 class Request(NamedTuple):
     server: int
     addresses: tuple[int, ...] = ()  # Owners whose complete rows are missing, ascending.
     ranges: tuple[MissingRange, ...] = ()
     summaries: tuple[Summary, ...] = ()
     is_mutual: bool = False  # The server answers the summaries with its own too.
+    intervals: tuple[Interval, ...] = ()
 
 
 class Liveness(NamedTuple):

@@ -1,0 +1,139 @@
+"""Frames for near neighbours in rounds: replies, and the schedule and news for a radio's children.
+
+A child is a radio that hears no repeater, so no poll drowns what its parent sends.
+"""
+
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.side_channel import SideChannel, Window
+from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
+
+WINDOW_SPREAD_DB = 6
+FIT_BONUS_DB = 10  # For a window that holds the whole reply.
+SLOT_PENALTY_DB = 8  # In the slots, the requester may be sending its next request.
+TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
+EMPTY_SIZE_BYTES = 20
+REPORT_SLOT_MARGIN_DB = 26  # At the requester: above most reports of radios of other crews.
+CHILD_MARGIN_DB = 14
+PARTING_ROUND_COUNT = 4  # A child needs the schedule until its next parent has heard it.
+DIRECT_COST = 4  # Of a typical path through a repeater.
+LESSER_ROOT_MEMORY_ROUNDS = 30
+SCHEDULE_OFFER_COUNT = 4  # Of the radios that hear a neighbour outside the rounds, so many answer.
+
+
+class LocalReplies:
+    def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._transmitter = transmitter
+        self._agenda = agenda
+        self._round_us = 0
+        self._window = Window(0, 0, 0)
+        self._later_windows: list[Window] = []
+        self._offer_count = 0  # The rounds, this one included, in which it sends the schedule.
+        self._lesser_root_us = DISTANT_PAST_US
+
+    def note_lesser_root(self, period_us: int, now_us: int) -> None:
+        """A neighbour does not follow the rounds. One that was only paused soon hears them."""
+        state, elapsed_us = self._state, now_us - self._lesser_root_us
+        if elapsed_us > LESSER_ROOT_MEMORY_ROUNDS * period_us:
+            self._lesser_root_us = now_us
+        elif elapsed_us > period_us and not state.can_collect:
+            draw = self._context.rng.random() * len(state.neighbours.table)
+            self._offer_count = max(self._offer_count, 2 * (draw < SCHEDULE_OFFER_COUNT))
+
+    def note_direct_radio(self, address: int, now_us: int) -> None:
+        """A radio that reports without a route hears a repeater, so it could be a parent."""
+        state = self._state
+        neighbour, route = state.neighbours.table[address], state.router.describe_route(now_us)
+        if state.schedule is None or route is None or neighbour.is_repeater:
+            return
+        if neighbour is not state.router.parent:  # A good link is worth a further relay.
+            is_relay = neighbour.margin_db >= CHILD_MARGIN_DB
+            neighbour.route = route._replace(cost=DIRECT_COST, parent=None, is_relay=is_relay)
+            neighbour.route_us = now_us
+
+    def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> None:
+        state, target = self._state, self._replicator.reply_target
+        has_children = bool(state.router.children) and not state.can_collect
+        self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
+        has_reply = bool(state.replies or self._replicator.requester.mutual_request)
+        if not (has_reply or self._offer_count) or state.duty.get_balance_us(now_us) < 0:
+            return
+        channel, reduction_db = SideChannel(state, layout, schedule), 0
+        self._round_us, self._later_windows = layout.start_us, []
+        windows: list[Window] = []
+        if self._offer_count:
+            reduction_db = self._get_child_reduction_db()
+            windows = [
+                each._replace(power_reduction_db=reduction_db) for each in channel.list_polls()
+            ]
+        elif target is not None:
+            reduction_db = state.neighbours.get_power_reduction_db(target, REPORT_SLOT_MARGIN_DB)
+            windows = self._later_windows = channel.list_poll_windows(target) + [
+                each._replace(clearance_db=each.clearance_db - SLOT_PENALTY_DB)
+                for each in channel.list_slot_windows(target)
+            ]
+        end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
+        self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
+
+    def _plan_frame(self, windows: list[Window]) -> None:
+        replies, airtime_us = self._state.replies, self._context.radio.airtime_us
+        size_bytes = EMPTY_SIZE_BYTES + TASK_SIZE_BYTES * (len(replies.rows) + len(replies.items))
+        duration_us = airtime_us[min(size_bytes, len(airtime_us) - 1)]
+        self._window = max(
+            windows,
+            key=lambda each: (
+                each.clearance_db
+                + FIT_BONUS_DB * min(1, (each.end_us - each.start_us) / duration_us)
+                + WINDOW_SPREAD_DB * self._context.rng.random()
+            ),
+        )
+        self._agenda.plan_action(self._window.start_us, self._send_frame)
+
+    def _get_child_reduction_db(self) -> int:
+        neighbours = self._state.neighbours
+        children = map(neighbours.table.get, self._state.router.children)
+        return min(
+            (
+                neighbours.get_power_reduction_db(each, CHILD_MARGIN_DB) if each else 0
+                for each in children
+            ),
+            default=0,
+        )
+
+    def _send_frame(self, now_us: int) -> None:
+        state, requester, radio = self._state, self._replicator.requester, self._context.radio
+        assert state.schedule is not None
+        header = Header(Role.REPLY, self._window.power_reduction_db)
+        if self._offer_count:
+            state.router.choose_parent(now_us)
+            schedule = state.schedule._replace(
+                start_offset_us=now_us + radio.turnaround_us - self._round_us
+            )
+            header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
+        size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)
+        packer = Packer(state, state.replies, header, size_bytes, now_us)
+        packer.add_items(lambda task: True)
+        request = requester.build_mutual_request()
+        if request is not None and packer.add_fields(can_overflow=True, request=request):
+            requester.mutual_request = None
+        packer.add_rows(lambda task: True)
+        if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
+            packer.header = header._replace(schedule=None)
+            packer.add_items(lambda task: True)
+            packer.add_rows(lambda task: True)
+        if header.route is not None:
+            packer.add_digests([Topic.HEADS])
+        elif packer.is_empty:
+            return
+        self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
+        idle_us = self._transmitter.idle_us
+        windows = [each for each in self._later_windows if each.start_us >= idle_us]
+        if windows and state.replies and state.duty.has_reserve(now_us):
+            self._plan_frame(windows)
