@@ -12,6 +12,7 @@ from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
 from cellmesh.protocol.cells.rows import SUBTICK_BITS
 from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
+from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -100,12 +101,16 @@ class Broadcasting:
         route = state.router.describe_route(now_us)
         assert route is not None
         route = route._replace(cost=0, parent=None)
-        header = Header(Role.BROADCAST, 0, route, schedule, passes=conductor.choose_relays())
-        packer = self._fill_frame(header, now_us)
+        passes = conductor.choose_relays(self._list_narrow_recipients())
+        packer = self._fill_frame(Header(Role.BROADCAST, 0, route, schedule, passes), now_us)
+        self._drop_needless_pass(packer)
+        header = packer.header
         start_us = now_us + self._measure_frames_us(packer)
         airtime_us = radio.airtime_us[packer.size_bytes]
         packers, self._row_frames = [packer], []
-        while len(packers) < MAX_FRAME_COUNT and (later := self._plan_row_frame(packers, start_us)):
+        while len(packers) < MAX_FRAME_COUNT and (
+            later := self._plan_row_frame(packers, passes, start_us)
+        ):
             packers.append(later)
             self._row_frames.append((start_us, later.header, later.size_bytes))
             start_us += self._measure_frames_us(later)
@@ -146,7 +151,9 @@ class Broadcasting:
             )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
-    def _plan_row_frame(self, earlier: list[Packer], time_us: int) -> Packer | None:
+    def _plan_row_frame(
+        self, earlier: list[Packer], passes: tuple[tuple[int, ...], ...], time_us: int
+    ) -> Packer | None:
         state = self._state
         addresses = {address for packer in earlier for address in packer.addresses}
         items = {item for packer in earlier for item in packer.content.items}
@@ -163,14 +170,29 @@ class Broadcasting:
         is_blocked = bool(waiting) and len(earlier) == 1 and not addresses  # By one very large row.
         if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
             return None
-        header = earlier[0].header._replace(schedule=None)
+        header = earlier[0].header._replace(schedule=None, passes=passes)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
-        lasting = select_lasting_content(self._context.network, packer.content)
-        if not lasting.items and len(lasting.records) < MIN_SECOND_PASS_COUNT:
-            packer.header = header._replace(passes=header.passes[:1])
+        self._drop_needless_pass(packer)
         return packer
+
+    def _drop_needless_pass(self, packer: Packer) -> None:
+        lasting = select_lasting_content(self._context.network, packer.content)
+        min_count = 1 if packer.header.schedule else MIN_SECOND_PASS_COUNT
+        if len(lasting.records) < min_count and not any(
+            isinstance(each, Entry) for each in lasting.items
+        ):
+            packer.header = packer.header._replace(passes=packer.header.passes[:1])
+
+    def _list_narrow_recipients(self) -> list[int]:
+        state = self._state
+        return [
+            address
+            for item, task in state.backlog.items.items()
+            if isinstance(item, Entry) and _is_new_message(task) and task.remaining_count == 1
+            for address in list_recipients(self._context.network, item.recipient)
+        ]
 
     def _send_row_frame(self, now_us: int) -> None:
         state = self._state

@@ -28,7 +28,7 @@ MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeat
 # Repeaters first beacon under carrier sense, so that they can compare their links.
 ACQUAINTANCE_PER_REPEATER_S = 1.6
 INITIAL_PERIOD_S = 7
-PERIOD_SMOOTHING = 0.1
+PERIOD_SMOOTHING = 0.2
 
 TIER_INTERVAL_ROUNDS = 6
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
@@ -154,7 +154,8 @@ class Conductor:
         size = -(-len(core) // TIER_COUNT)
         return tuple(tuple(sorted(core[index * size :][:size])) for index in range(TIER_COUNT))
 
-    def choose_relays(self) -> tuple[tuple[int, ...], ...]:
+    def choose_relays(self, recipients: list[int]) -> tuple[tuple[int, ...], ...]:
+        """`recipients` are those of the messages that are sent only in this round."""
         state, context = self._state, self._context
         own = state.owner.row.cells[POSITION]
         since_us = self._planned_us - context.scale_delay_us(RELAY_MEMORY_S)
@@ -179,4 +180,5 @@ class Conductor:
             candidates,
             list(points),
             np.array(list(points.values())) * cell_size_m,
+            recipients,
         )

@@ -22,13 +22,14 @@ from cellmesh.protocol.access.visits import (
     propose_visits,
 )
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Invitation, Poll
 
-ROOM_BYTES = T("room", 200)  # For the rows of one round.
+ROOM_BYTES = T("room", 160)  # For the rows of one round.
+SHORT_ROOM_BYTES = T("sroom", 90)
 MAX_ROOM_BYTES = T("mroom", 520)
 LATE_AGE_US = T("la", 480) * SECOND_US
 MAX_LATE_COUNT = 60
@@ -120,7 +121,8 @@ class Inviting:
         late_count = sum(not each.failure_count for each in unknown) + sum(
             each.age_us > LATE_AGE_US and not each.reporter.failure_count for each in known
         )
-        return ROOM_BYTES + (MAX_ROOM_BYTES - ROOM_BYTES) * min(1, late_count / MAX_LATE_COUNT)
+        room_bytes = ROOM_BYTES if is_large_mesh(self._context.network) else SHORT_ROOM_BYTES
+        return room_bytes + (MAX_ROOM_BYTES - room_bytes) * min(1, late_count / MAX_LATE_COUNT)
 
     def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:
         collectors, sites = self._polling.collectors, self._list_sites()

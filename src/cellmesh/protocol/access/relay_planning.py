@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.header_codec import MAX_PASS_COUNT
 
 NOMINAL_RANGE_M = 7_500  # Where a repeater's mean power meets a radio's sensitivity.
@@ -22,6 +23,7 @@ MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
 DEFICIT_SMOOTHING = 0.35
 DEFICIT_WEIGHT = 20
+RECIPIENT_WEIGHT = T("rw", 150)
 
 
 Powers = NDArray[np.float64]  # Mean power over sensitivity, by transmitter and reader.
@@ -76,6 +78,7 @@ class RelayPlanner:
         candidates: list[int],
         readers: list[int],
         readers_m: NDArray[np.float64],
+        recipients: list[int],
     ) -> tuple[tuple[int, ...], ...]:
         """Return the relays of each pass. `candidates` are among `readers`, at `readers_m`."""
         sources_m = np.vstack([readers_m[[readers.index(each) for each in candidates]], root_m])
@@ -85,8 +88,11 @@ class RelayPlanner:
         missing = 1 - _predict_reception(root_powers, root_powers)
         is_free = np.array([each not in self._resting for each in candidates])
         passes: list[tuple[int, ...]] = []
+        bonuses = np.isin(readers, recipients) * RECIPIENT_WEIGHT / max(1, len(recipients)) ** 0.5
         while len(passes) < MAX_PASS_COUNT and is_free.any():
-            weights = missing * (1 + DEFICIT_WEIGHT * self._deficits[readers])
+            weights = missing * (
+                1 + DEFICIT_WEIGHT * self._deficits[readers] + bonuses * len(passes)
+            )
             indexes = _choose_pass(powers, weights, is_free) or [int(is_free.argmax())]
             chosen = powers[indexes]
             missing *= 1 - _predict_reception(chosen.max(axis=0), chosen.sum(axis=0))

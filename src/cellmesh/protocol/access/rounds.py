@@ -30,7 +30,7 @@ SCHEDULE_TIMEOUT_ROUNDS = 16
 UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
 
-TAKEOVER_ROUNDS = 2.5
+TAKEOVER_ROUNDS = 2
 TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
 PERIPHERAL_TAKEOVER_ROUNDS = 3
 MAX_TAKEOVER_ROUNDS = 12
@@ -87,6 +87,8 @@ class RoundAccess:
             else:
                 self._member.note_frame(frame.sender, arrival_us)
         schedule, route = header.schedule, header.route
+        if route is None and header.role is Role.OFFER and state.router.parent is not None:
+            self._repair.replies.note_direct_radio(frame.sender, arrival_us)
         if route is None or route.root != state.router.root:
             return
         if self._context.options.access != "rounds":
@@ -107,10 +109,8 @@ class RoundAccess:
                 self._gathering.plan_pass(frame, index, time_us, self._start_us)
 
     def note_lesser_root(self, now_us: int) -> None:
-        """A neighbour does not hear the rounds. Few of those that hear it need to answer."""
-        state = self._state
-        if not state.can_collect and self._context.rng.random() * len(state.neighbours.table) < 8:
-            self._repair.offer_schedule()
+        if self._state.schedule is not None:
+            self._repair.replies.note_lesser_root(self._state.schedule.period_us, now_us)
 
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
@@ -138,7 +138,9 @@ class RoundAccess:
             schedule = schedule._replace(tiers=state.schedule.tiers)
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
-        self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
+        forward_us = compute_layout(self._context, schedule, start_us).forward_us
+        round_us = max(schedule.period_us, forward_us - now_us)
+        self._timeout_us = forward_us + int(self._count_timeout_rounds() * round_us)
         state.publisher.report_delay_us = schedule.cycle_round_count * schedule.period_us
         state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
@@ -169,12 +171,7 @@ class RoundAccess:
         if router.is_root:
             self._monitor.join_sequence(order, layout.forward_us)
             return
-        is_repairing = self._repair.plan_reply(layout, now_us)
-        needs_server = (
-            not is_repairing
-            and self._repair.admit_request(schedule, now_us)
-            and not self._repair.plan_request(layout, now_us)
-        )
+        needs_server = self._repair.begin_round(layout, schedule, now_us)
         self._uplink.request_server = None
         if state.can_collect:
             gathering = self._gathering
@@ -195,7 +192,8 @@ class RoundAccess:
             )
         if self._uplink.find_repeater(now_us) is None:
             router.choose_parent(now_us)
-            if router.parent and router.parent.route and not router.parent.route.is_relay:
+            route = router.parent and router.parent.route
+            if route and not (route.is_relay and route.parent is not None):
                 self._uplink.beacon_us = 0  # The parent relays only once it is named.
         if router.parent is not None and self._uplink.beacon_us == NEVER_US:
             if self._uplink.find_repeater(now_us) is None:

@@ -11,7 +11,7 @@ from cellmesh.protocol.access.agenda import Action, Agenda
 from cellmesh.protocol.context import NodeContext
 
 SENSE_COUNT = 2
-CLOCK_ERROR_US = 7_000
+CLOCK_ERROR_US = 5_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.
 RESEND_PROBABILITY = 0.65  # After a restart, for a repeater whose frame may have collided.
 

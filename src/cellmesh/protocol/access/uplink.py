@@ -158,12 +158,14 @@ class Uplink:
         self._max_size_bytes, self._period_us = OFFER_SIZE_BYTES, layout.period_us
         packer = self._fill_frame(now_us, max(now_us, layout.uplink_us))
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
-        extension_us = 0 if self._is_message else layout.open_extension_us
+        # A parent cannot capture a leaf among reports, and no repeater hears a leaf among messages.
+        is_leaf = self.find_repeater(now_us) is None and not state.can_collect
+        extension_us = 0 if self._is_message or is_leaf else layout.open_extension_us
         width = max(1, -(-(airtime_us + GUARD_US - extension_us) // layout.slot_us))
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
         last = max(0, layout.slot_count - width)
-        if self._is_message:
+        if self._is_message or is_leaf:
             first = max(first, min(last, layout.message_slot))
         else:
             last = max(0, layout.message_slot - width)

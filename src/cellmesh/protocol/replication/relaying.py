@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
@@ -30,6 +31,7 @@ from cellmesh.protocol.wire.frames import (
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
 TEXT_SEND_COUNT = 3
+MAX_NARROW_COUNT = T("nc", 16)
 
 SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
@@ -233,6 +235,13 @@ class Relaying:
             return ENTRY_SEND_COUNT
         return ENTRY_SEND_COUNT - 1
 
+    def _is_narrow(self, entry: Entry) -> bool:
+        """Return whether the root can aim its relays at all the recipients."""
+        state = self._state
+        if state.schedule is None or entry.recipient < 0:
+            return False
+        return len(list_recipients(self._context.network, entry.recipient)) <= MAX_NARROW_COUNT
+
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
         if self._state.schedule is not None:
@@ -299,7 +308,7 @@ class Relaying:
             if is_repair or backlog is state.replies:
                 count = 1 if is_repair else 2
             elif state.schedule is None or router.is_root:
-                count = self._get_entry_send_count()
+                count = self._get_entry_send_count() - self._is_narrow(entry)
             else:
                 count = ENTRY_GATHER_COUNT
             backlog.add_item(entry, priority, due_us, now_us, count)
