@@ -38,7 +38,8 @@ MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit d
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
-MIN_AUDIBLE_MARGIN_DB = 4
+MIN_AUDIBLE_MARGIN_DB = 5
+SILENCE_PENALTY_DB = 2.5  # A margin is learnt from the frames that arrive, which overstates it.
 CYCLE_SMOOTHING = 0.1
 # Owners without a row report several to a slot, to whichever repeaters hear them.
 UNKNOWN_URGENCY_US = T("uu", 880) * SECOND_US
@@ -81,6 +82,9 @@ class Inviting:
         """`queued_bytes` is the size of the rows that the root has not yet broadcast."""
         polling, reporters = self._polling, self._reporters
         self._review_frames()
+        for address in polling.list_silent_addresses():
+            if (neighbour := self._state.neighbours.table.get(address)) is not None:
+                neighbour.margin_db -= SILENCE_PENALTY_DB
         for visit in filter(None, (*polling.close_polls(), self._own_visit)):
             for reporter in visit.list_pending_reporters():
                 reporters.note_failure(reporter, visit.site.address, period_us, now_us)

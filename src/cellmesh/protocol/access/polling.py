@@ -55,7 +55,7 @@ class Polling:
             address: Collector(address, unknown_share=min(0.7, HEARING_COUNT / len(repeaters)))
             for address in repeaters
         }
-        self.row_size_bytes = RECORD_SIZES_BYTES[-1]
+        self.row_size_bytes = float(RECORD_SIZES_BYTES[-1])
         self._polled: list[Collector] = []
         self._credit_bytes = 0.0
 
@@ -71,6 +71,9 @@ class Polling:
             self.row_size_bytes += SIZE_SMOOTHING * (size_bytes - self.row_size_bytes)
         if collector in self._polled:
             collector.stray_count, collector.is_answered = backlog_count, True
+
+    def list_silent_addresses(self) -> list[int]:
+        return [each.address for each in self._polled if not each.is_answered]
 
     def close_polls(self) -> list[Visit]:
         """Return the visits that the last round's polls have ended."""
