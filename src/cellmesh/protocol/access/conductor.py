@@ -10,9 +10,16 @@ from cellmesh.protocol.access.reporters import get_point
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import MAX_REPAIR_LEVEL, TIER_COUNT, Schedule
+from cellmesh.protocol.wire.frames import (
+    MAX_REPAIR_LEVEL,
+    MAX_WINDOW_COUNT,
+    TIER_COUNT,
+    Entry,
+    Schedule,
+)
 from cellmesh.protocol.wire.header_codec import (
     list_roster_repeaters,
 )
@@ -31,6 +38,9 @@ INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.2
 
 TIER_INTERVAL_ROUNDS = 6
+SENDERS_PER_ROOT_REPEATER_COUNT = T("wc", 0.42)
+BURST_DECAY = 0.7
+BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 HANDOVER_MARGIN = 2
 MARGIN_STEP_US = 200 * SECOND_US  # Each such time under one root adds one to that margin.
@@ -50,6 +60,7 @@ class Conductor:
         self._planner: RelayPlanner | None = None
         self._inviting: Inviting | None = None  # While this node conducts.
         self._round_count = 0
+        self._sender_count = 0.0  # Of new messages in a recent round.
 
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
@@ -117,8 +128,8 @@ class Conductor:
         elif now_us - self._planned_us < 6 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us, period_us = now_us, int(self._period_us)
-        waiting_bytes = state.backlog.count_unsent_rows() * self._inviting.row_size_bytes
-        polls, invitations = self._inviting.plan_round(waiting_bytes, period_us, now_us)
+        window_count = self._choose_window_count()
+        plan = self._inviting.plan_round(BURST_ROOM_SHARE ** (window_count - 1), period_us, now_us)
         has_tiers = self._round_count < 2 or self._round_count % TIER_INTERVAL_ROUNDS == 0
         self._round_count += 1
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
@@ -127,10 +138,23 @@ class Conductor:
             period_us,
             round(self._inviting.cycle_us / period_us),
             min(round(repair_level), MAX_REPAIR_LEVEL),
-            polls,
-            invitations,
+            window_count,
+            plan.is_lean,
+            plan.polls,
+            plan.invitations,
             self._choose_tiers() if has_tiers else (),
         )
+
+    def _choose_window_count(self) -> int:
+        """Messages come in bursts, and the repeaters capture only a few in one window."""
+        senders = {
+            item.id.sender
+            for item, task in self._state.backlog.items.items()
+            if isinstance(item, Entry) and task.priority is Priority.URGENT and not task.send_count
+        }
+        self._sender_count = max(len(senders), BURST_DECAY * self._sender_count)
+        capacity = max(1, SENDERS_PER_ROOT_REPEATER_COUNT * math.sqrt(len(self._repeaters) + 1))
+        return min(max(1, math.ceil(self._sender_count / capacity)), MAX_WINDOW_COUNT)
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
         """Return the strongest first."""

@@ -1,12 +1,12 @@
 """A repeater's frames in rounds: what it has collected, and passes of the broadcast."""
 
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 FORWARD_SIZE_BYTES = 110
 
 ROW_RETRY_ROUNDS = 3
+EVIDENCE_ROUNDS = 8
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
@@ -44,7 +45,9 @@ class Gathering:
         self._period_us = 0
         self._poll_size_bytes = 0
         self._is_repeat = False
-        self._reported_us = DISTANT_PAST_US
+        self._evidence_us: dict[int, int] = {}  # When each owner reported without a row.
+        self._sent_evidence_us: dict[int, int] = {}
+
         self._pass: tuple[Frame, int, int] | None = None  # With its index and the next round.
         self.should_request = False
 
@@ -58,6 +61,27 @@ class Gathering:
                 )
                 self._is_repeat = poll.is_repeat
                 self._agenda.plan_action(start_us, self._send_poll)
+
+    def note_frame(self, frame: Frame, schedule: Schedule, now_us: int) -> None:
+        """Collect the reports without a row, and drop those that another repeater delivers."""
+        content = frame.content
+        if frame.header.role is Role.OFFER and content.is_empty:
+            if schedule.find_slot(frame.sender) is not None:
+                self._evidence_us[frame.sender] = now_us
+        elif frame.header.role is Role.GATHER and content.liveness:
+            for address in chain(*content.liveness.spans):
+                self._evidence_us.pop(address, None)
+
+    def _add_evidence(self, packer: Packer, now_us: int) -> None:
+        since_us = now_us - EVIDENCE_ROUNDS * self._period_us
+        evidence_us = {**(self._sent_evidence_us if self._is_repeat else {}), **self._evidence_us}
+        addresses = [each for each, heard_us in evidence_us.items() if heard_us > since_us]
+        liveness = self._replicator.liveness
+        while addresses and not packer.add_fields(
+            liveness=liveness.describe_evidence(addresses, now_us)
+        ):
+            del addresses[0]
+        self._sent_evidence_us, self._evidence_us = evidence_us, {}
 
     def plan_pass(self, frame: Frame, index: int, time_us: int, next_round_us: int) -> None:
         self._pass = (frame, index, next_round_us)
@@ -104,11 +128,12 @@ class Gathering:
         def is_due(task: Task) -> bool:
             return task.due_us <= now_us
 
-        lead_us = NEVER_US if now_us - self._reported_us > publisher.report_delay_us // 2 else 0
-        if self._is_repeat:
-            lead_us = NEVER_US
-        if publisher.get_due_us() <= now_us + lead_us:
+        lead_us = publisher.report_delay_us // 2
+        if publisher.get_due_us() <= now_us + lead_us or (
+            self._is_repeat and publisher.attempt_count
+        ):
             packer.add_own_record()
+        self._add_evidence(packer, now_us)
         packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
         self._add_request(packer, now_us)
         packer.add_rows(is_due)
@@ -160,7 +185,6 @@ class Gathering:
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         state, publisher, period_us = self._state, self._state.publisher, self._period_us
         if (record := packer.content.own_record) is not None:
-            self._reported_us = now_us
             round_count = 1 if publisher.is_urgent else ROW_RETRY_ROUNDS
             publisher.note_sent(record, now_us + round_count * period_us)
         sent_count = len(packer.content.items) + len(packer.addresses)
@@ -193,9 +217,7 @@ class Gathering:
         state, radio = self._state, self._context.radio
         assert self._pass is not None
         frame, index, next_round_us = self._pass
-        content = (
-            select_lasting_content(self._context.network, frame.content) if index else frame.content
-        )
+        content = select_lasting_content(frame.content) if index else frame.content
         schedule, route = frame.header.schedule, frame.header.route
         assert route is not None
         offset_us = next_round_us - now_us - radio.turnaround_us

@@ -3,24 +3,19 @@
 It invites only as many reports as its polls and broadcasts can carry, so no row waits in a queue.
 """
 
-import math
+from itertools import chain
+from typing import NamedTuple
 
+from cellmesh.protocol.access.census import Census
 from cellmesh.protocol.access.polling import MAX_ATTEMPT_COUNT, Polling
 from cellmesh.protocol.access.reporters import (
-    DEADLINE_US,
+    BRIEF_SIZE_BYTES,
+    EVIDENCE_SIZE_BYTES,
     Candidate,
-    Reporter,
     Reporters,
     get_point,
 )
-from cellmesh.protocol.access.visits import (
-    MIN_URGENCY_SHARE,
-    Site,
-    SlotPlan,
-    Visit,
-    compute_reference_urgency_us,
-    propose_visits,
-)
+from cellmesh.protocol.access.visits import Site, SlotPlan, Visit, propose_visits
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.state import NodeState
@@ -28,23 +23,32 @@ from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Invitation, Poll
 
-ROOM_BYTES = T("room", 160)  # For the rows of one round.
-SHORT_ROOM_BYTES = T("sroom", 90)
-MAX_ROOM_BYTES = T("mroom", 520)
-LATE_AGE_US = T("la", 480) * SECOND_US
-MAX_LATE_COUNT = 60
-MAX_SLOT_COUNT = int(T("ms", 14))
+# The bytes of reports in one round. More room carries more rows, but delays messages.
+ROOM_BYTES = T("sroom", 90)
+LARGE_ROOM_BYTES = T("room", 170)
+CENSUS_ROOM_BYTES = T("mroom", 560)
+FULL_CENSUS_COUNT = 80  # With so many unknown owners, a round has the room of a census.
+MAX_SLOT_COUNT = 14
+# While many owners are this old, they report without rows, which lets all report sooner.
+LATE_AGE_US = T("la", 500) * SECOND_US
+MAX_LATE_COUNT = T("lc", 40)
+REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
+MIN_URGENCY_SHARE = T("th", 0.5)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
+MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
 MIN_AUDIBLE_MARGIN_DB = 5
 SILENCE_PENALTY_DB = 2.5  # A margin is learnt from the frames that arrive, which overstates it.
 CYCLE_SMOOTHING = 0.1
-# Owners without a row report several to a slot, to whichever repeaters hear them.
-UNKNOWN_URGENCY_US = T("uu", 880) * SECOND_US
-UNKNOWN_RETRY_ROUNDS_PER_REPEATER = 0.6
-MAX_UNKNOWN_RETRY_US = 600 * SECOND_US
+MAX_CYCLE_US = 400 * SECOND_US
+
+
+class UplinkPlan(NamedTuple):
+    polls: tuple[Poll, ...]
+    invitations: tuple[Invitation, ...]
+    is_lean: bool
 
 
 class Inviting:
@@ -55,33 +59,26 @@ class Inviting:
         self._polling = Polling(repeaters)
         self._visits: list[Visit] = []  # Those with owners that are still to be invited.
         self._own_visit: Visit | None = None  # The root's own, if its invitations are all sent.
-        self._own_size_bytes = 0.0
+        self._own_size_bytes = 0.0  # Of this round's reports to the root itself.
         self._frames: list[tuple[Frame, int]] = []
+        self._is_lean = False
         self.cycle_us = float(state.publisher.report_delay_us)
-
-    @property
-    def row_size_bytes(self) -> float:
-        return self._polling.row_size_bytes
 
     def note_frame(self, frame: Frame, now_us: int) -> None:
         self._frames.append((frame, now_us))
 
-    def _review_frames(self) -> None:
+    def _review_round(self, period_us: int, now_us: int) -> None:
         """Take the last round's frames, now that the replica has merged their content."""
-        for frame, arrival_us in self._frames:
-            self._polling.note_frame(frame)
-            for record in frame.content.records:
-                self._reporters.note_row(record.address, frame.sender, arrival_us)
-            if frame.content.own_record is not None:
-                self._reporters.note_row(frame.sender, self._context.address, arrival_us)
-        self._frames.clear()
-
-    def plan_round(
-        self, queued_bytes: float, period_us: int, now_us: int
-    ) -> tuple[tuple[Poll, ...], tuple[Invitation, ...]]:
-        """`queued_bytes` is the size of the rows that the root has not yet broadcast."""
         polling, reporters = self._polling, self._reporters
-        self._review_frames()
+        for frame, arrival_us in self._frames:
+            content = frame.content
+            spans = content.liveness.spans if content.liveness else ()
+            for address in chain((each.address for each in content.records), *spans):
+                reporters.note_report(address, frame.sender, arrival_us)
+            if content.own_record or content.is_empty or frame.header.backlog_count is not None:
+                reporters.note_report(frame.sender, self._context.address, arrival_us)
+            polling.note_frame(frame)
+        self._frames.clear()
         for address in polling.list_silent_addresses():
             if (neighbour := self._state.neighbours.table.get(address)) is not None:
                 neighbour.margin_db -= SILENCE_PENALTY_DB
@@ -89,44 +86,44 @@ class Inviting:
             for reporter in visit.list_pending_reporters():
                 reporters.note_failure(reporter, visit.site.address, period_us, now_us)
         self._own_visit, self._own_size_bytes = None, 0
-        known, unknown = reporters.list_candidates(now_us)
-        room_bytes = self._choose_room_bytes(known, unknown)
-        polls = polling.choose_polls(room_bytes - max(0, queued_bytes - 1.5 * room_bytes), now_us)
-        reference_us = compute_reference_urgency_us(known)
-        self.cycle_us += CYCLE_SMOOTHING * (min(reference_us, DEADLINE_US) - self.cycle_us)
-        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * reference_us)
-        unknown = self._poll_unknown_repeaters(unknown, period_us, now_us)
+
+    def plan_round(self, room_share: float, period_us: int, now_us: int) -> UplinkPlan:
+        self._review_round(period_us, now_us)
+        polling = self._polling
+        known, unknown = self._reporters.list_candidates(now_us)
+        census = Census(unknown, polling.collectors, period_us, now_us)
+        room_bytes = LARGE_ROOM_BYTES if is_large_mesh(self._context.network) else ROOM_BYTES
+        room_bytes += (CENSUS_ROOM_BYTES - room_bytes) * min(
+            1, census.new_count / FULL_CENSUS_COUNT
+        )
+        room_bytes *= room_share
+        queued_bytes = self._state.backlog.count_unsent_rows() * BRIEF_SIZE_BYTES
+        excess_bytes = max(0, queued_bytes - room_bytes - ROOM_BYTES)
+        polls = polling.choose_polls(room_bytes - excess_bytes, census.min_poll_bytes, now_us)
+        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * self._review_ages(known))
         invitations: list[Invitation] = []
         slot = 0
-        while slot < MAX_SLOT_COUNT and (
-            polling.measure_backlog_bytes(now_us) + self._own_size_bytes < room_bytes
-        ):
-            is_overdue = any(
-                each.urgency_us >= UNKNOWN_URGENCY_US and not each.reporter.failure_count
-                for visit in (*self._visits, *proposals[:1])
-                for each in visit.waiting
-            )
-            if (
-                unknown
-                and not (is_overdue and slot % 3)
-                and (not unknown[0].failure_count or slot == 0)
-            ):
-                addresses = self._invite_unknown_owners(unknown, period_us, now_us)
-            else:
+        while slot < MAX_SLOT_COUNT * min(1, 2 * room_share):
+            addresses = [] if self._is_lean and slot % 3 else census.fill_slot()
+            if not addresses:
+                is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes
+                if is_full or (census.new_count > FULL_CENSUS_COUNT and not self._is_lean):
+                    break
                 addresses = self._fill_slot(proposals, now_us)
-            if not (addresses or proposals):
-                break
+                if not (addresses or proposals):
+                    break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
-        return polls, tuple(sorted(invitations))
+        return UplinkPlan(polls, tuple(sorted(invitations)), self._is_lean)
 
-    def _choose_room_bytes(self, known: list[Candidate], unknown: list[Reporter]) -> float:
-        """Longer rounds carry more rows, but delay messages. They are for owners near expiry."""
-        late_count = sum(not each.failure_count for each in unknown) + sum(
-            each.age_us > LATE_AGE_US and not each.reporter.failure_count for each in known
-        )
-        room_bytes = ROOM_BYTES if is_large_mesh(self._context.network) else SHORT_ROOM_BYTES
-        return room_bytes + (MAX_ROOM_BYTES - room_bytes) * min(1, late_count / MAX_LATE_COUNT)
+    def _review_ages(self, known: list[Candidate]) -> int:
+        """Return the reference age."""
+        ages_us = sorted(each.age_us for each in known if each.reporter.success_probability == 1)
+        age_us = ages_us[int(REFERENCE_QUANTILE * len(ages_us))] if ages_us else 0
+        cycle_us = min(age_us / REFERENCE_QUANTILE, MAX_CYCLE_US)
+        self.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.cycle_us)
+        self._is_lean = sum(each > LATE_AGE_US for each in ages_us) > MAX_LATE_COUNT
+        return age_us
 
     def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:
         collectors, sites = self._polling.collectors, self._list_sites()
@@ -168,7 +165,7 @@ class Inviting:
                     for each in visit.waiting
                     if each.reporter.invited_us is None and each.reporter not in taken
                 ]
-                if len(visit.waiting) < 0.7 * member_count:
+                if len(visit.waiting) < MIN_MEMBER_SHARE * member_count:
                     proposals.remove(visit)
                     continue
             for index in range(len(visit.waiting) - 1, -1, -1):
@@ -177,7 +174,9 @@ class Inviting:
                     reporter.invited_us = now_us
                     visit.invited.append(reporter)
                     addresses.append(reporter.address)
-                    self._own_size_bytes += visit.site.is_root * self.row_size_bytes
+                    if self._is_lean:
+                        reporter.size_bytes = EVIDENCE_SIZE_BYTES
+                    self._own_size_bytes += visit.site.is_root * reporter.size_bytes
                     break
             else:
                 # One visit at a time may start without a slot, so that neighbours cannot starve it.
@@ -196,45 +195,3 @@ class Inviting:
                 collector = self._polling.collectors[visit.site.address]
                 collector.visit, collector.due_us = visit, collector.due_us or now_us
         return addresses
-
-    def _poll_unknown_repeaters(
-        self, unknown: list[Reporter], period_us: int, now_us: int
-    ) -> list[Reporter]:
-        """Return the other unknown owners, those with the fewest failures first."""
-        collectors = self._polling.collectors
-        for reporter in unknown:
-            for each in (
-                collectors.values() if reporter.failure_count and len(collectors) < 6 else ()
-            ):
-                each.due_us = each.due_us or (now_us if reporter in each.unknown else None)
-            if (collector := collectors.get(reporter.address)) is not None:
-                collector.due_us = collector.due_us or now_us
-                collector.stray_count = max(collector.stray_count, 0.5)
-                self._postpone_retry(reporter, period_us, now_us)
-        others = [each for each in unknown if each.address not in collectors]
-        return sorted(others, key=lambda each: each.failure_count)
-
-    def _invite_unknown_owners(
-        self, unknown: list[Reporter], period_us: int, now_us: int
-    ) -> list[int]:
-        """Near addresses are often near in space too, so a slot takes distant ones."""
-        collectors = [each for each in self._polling.collectors.values() if not each.attempt_count]
-        lane_count = (
-            1
-            if is_small_mesh(self._context.network)
-            else max(1, round(T("ul", 0.8) * math.sqrt(len(collectors) + 1)))
-        )
-        chosen = unknown[:: -(-len(unknown) // lane_count)]
-        for reporter in chosen:
-            unknown.remove(reporter)
-            self._own_size_bytes += self.row_size_bytes / (len(collectors) + 1)
-            for collector in collectors:
-                collector.unknown.append(reporter)
-            self._postpone_retry(reporter, period_us, now_us)
-        return [reporter.address for reporter in chosen]
-
-    def _postpone_retry(self, reporter: Reporter, period_us: int, now_us: int) -> None:
-        round_count = 2 + UNKNOWN_RETRY_ROUNDS_PER_REPEATER * len(self._polling.collectors)
-        reporter.failure_count += 1
-        delay_us = int(round_count * period_us * reporter.failure_count)
-        reporter.retry_us = now_us + min(delay_us, MAX_UNKNOWN_RETRY_US)

@@ -48,7 +48,7 @@ class Layout:
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
     message_slot = schedule.turn_count + OPEN_SLOT_COUNT
-    slot_count = message_slot + MESSAGE_SLOT_COUNT
+    slot_count = message_slot + MESSAGE_SLOT_COUNT * schedule.window_count
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
     *polls_us, uplink_us = accumulate(

@@ -1,8 +1,8 @@
-"""The root's choice of the repeaters to poll, from an estimate of the rows that each one holds."""
+"""The root's choice of the repeaters to poll, from an estimate of what each one holds."""
 
 from dataclasses import dataclass, field
 
-from cellmesh.protocol.access.reporters import Reporter
+from cellmesh.protocol.access.reporters import BRIEF_SIZE_BYTES, COMPLETE_SIZE_BYTES, Reporter
 from cellmesh.protocol.access.visits import Visit
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
@@ -14,48 +14,55 @@ from cellmesh.protocol.wire.header_codec import (
 )
 
 STEP_SIZE_BYTES = 5.5
-EMPTY_POLL_STEP_COUNT = T("es", 9)
-RECORD_SIZES_BYTES = (4, 6.5, 13)  # Typical, by form.
-SIZE_SMOOTHING = 0.02
-HEARING_COUNT = T("hc", 3)  # The repeaters that capture one report.
-MIN_STRAY_COUNT = T("sc", 8)  # Rows that earn a poll without a visit.
-MAX_ATTEMPT_COUNT = 3
+EMPTY_POLL_STEP_COUNT = int(T("es", 9))
+POLL_COST_BYTES = 12  # Beside its content, for the budget of a round.
 MAX_CREDIT_BYTES = 80
+MAX_ATTEMPT_COUNT = 3
+MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
+MAX_BLIND_BYTES = T("bb", 110)  # For rows that a repeater has not confirmed.
+HEARING_COUNT = T("hc", 3.5)  # The repeaters that capture one report.
+
+
+def _count_unknown(reporters: list[Reporter]) -> float:
+    """An owner that has been invited before in vain is probably absent."""
+    return sum(2 * 0.5**each.failure_count for each in reporters if each.source is None)
 
 
 @dataclass(slots=True, eq=False)
 class Collector:
     address: int
-    stray_count: float = 0  # The rows that it probably holds, other than those of a visit.
+    unknown_share: float  # Of the reports of unknown owners, it captures this share.
     visit: Visit | None = None  # One whose invitations are all sent.
+    unknown: list[Reporter] = field(default_factory=list)  # Invited since its last poll.
+    stray_bytes: float = 0  # What its last poll left behind.
+    stray_owners: list[Reporter] = field(default_factory=list)  # The unknown ones it may have.
     due_us: int | None = None  # Since when a poll is needed.
     attempt_count: int = 0  # Unanswered polls.
     is_answered: bool = False
-    # The unknown owners invited since its last poll, and the share of them that it has heard.
-    unknown: list[Reporter] = field(default_factory=list)
-    unknown_share: float = 0
 
-    @property
-    def unknown_count(self) -> float:
-        return self.unknown_share * sum(2 * 0.5**each.failure_count for each in self.unknown)
+    def list_pending_reporters(self) -> list[Reporter]:
+        return self.visit.list_pending_reporters() if self.visit else []
 
-    @property
-    def row_count(self) -> float:
-        pending = self.visit.list_pending_reporters() if self.visit else []
+    def estimate_size_bytes(self) -> float:
+        """Other repeaters' polls deliver part of what this one holds."""
+        size_bytes = self.stray_bytes
+        if self.stray_owners:
+            size_bytes *= sum(each.source is None for each in self.stray_owners)
+            size_bytes /= len(self.stray_owners)
+        blind_bytes = self.unknown_share * _count_unknown(self.unknown) * COMPLETE_SIZE_BYTES
         return (
-            self.stray_count
-            + self.unknown_count
-            + sum(each.success_probability for each in pending)
+            size_bytes
+            + min(blind_bytes, MAX_BLIND_BYTES)
+            + sum(
+                each.size_bytes * each.success_probability for each in self.list_pending_reporters()
+            )
         )
 
 
 class Polling:
     def __init__(self, repeaters: list[int]) -> None:
-        self.collectors = {
-            address: Collector(address, unknown_share=min(0.7, HEARING_COUNT / len(repeaters)))
-            for address in repeaters
-        }
-        self.row_size_bytes = float(RECORD_SIZES_BYTES[-1])
+        share = min(0.7, HEARING_COUNT / max(1, len(repeaters)))
+        self.collectors = {address: Collector(address, share) for address in repeaters}
         self._polled: list[Collector] = []
         self._credit_bytes = 0.0
 
@@ -63,14 +70,19 @@ class Polling:
         for address in (frame.sender, *(record.address for record in frame.content.records)):
             if (known := self.collectors.get(address)) and known.attempt_count >= MAX_ATTEMPT_COUNT:
                 known.attempt_count = MAX_ATTEMPT_COUNT - 1  # It runs, so it gets another poll.
-        collector, backlog_count = self.collectors.get(frame.sender), frame.header.backlog_count
-        if collector is None or backlog_count is None:
-            return
-        for record in frame.content.records:
-            size_bytes = RECORD_SIZES_BYTES[record.form]
-            self.row_size_bytes += SIZE_SMOOTHING * (size_bytes - self.row_size_bytes)
-        if collector in self._polled:
-            collector.stray_count, collector.is_answered = backlog_count, True
+        collector, count = self.collectors.get(frame.sender), frame.header.backlog_count
+        if (
+            collector in self._polled
+            and collector
+            and count is not None
+            and not collector.is_answered
+        ):
+            owners = [each for each in collector.stray_owners if each.source is None]
+            collector.stray_bytes = count * (
+                COMPLETE_SIZE_BYTES if len(owners) > count else BRIEF_SIZE_BYTES
+            )
+            collector.stray_owners = owners if len(owners) > count > 0 else []
+            collector.is_answered = True
 
     def list_silent_addresses(self) -> list[int]:
         return [each.address for each in self._polled if not each.is_answered]
@@ -80,55 +92,57 @@ class Polling:
         visits = []
         for collector in self._polled:
             collector.attempt_count = 0 if collector.is_answered else collector.attempt_count + 1
-            visit = collector.visit
             if collector.is_answered:
-                left_count = (
-                    min(collector.stray_count, len(visit.list_pending_reporters())) if visit else 0
-                )
-                if left_count >= 2:  # The poll was too short.
-                    collector.stray_count -= left_count
+                pending_bytes = sum(each.size_bytes for each in collector.list_pending_reporters())
+                left_bytes = min(collector.stray_bytes, pending_bytes)
+                if left_bytes > 1.5 * BRIEF_SIZE_BYTES:  # The poll was too short.
+                    collector.stray_bytes -= left_bytes
                     continue
             elif collector.attempt_count < MAX_ATTEMPT_COUNT:
                 continue
             else:
-                collector.stray_count = 0
-            visits += [visit] if visit else []
+                collector.stray_bytes = 0
+            visits += [collector.visit] if collector.visit else []
             collector.visit = collector.due_us = None
         self._polled = []
         return visits
 
-    def _list_due_collectors(self, now_us: int) -> list[Collector]:
-        """Return those that a visit waits for, and then those that hold the most."""
-        due = []
-        for each in self.collectors.values():
-            each.unknown = [reporter for reporter in each.unknown if reporter.source is None]
-            if each not in self._polled and (
-                each.due_us is not None or each.row_count >= MIN_STRAY_COUNT
-            ):
-                due.append(each)
-        return sorted(due, key=lambda each: (each.due_us or now_us + 1, -each.row_count))
-
-    def choose_polls(self, room_bytes: float, now_us: int) -> tuple[Poll, ...]:
+    def choose_polls(
+        self, room_bytes: float, min_stray_bytes: float, now_us: int
+    ) -> tuple[Poll, ...]:
         """Return polls that bring about `room_bytes` of rows."""
         polls: list[Poll] = []
         room_bytes += self._credit_bytes
-        for collector in self._list_due_collectors(now_us):
-            size_bytes = (collector.row_count + 0.5) * self.row_size_bytes
-            step_count = int(EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES))
-            step_count = min(max(step_count, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
-            cost_bytes = (step_count - EMPTY_POLL_STEP_COUNT + 2) * STEP_SIZE_BYTES
-            if room_bytes < (cost_bytes / 2 if polls else 0) or len(polls) == MAX_LIST_SIZE:
+        sizes_bytes = {each: each.estimate_size_bytes() for each in self.collectors.values()}
+        due = [each for each, size in sizes_bytes.items() if each.due_us or size >= min_stray_bytes]
+        due.sort(key=lambda each: (each.due_us or now_us + 1, -sizes_bytes[each]))
+        for collector in due[:MAX_LIST_SIZE]:
+            step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
+            step_count = min(max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
+            cost_bytes = (
+                step_count - 1 - EMPTY_POLL_STEP_COUNT
+            ) * STEP_SIZE_BYTES + POLL_COST_BYTES
+            if room_bytes < (cost_bytes / 2 if polls else 0):
                 break
             polls.append(Poll(collector.address, step_count, collector.attempt_count > 0))
-            collector.stray_count += collector.unknown_count
-            collector.is_answered, collector.unknown = False, []
-            collector.due_us = collector.due_us or now_us
-            self._polled.append(collector)
             room_bytes -= cost_bytes
+            self._begin_poll(collector, sizes_bytes[collector], now_us)
         self._credit_bytes = min(max(room_bytes, -MAX_CREDIT_BYTES), MAX_CREDIT_BYTES)
         return tuple(polls)
 
-    def measure_backlog_bytes(self, now_us: int) -> float:
-        """Return the size of the rows that wait for the polls of later rounds."""
-        due = self._list_due_collectors(now_us)
-        return self.row_size_bytes * sum(each.row_count + 1 for each in due)
+    def _begin_poll(self, collector: Collector, size_bytes: float, now_us: int) -> None:
+        if collector.unknown:
+            owners = dict.fromkeys((*collector.stray_owners, *collector.unknown))
+            collector.stray_owners = [each for each in owners if each.source is None]
+            collector.stray_bytes = 0 if collector.visit else size_bytes
+        collector.unknown, collector.is_answered = [], False
+        collector.due_us = collector.due_us or now_us
+        self._polled.append(collector)
+
+    def measure_backlog_bytes(self) -> float:
+        """Return the size of the visits that wait for the polls of later rounds."""
+        return sum(
+            each.estimate_size_bytes() + POLL_COST_BYTES
+            for each in self.collectors.values()
+            if each.due_us and each not in self._polled
+        )

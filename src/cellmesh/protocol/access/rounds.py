@@ -86,6 +86,8 @@ class RoundAccess:
                 self._member.restart_sequence(arrival_us)
             else:
                 self._member.note_frame(frame.sender, arrival_us)
+        if state.can_collect and state.schedule and not state.router.is_root:
+            self._gathering.note_frame(frame, state.schedule, arrival_us)
         schedule, route = header.schedule, header.route
         if route is None and header.role is Role.OFFER and state.router.parent is not None:
             self._repair.replies.note_direct_radio(frame.sender, arrival_us)

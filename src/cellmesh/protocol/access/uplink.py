@@ -41,7 +41,7 @@ class Uplink:
         self._agenda = agenda
         self._max_size_bytes = 0
         self._period_us = 0
-        self._turn_count = 0
+        self._turn_count = self._invited_us = 0
         self._is_large = is_large_mesh(self._context.network)
         self._is_repair_round = self._is_volunteering = False
         self._is_message = False
@@ -78,14 +78,18 @@ class Uplink:
     def plan_report(self, layout: Layout, schedule: Schedule) -> None:
         self._period_us = layout.period_us
         if (slot := schedule.find_slot(self._context.address)) is not None:
-            self._agenda.plan_action(layout.get_slot_start_us(slot), self._send_report)
+            self._invited_us = layout.get_slot_start_us(slot)
+            self._agenda.plan_action(self._invited_us, self._send_report)
 
     def _send_report(self, now_us: int) -> None:
         state = self._state
         header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater)
         packer = Packer(state, state.backlog, header, REPORT_SIZE_BYTES, now_us)
-        packer.add_own_record()
-        packer.add_items(lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us)
+        if state.schedule and state.publisher.has_report(state.schedule.is_lean, now_us):
+            packer.add_own_record()
+            packer.add_items(
+                lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us
+            )
         self._is_volunteering = False
         self._transmit_frame(packer, now_us)
 
@@ -106,7 +110,12 @@ class Uplink:
         if publisher.attempt_count and due_us > now_us:
             return False
         is_omitted = self._replicator.liveness.is_omitted
-        is_overdue = due_us + OVERDUE_CYCLES * publisher.report_delay_us < now_us
+        is_overdue = (
+            max(due_us, self._invited_us)
+            + OVERDUE_CYCLES * publisher.report_delay_us
+            + self._period_us
+            < now_us
+        )
         if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
             return True
         if not (is_omitted or is_overdue or publisher.is_unknown):

@@ -13,9 +13,7 @@ import numpy as np
 from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
 from cellmesh.protocol.tune import T
 
-MAX_MEMBER_COUNT = int(T("mc", 20))
-MIN_URGENCY_SHARE = T("th", 0.5)  # Of the urgency at which visits happen.
-REFERENCE_QUANTILE = 0.85
+MAX_MEMBER_COUNT = int(T("mc", 26))
 POLL_COST = T("pc", 5)  # The fixed cost of a poll, in rows.
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
@@ -44,11 +42,6 @@ class Visit:
 
     def list_pending_reporters(self) -> list[Reporter]:
         return [each for each in self.invited if each.invited_us is not None]
-
-
-def compute_reference_urgency_us(candidates: list[Candidate]) -> float:
-    urgencies_us = sorted(each.weighted_age_us for each in candidates)
-    return urgencies_us[int(REFERENCE_QUANTILE * len(urgencies_us))] if candidates else 0
 
 
 def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: float) -> list[Visit]:

@@ -10,10 +10,9 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 MIN_HEARTBEAT_INTERVAL_US = 60 * SECOND_US
 HEARTBEAT_INTERVAL_PER_MEMBER_US = 3 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 300 * SECOND_US
-MAX_WHOLE_INTERVAL_US = 560 * SECOND_US  # A restarted reader needs a whole row of each owner.
+MAX_WHOLE_INTERVAL_US = 520 * SECOND_US  # A restarted reader needs a whole row of each owner.
 
-TELEMETRY_DELAY_FACTOR = 3
-MAX_TELEMETRY_DELAY_US = 420 * SECOND_US
+MAX_LEAN_INTERVAL_US = 1200 * SECOND_US
 COMPLETE_ATTEMPT_COUNT = 3  # After this many failures, the receivers may lack a brief row's base.
 SENT_ROW_COUNT = 8
 
@@ -86,6 +85,25 @@ class Publisher:
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
+    def has_report(self, is_lean: bool, now_us: int) -> bool:
+        """Return whether an invited owner sends its row, or only a sign of life."""
+        base = self._base_row
+        if base is None or self.is_urgent:
+            return True
+        if is_lean:
+            return now_us - self._get_tick_start_us(base) > MAX_LEAN_INTERVAL_US
+        writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
+        return (
+            self.attempt_count > 0
+            or min(*writes_us, self.get_due_us() - self.report_delay_us // 2) <= now_us
+            or now_us - self._get_tick_start_us(base) > self.whole_interval_us
+        )
+
+    @property
+    def whole_interval_us(self) -> int:
+        """Return the age of its last whole row from which an owner's report is whole."""
+        return MAX_WHOLE_INTERVAL_US - self.report_delay_us // 2
+
     def describe_own_row(self, now_us: int) -> Record:
         owner, base = self._owner, self._base_row
         owner.advance_tick(now_us)
@@ -96,10 +114,8 @@ class Publisher:
             not self.uses_fixes
             or self.is_urgent
             or self.attempt_count
-            or (self._first_writes_us[0] == NEVER_US and not self.attempt_count)
-            or self._get_telemetry_due_us() - self.report_delay_us // 2 <= now_us
-            or now_us - self._get_tick_start_us(base) + self.report_delay_us // 2
-            > MAX_WHOLE_INTERVAL_US
+            or self._first_writes_us[0] == NEVER_US
+            or now_us - self._get_tick_start_us(base) > self.whole_interval_us
         )
         record = describe_row(row, Form.BRIEF if is_whole else Form.FIX, has_texts=self.is_urgent)
         return describe_row(row, Form.COMPLETE) if record.base_tick > base.tick else record
@@ -155,5 +171,4 @@ class Publisher:
         return first_us + min(self.report_delay_us + SECOND_US, 2 * self.report_delay_us)
 
     def _get_telemetry_due_us(self) -> int:
-        factor = TELEMETRY_DELAY_FACTOR if self.uses_fixes else 1
-        return self._first_writes_us[1] + min(factor * self.report_delay_us, MAX_TELEMETRY_DELAY_US)
+        return NEVER_US if self.uses_fixes else self._first_writes_us[1] + self.report_delay_us

@@ -20,6 +20,7 @@ SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
+MAX_WINDOW_COUNT = 4
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -138,6 +139,8 @@ class Schedule(NamedTuple):
     period_us: int  # The recent mean length of a round.
     cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
+    window_count: int  # For messages.
+    is_lean: bool  # The invited owners report without their routine rows.
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]  # In address order.
     tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
@@ -218,3 +221,7 @@ class Content:
     digests: tuple[int | None, int | None] = (None, None)  # By topic.
     liveness: Liveness | None = None
     request: Request | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.own_record or self.records or self.items or self.request)

@@ -9,6 +9,7 @@ from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameErro
 from cellmesh.protocol.wire.frames import (
     MAX_COST,
     MAX_SCORE,
+    MAX_WINDOW_COUNT,
     POWER_STEP_DB,
     TIER_COUNT,
     Header,
@@ -89,6 +90,8 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(min(max(1, period), (1 << PERIOD_BITS) - 1), PERIOD_BITS)
     writer.write_bits(min(schedule.cycle_round_count, (1 << CYCLE_BITS) - 1), CYCLE_BITS)
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
+    writer.write_unsigned(schedule.window_count - 1)
+    writer.write_flag(schedule.is_lean)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
@@ -152,6 +155,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     if not period_us:
         raise MalformedFrameError("empty round: period_us=0")
     cycle_round_count, repair_level = reader.read_bits(CYCLE_BITS), reader.read_bits(LEVEL_BITS)
+    window_count, is_lean = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1, reader.read_flag()
     polls = tuple(
         Poll(
             _read_repeater(reader, network),
@@ -163,7 +167,15 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     invitations = _read_invitations(reader)
     tiers = _read_tiers(reader, network) if reader.read_flag() else ()
     return Schedule(
-        start_offset_us, period_us, cycle_round_count, repair_level, polls, invitations, tiers
+        start_offset_us,
+        period_us,
+        cycle_round_count,
+        repair_level,
+        window_count,
+        is_lean,
+        polls,
+        invitations,
+        tiers,
     )
 
 

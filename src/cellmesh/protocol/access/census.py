@@ -1,0 +1,86 @@
+"""Finds the roster members of which the root has no row, and so no position.
+
+They report several to a slot, to whichever repeaters hear them, and the polls then search for them.
+"""
+
+import math
+
+from cellmesh.protocol.access.polling import MIN_STRAY_BYTES, Collector
+from cellmesh.protocol.access.reporters import COMPLETE_SIZE_BYTES, Reporter
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.tune import T
+
+LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
+OUTSTANDING_PER_REPEATER_COUNT = T("oc", 5)  # Reports that may wait for a poll.
+MIN_OUTSTANDING_COUNT = 14
+RETRY_ROUNDS_PER_REPEATER = 0.3
+MAX_RETRY_US = 600 * SECOND_US
+
+
+class Census:
+    """One round's view of the unknown owners."""
+
+    def __init__(
+        self,
+        unknown: list[Reporter],
+        collectors: dict[int, Collector],
+        period_us: int,
+        now_us: int,
+    ) -> None:
+        self._collectors = collectors
+        self._period_us = period_us
+        self._now_us = now_us
+        due = [each for each in unknown if each.retry_us <= now_us]
+        for reporter in due:
+            if (collector := collectors.get(reporter.address)) is not None:
+                collector.due_us = collector.due_us or now_us
+                collector.stray_bytes = max(collector.stray_bytes, COMPLETE_SIZE_BYTES / 2)
+                self._postpone_retry(reporter)
+        self._due = [each for each in due if each.address not in collectors]
+        self._due.sort(key=lambda each: each.failure_count)
+        self.new_count = sum(each.failure_count < 2 for each in unknown)  # Probably present.
+        self._outstanding_count = sum(
+            each.failure_count == 1 and each.retry_us > now_us for each in unknown
+        )
+        self._retry_slot_count = 0
+
+    @property
+    def min_poll_bytes(self) -> float:
+        """Return the expected rows that earn a poll. The last unknown owners are worth more."""
+        return MIN_STRAY_BYTES / (1 if self._due and not self._due[0].failure_count else 4)
+
+    def fill_slot(self) -> list[int]:
+        """Return the owners of one more slot. Near addresses are often near in space too."""
+        collectors = [each for each in self._collectors.values() if not each.attempt_count]
+        max_count = max(MIN_OUTSTANDING_COUNT, OUTSTANDING_PER_REPEATER_COUNT * len(collectors))
+        if not self._due or self._outstanding_count >= max_count:
+            return []
+        failure_count = self._due[0].failure_count
+        self._retry_slot_count += failure_count > 0
+        if self._retry_slot_count > (3 if failure_count == 1 else 1):
+            return []
+        lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(len(collectors) + 1)))
+        peers = [
+            each
+            for each in self._due
+            if each.failure_count <= max(failure_count, 9 * failure_count)
+        ]
+        chosen = peers[:: -(-len(peers) // lane_count)]
+        for reporter in chosen:
+            self._due.remove(reporter)
+            self._postpone_retry(reporter)
+            for collector in collectors:
+                collector.unknown = [
+                    each
+                    for each in collector.unknown
+                    if each.source is None and each is not reporter
+                ]
+                collector.unknown.append(reporter)
+        self._outstanding_count += len(chosen)
+        return [reporter.address for reporter in chosen]
+
+    def _postpone_retry(self, reporter: Reporter) -> None:
+        round_count = 2 + RETRY_ROUNDS_PER_REPEATER * len(self._collectors)
+        reporter.failure_count += 1
+        delay_us = int(round_count * self._period_us * max(1, reporter.failure_count - 2))
+        reporter.retry_us = self._now_us + min(delay_us, MAX_RETRY_US)
