@@ -13,7 +13,8 @@ from cellmesh.protocol.tune import T
 LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
 OUTSTANDING_PER_REPEATER_COUNT = T("oc", 5)  # Reports that may wait for a poll.
 MIN_OUTSTANDING_COUNT = 14
-RETRY_ROUNDS_PER_REPEATER = 0.3
+RETRY_ROUNDS_PER_REPEATER = 0.2
+MAX_STRAGGLER_COUNT = 25
 MAX_RETRY_US = 600 * SECOND_US
 
 
@@ -42,29 +43,20 @@ class Census:
         self._outstanding_count = sum(
             each.failure_count == 1 and each.retry_us > now_us for each in unknown
         )
-        self._retry_slot_count = 0
 
     @property
     def min_poll_bytes(self) -> float:
         """Return the expected rows that earn a poll. The last unknown owners are worth more."""
-        return MIN_STRAY_BYTES / (1 if self._due and not self._due[0].failure_count else 4)
+        return MIN_STRAY_BYTES / (1 if self._due and not self._due[0].failure_count else 3)
 
     def fill_slot(self) -> list[int]:
         """Return the owners of one more slot. Near addresses are often near in space too."""
         collectors = [each for each in self._collectors.values() if not each.attempt_count]
         max_count = max(MIN_OUTSTANDING_COUNT, OUTSTANDING_PER_REPEATER_COUNT * len(collectors))
-        if not self._due or self._outstanding_count >= max_count:
-            return []
-        failure_count = self._due[0].failure_count
-        self._retry_slot_count += failure_count > 0
-        if self._retry_slot_count > (3 if failure_count == 1 else 1):
+        peers = [each for each in self._due if each.failure_count <= self._due[0].failure_count]
+        if not peers or self._outstanding_count >= max_count or self._are_stragglers(peers):
             return []
         lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(len(collectors) + 1)))
-        peers = [
-            each
-            for each in self._due
-            if each.failure_count <= max(failure_count, 9 * failure_count)
-        ]
         chosen = peers[:: -(-len(peers) // lane_count)]
         for reporter in chosen:
             self._due.remove(reporter)
@@ -78,6 +70,18 @@ class Census:
                 collector.unknown.append(reporter)
         self._outstanding_count += len(chosen)
         return [reporter.address for reporter in chosen]
+
+    @staticmethod
+    def _are_stragglers(peers: list[Reporter]) -> bool:
+        return peers[0].failure_count > (len(peers) > MAX_STRAGGLER_COUNT)
+
+    def list_stragglers(self) -> list[Reporter]:
+        """Return the owners to summon, once the polls have found most."""
+        return [
+            each
+            for each in self._due
+            if each.failure_count and self.new_count < 3 * MAX_STRAGGLER_COUNT
+        ]
 
     def _postpone_retry(self, reporter: Reporter) -> None:
         round_count = 2 + RETRY_ROUNDS_PER_REPEATER * len(self._collectors)

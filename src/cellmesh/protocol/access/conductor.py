@@ -12,6 +12,7 @@ from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,

@@ -12,6 +12,7 @@ from cellmesh.protocol.access.reporters import (
     BRIEF_SIZE_BYTES,
     EVIDENCE_SIZE_BYTES,
     Candidate,
+    Reporter,
     Reporters,
     get_point,
 )
@@ -21,19 +22,20 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Invitation, Poll
+from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 
 # The bytes of reports in one round. More room carries more rows, but delays messages.
 ROOM_BYTES = T("sroom", 90)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
-FULL_CENSUS_COUNT = 80  # With so many unknown owners, a round has the room of a census.
+FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
 MAX_SLOT_COUNT = 14
+MAX_SUMMONS_COUNT = 3
 # While many owners are this old, they report without rows, which lets all report sooner.
-LATE_AGE_US = T("la", 500) * SECOND_US
+LATE_AGE_US = T("la", 540) * SECOND_US
 MAX_LATE_COUNT = T("lc", 40)
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
-MIN_URGENCY_SHARE = T("th", 0.5)  # Of the age at that quantile: a younger owner is not invited.
+MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
 ROOT_DISTANCE_FACTOR = 0.6
@@ -67,7 +69,7 @@ class Inviting:
     def note_frame(self, frame: Frame, now_us: int) -> None:
         self._frames.append((frame, now_us))
 
-    def _review_round(self, period_us: int, now_us: int) -> None:
+    def _review_round(self) -> None:
         """Take the last round's frames, now that the replica has merged their content."""
         polling, reporters = self._polling, self._reporters
         for frame, arrival_us in self._frames:
@@ -84,11 +86,11 @@ class Inviting:
                 neighbour.margin_db -= SILENCE_PENALTY_DB
         for visit in filter(None, (*polling.close_polls(), self._own_visit)):
             for reporter in visit.list_pending_reporters():
-                reporters.note_failure(reporter, visit.site.address, period_us, now_us)
+                reporters.note_failure(reporter, visit.site.address)
         self._own_visit, self._own_size_bytes = None, 0
 
     def plan_round(self, room_share: float, period_us: int, now_us: int) -> UplinkPlan:
-        self._review_round(period_us, now_us)
+        self._review_round()
         polling = self._polling
         known, unknown = self._reporters.list_candidates(now_us)
         census = Census(unknown, polling.collectors, period_us, now_us)
@@ -114,11 +116,32 @@ class Inviting:
                     break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
+        for reporter in self._choose_summoned(known, census):
+            self._reporters.note_summons(reporter, period_us, now_us)
+            invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
         return UplinkPlan(polls, tuple(sorted(invitations)), self._is_lean)
+
+    def _choose_summoned(self, known: list[Candidate], census: Census) -> list[Reporter]:
+        """A summons needs no poll and wastes no slot, so it suits lone owners and absent ones."""
+        taken = {each.reporter for visit in self._visits for each in visit.waiting}
+        late = [
+            each
+            for each in known
+            if (each.needs_summons or each.is_expiring)
+            and each.reporter.invited_us is None
+            and each.reporter not in taken
+        ]
+        late.sort(key=lambda each: -each.urgency_us)
+        reporters = [each.reporter for each in late] + census.list_stragglers()
+        max_count = 1 if is_small_mesh(self._context.network) else MAX_SUMMONS_COUNT
+        absent = sorted(
+            (each for each in reporters if each.is_absent), key=lambda each: each.retry_us
+        )
+        return [each for each in reporters if not each.is_absent][:max_count] + absent[:max_count]
 
     def _review_ages(self, known: list[Candidate]) -> int:
         """Return the reference age."""
-        ages_us = sorted(each.age_us for each in known if each.reporter.success_probability == 1)
+        ages_us = sorted(each.age_us for each in known if not each.needs_summons)
         age_us = ages_us[int(REFERENCE_QUANTILE * len(ages_us))] if ages_us else 0
         cycle_us = min(age_us / REFERENCE_QUANTILE, MAX_CYCLE_US)
         self.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.cycle_us)
@@ -130,7 +153,7 @@ class Inviting:
         taken = {each.reporter for visit in self._visits for each in visit.waiting}
         busy = {visit.site.address for visit in self._visits}
         busy.update(address for address, each in collectors.items() if each.visit)
-        known = [each for each in known if each.reporter not in taken]
+        known = [each for each in known if not (each.needs_summons or each.reporter in taken)]
         visits = propose_visits(sites, known, least_us)
         visits = [visit for visit in visits if visit.site.address not in busy]
         return [visit for visit in visits if visit.merit >= MIN_MERIT_SHARE * visits[0].merit]

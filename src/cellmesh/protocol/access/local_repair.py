@@ -13,6 +13,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import Header, Role, Schedule
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
@@ -47,7 +48,7 @@ class LocalRepair:
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self.replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us)
-        if requester.get_due_us() > layout.uplink_us:
+        if requester.get_due_us() > layout.uplink_us or T("norep", 0):
             return False
         is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
         if is_near and self._plan_request(layout, schedule, now_us):

@@ -19,6 +19,7 @@ POLL_COST_BYTES = 12  # Beside its content, for the budget of a round.
 MAX_CREDIT_BYTES = 80
 MAX_ATTEMPT_COUNT = 3
 MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
+STRAY_LEAD_US = 30_000_000  # They go before a visit that has waited for less than this.
 MAX_BLIND_BYTES = T("bb", 110)  # For rows that a repeater has not confirmed.
 HEARING_COUNT = T("hc", 3.5)  # The repeaters that capture one report.
 
@@ -53,9 +54,7 @@ class Collector:
         return (
             size_bytes
             + min(blind_bytes, MAX_BLIND_BYTES)
-            + sum(
-                each.size_bytes * each.success_probability for each in self.list_pending_reporters()
-            )
+            + sum(each.size_bytes for each in self.list_pending_reporters())
         )
 
 
@@ -115,7 +114,7 @@ class Polling:
         room_bytes += self._credit_bytes
         sizes_bytes = {each: each.estimate_size_bytes() for each in self.collectors.values()}
         due = [each for each, size in sizes_bytes.items() if each.due_us or size >= min_stray_bytes]
-        due.sort(key=lambda each: (each.due_us or now_us + 1, -sizes_bytes[each]))
+        due.sort(key=lambda each: (each.due_us or now_us - STRAY_LEAD_US, -sizes_bytes[each]))
         for collector in due[:MAX_LIST_SIZE]:
             step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
             step_count = min(max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.replica import OwnerRecord
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, OwnerRecord
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TICK_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.replication.state import NodeState
@@ -14,12 +14,15 @@ Point = tuple[float, float]  # Metres east and north of the reference point.
 
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
-# From this age on, urgency rises faster, so that retries end well before the owner seems gone.
-DEADLINE_US = int(T("dl", 360)) * SECOND_US
-DEADLINE_GAIN = T("dg", 2)
-MAX_URGENCY_US = 1500 * SECOND_US
-RETRY_ROUNDS = (0, 0, 0, 1, 2, 4, 8, 12, 12, 12, 12, 24)  # By the number of failures.
-SURE_FAILURE_COUNT = 3  # Each further failure halves the estimated chance of a report.
+# Urgency has a pole at the age at which the owner seems gone.
+MAX_RATED_AGE_US = 800 * SECOND_US
+VISIT_FAILURE_COUNT = int(
+    T("vf", 2)
+)  # After this many failed visits, an owner is summoned instead.
+SUMMONS_AGE_US = T("sa", 640) * SECOND_US  # As is one of this age.
+ABSENT_FAILURE_COUNT = 6  # After this many failures, an owner is probably away.
+SUMMONS_ROUNDS = (1, 1, 1, 1, 2, 2, 4, 4, 8, 8, 8, 16)  # Until the next, by the number of failures.
+RETURN_DISTANCE_M = 2000  # When an absent owner reports, those this near may have returned too.
 MAX_DRIFT_M = 3000
 DRIFT_SHARE = T("dr", 0.8)
 # The typical bytes that an owner takes in a poll.
@@ -40,8 +43,8 @@ class Reporter:
     size_bytes: float = COMPLETE_SIZE_BYTES  # Expected of its next report.
 
     @property
-    def success_probability(self) -> float:
-        return float(0.5 ** min(max(0, self.failure_count - SURE_FAILURE_COUNT), 2))
+    def is_absent(self) -> bool:
+        return self.failure_count >= ABSENT_FAILURE_COUNT
 
 
 class Candidate(NamedTuple):
@@ -50,6 +53,14 @@ class Candidate(NamedTuple):
     urgency_us: float
     point: Point | None
     drift_m: float  # How far from `point` it may be by now.
+
+    @property
+    def needs_summons(self) -> bool:
+        return self.reporter.failure_count >= VISIT_FAILURE_COUNT
+
+    @property
+    def is_expiring(self) -> bool:
+        return SUMMONS_AGE_US < self.age_us < GONE_TIMEOUT_US
 
 
 def get_point(state: NodeState, address: int) -> Point | None:
@@ -86,16 +97,28 @@ class Reporters:
         point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
         if point and reporter.point:
             reporter.speed_m_per_us = math.dist(point, reporter.point) / max(interval_us, TICK_US)
+        if reporter.is_absent and reporter.point:
+            self._expect_returns(reporter.point)
         reporter.reported_us, reporter.point, reporter.source = reported_us, point, source
         reporter.invited_us = reporter.failed_source = None
         reporter.failure_count = reporter.retry_us = 0
 
+    def _expect_returns(self, point: Point) -> None:
+        for each in self._table.values():
+            if each.is_absent and each.point and math.dist(each.point, point) < RETURN_DISTANCE_M:
+                each.failure_count, each.retry_us = VISIT_FAILURE_COUNT - 1, 0
+
     @staticmethod
-    def note_failure(reporter: Reporter, source: int, period_us: int, now_us: int) -> None:
+    def note_failure(reporter: Reporter, source: int) -> None:
         reporter.invited_us, reporter.failed_source = None, source
         reporter.failure_count += 1
-        round_count = RETRY_ROUNDS[min(reporter.failure_count, len(RETRY_ROUNDS) - 1)]
-        reporter.retry_us = now_us + round_count * period_us
+
+    @staticmethod
+    def note_summons(reporter: Reporter, period_us: int, now_us: int) -> None:
+        """The summons counts as a failure until the report arrives."""
+        reporter.failure_count += 1
+        round_count = SUMMONS_ROUNDS[min(reporter.failure_count, len(SUMMONS_ROUNDS) - 1)]
+        reporter.retry_us = now_us + int((round_count - 0.5) * period_us)
 
     def list_candidates(self, now_us: int) -> tuple[list[Candidate], list[Reporter]]:
         """Return the owners with a row that may be invited, and all the owners without one."""
@@ -126,9 +149,8 @@ class Reporters:
             reporter.size_bytes = BRIEF_SIZE_BYTES
         else:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
-        urgency_us = min(age_us + DEADLINE_GAIN * max(0, age_us - DEADLINE_US), MAX_URGENCY_US)
-        if reporter.success_probability < 1:  # It is probably away.
-            urgency_us = min(age_us, publisher.report_delay_us)
+        rated_age_us = min(age_us, MAX_RATED_AGE_US) if age_us < GONE_TIMEOUT_US else SUMMONS_AGE_US
+        urgency_us = rated_age_us / (1 - rated_age_us / GONE_TIMEOUT_US)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
         point = get_point(self._state, reporter.address)
         return Candidate(reporter, age_us, urgency_us, point, drift_m)

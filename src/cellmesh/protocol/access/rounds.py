@@ -181,8 +181,8 @@ class RoundAccess:
             gathering.begin_round(layout, schedule)
             if state.is_core:
                 self._member.join_sequence(order, layout.forward_us)
-                self._uplink.plan_report(layout, schedule)
-                return
+                if schedule.find_slot(self._context.address) is None:
+                    return
         elif (
             needs_server
             and self._context.rng.random() * 2**schedule.repair_level < UPLINK_REQUEST_WEIGHT

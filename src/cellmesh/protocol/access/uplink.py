@@ -12,7 +12,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.tune import T
-from cellmesh.protocol.wire.frames import Header, Notice, NoticeKind, Role, Schedule
+from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Header, Notice, NoticeKind, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 300
@@ -77,7 +77,8 @@ class Uplink:
 
     def plan_report(self, layout: Layout, schedule: Schedule) -> None:
         self._period_us = layout.period_us
-        if (slot := schedule.find_slot(self._context.address)) is not None:
+        if (slot := schedule.find_slot(self._context.address)) not in (None, SUMMONS_SLOT):
+            assert slot is not None
             self._invited_us = layout.get_slot_start_us(slot)
             self._agenda.plan_action(self._invited_us, self._send_report)
 
@@ -99,9 +100,10 @@ class Uplink:
         self._is_repair_round = (
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
-        self._is_volunteering = schedule.find_slot(
-            self._context.address
-        ) is None and self._should_volunteer(now_us)
+        slot = schedule.find_slot(self._context.address)
+        self._is_volunteering = (
+            self._should_volunteer(now_us) if slot is None else slot == SUMMONS_SLOT
+        )
 
     def _should_volunteer(self, now_us: int) -> bool:
         """Return whether to report uninvited. The more owners the root lacks, the less each does."""

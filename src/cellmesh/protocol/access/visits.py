@@ -48,14 +48,14 @@ def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: flo
     """Return a visit for each site with urgent owners, the best first. They may share members."""
     columns = {site.address: index for index, site in enumerate(sites)}
     own_urgencies_us = {
-        each.reporter.address: each.urgency_us
+        each.reporter.address: each.urgency_us * (each.age_us >= least_us)
         for each in candidates
         if each.reporter.address in columns
     }
     members = [
         each
         for each in candidates
-        if each.urgency_us >= least_us and each.reporter.address not in columns
+        if each.age_us >= least_us and each.reporter.address not in columns
     ]
     members.sort(key=lambda each: -each.urgency_us)
     points_m = np.array([each.point or (0, 0) for each in members]).reshape(-1, 1, 2)
@@ -75,7 +75,7 @@ def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: flo
     for site, column in zip(sites, is_near.T, strict=True):
         chosen = [members[index] for index in np.flatnonzero(column)[:MAX_MEMBER_COUNT]]
         own_us = own_urgencies_us.get(site.address, 0)
-        if chosen or own_us >= max(least_us, 1):
+        if chosen or own_us:
             gain = own_us**2 + sum(each.urgency_us**2 for each in chosen)
             merit = gain / (len(chosen) + POLL_COST * (not site.is_root))
             chosen.sort(key=lambda each: -each.reporter.address)

@@ -21,7 +21,6 @@ class Announcement:
     whole_row: Row | None = None
     complete_tick: int = 0  # Of the last complete record.
     earlier_tick: int = 0  # Of the complete record before it.
-    sent_us: int = 0
 
 
 class Announcements:
@@ -32,7 +31,7 @@ class Announcements:
         self._is_small = len(context.network.roster) <= MAX_COMPLETE_ROSTER_SIZE
         self.table: dict[int, Announcement] = {}
 
-    def note_record(self, record: Record, now_us: int) -> None:
+    def note_record(self, record: Record) -> None:
         """Take a broadcast record that this node has merged."""
         row = self._get_whole_row(record.address)
         if row is None:
@@ -50,7 +49,6 @@ class Announcements:
             )
         if record.form is not Form.FIX and record.tick == row.tick:
             announcement.whole_row = row
-        announcement.sent_us = now_us
 
     def describe_owner(
         self, address: int, form: Form, complete_count: int, has_texts: bool, now_us: int

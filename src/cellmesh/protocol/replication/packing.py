@@ -136,7 +136,7 @@ class Packer:
                 del backlog.rows[address]
         if state.schedule is None or self.header.role is Role.BROADCAST:
             for record in self.content.records:
-                state.announcements.note_record(record, now_us)
+                state.announcements.note_record(record)
         return state.envelope.seal_frame(now_us, self.header, self.content)
 
     def _note_sent(self, task: Task, get_repeat_delay_us: Callable[[Task], int]) -> bool:
@@ -147,15 +147,13 @@ class Packer:
         return task.remaining_count <= 0
 
     def _rank_row(self, address: int) -> tuple[int, ...]:
-        """Rows go in order of their wait and of the time since their owner was last broadcast."""
+        """Rows that arrived together stay together, because they are near and so code shorter."""
         task, announcement = (
             self._backlog.rows[address],
             self._state.announcements.table.get(address),
         )
         is_routine = task.priority is not Priority.URGENT
-        time_us = task.since_us + (
-            DISTANT_PAST_US if announcement is None else announcement.sent_us
-        )
+        time_us = task.since_us if announcement else DISTANT_PAST_US + task.since_us
         return is_routine and task.send_count > 0, task.send_count, is_routine, time_us, address
 
     def _describe_owner(self, address: int) -> list[Record]:

@@ -18,6 +18,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
     SERIAL_BITS,
+    SUMMONS_SLOT,
     Correction,
     Entry,
     EpochFloor,
@@ -107,14 +108,13 @@ class Relaying:
             self._drop_overheard_rows(frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
             for record in content.records:
-                state.announcements.note_record(record, now_us)
+                state.announcements.note_record(record)
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
-                if is_urgent or (
-                    state.schedule and state.schedule.find_slot(record.address) is None
-                ):
-                    self._limit_wait(backlog.rows[record.address], now_us)
+                slot = state.schedule and state.schedule.find_slot(record.address)
+                if is_urgent or slot in (None, SUMMONS_SLOT):
+                    self._limit_wait(backlog.rows[record.address], now_us, slot == SUMMONS_SLOT)
         if news and news[0].record is content.own_record and content.own_record.is_ended:
             self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
@@ -156,11 +156,12 @@ class Relaying:
             self._limit_wait(backlog.items.get(item), now_us)
         return True
 
-    def _limit_wait(self, task: Task | None, now_us: int) -> None:
+    def _limit_wait(self, task: Task | None, now_us: int, is_due: bool = False) -> None:
         """The root does not know of an uninvited frame, so no poll may come for a long time."""
         state = self._state
         if task and state.schedule and state.is_core and not state.router.is_root:
             round_count = FORWARD_WAIT_ROUNDS if is_large_mesh(self._context.network) else 1.5
+            round_count *= not is_due
             task.forward_us = min(
                 task.forward_us, now_us + int(round_count * state.schedule.period_us)
             )

@@ -21,6 +21,7 @@ SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo o
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
 MAX_WINDOW_COUNT = 4
+SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -148,7 +149,9 @@ class Schedule(NamedTuple):
     @property
     def turn_count(self) -> int:
         """Return the number of report slots."""
-        return 1 + max((each.slot for each in self.invitations), default=0)
+        return 1 + max(
+            (each.slot for each in self.invitations if each.slot != SUMMONS_SLOT), default=0
+        )
 
     @property
     def core(self) -> tuple[int, ...]:

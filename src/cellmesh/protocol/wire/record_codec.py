@@ -1,7 +1,9 @@
 """Bit coding of records. Those of one frame share a base tick, and cluster in address and space."""
 
 from collections.abc import Sequence
+from itertools import compress
 from statistics import median_low
+from typing import NamedTuple
 
 from cellmesh.protocol.cells.grid import GridPoint
 from cellmesh.protocol.cells.records import OMISSION_TICK_COUNT, TEXT_KINDS, Form, Record
@@ -35,6 +37,7 @@ from cellmesh.protocol.wire.value_codec import (
 
 SHORT_AGE_UNIT_US = 16 * SECOND_US
 TICK_ORDER_BITS = 4
+NEAR_GAP_COUNT = 6
 NEAR_ORDER = 3
 NEAR_CELL_COUNT = 60  # A position this close to the previous record's is coded as a difference.
 OFFSET_ORDERS = (3, 0, 2, 3)  # By cell kind.
@@ -72,18 +75,68 @@ def _read_position(reader: BitReader, previous: GridPoint | None) -> GridPoint:
     return point
 
 
-def _write_cells(
-    writer: BitWriter, network: Network, record: Record, previous: GridPoint | None
-) -> None:
-    is_plain = not record.is_ended and not any(
-        cell.origin or cell.sequence & SUBTICK_MASK for cell in record.cells if cell
+class Shape(NamedTuple):
+    form: Form
+    has_cells: tuple[bool, ...]  # By kind.
+    is_plain: bool = True  # No cell has an origin or a counter within its tick.
+    is_ended: bool = False
+
+
+# The shapes that have a unary code. The next code is followed by the fields of any other.
+COMMON_SHAPES = (
+    Shape(Form.BRIEF, (False, True, True, False)),
+    Shape(Form.FIX, (False, True, False, False)),
+    Shape(Form.COMPLETE, (False, True, True, False)),
+    Shape(Form.BRIEF, (False, False, True, False)),
+)
+
+
+def _write_shape(writer: BitWriter, record: Record) -> Shape:
+    shape = Shape(
+        record.form,
+        tuple(cell is not None for cell in record.cells),
+        not any(cell.origin or cell.sequence & SUBTICK_MASK for cell in record.cells if cell),
+        record.is_ended,
     )
-    if not writer.write_flag(is_plain) and record.form is not Form.FIX:
-        writer.write_flag(record.is_ended)
-    for kind in (POSITION,) if record.form is Form.FIX else CELL_KINDS:
-        cell = record.cells[kind]
-        if record.form is not Form.FIX:
-            writer.write_flag(cell is not None)
+    if shape in COMMON_SHAPES:
+        writer.write_rice(COMMON_SHAPES.index(shape), 0)
+        return shape
+    writer.write_bits(0, len(COMMON_SHAPES))
+    if writer.write_flag(shape.form is not Form.FIX):
+        for flag in (shape.form is Form.COMPLETE, *shape.has_cells, shape.is_plain, shape.is_ended):
+            writer.write_flag(flag)
+    return shape
+
+
+def _read_shape(reader: BitReader) -> Shape:
+    for shape in COMMON_SHAPES:
+        if reader.read_flag():
+            return shape
+    if not reader.read_flag():
+        return COMMON_SHAPES[1]._replace(is_plain=False)
+    form = Form.COMPLETE if reader.read_flag() else Form.BRIEF
+    has_cells = tuple(reader.read_flag() for _ in CELL_KINDS)
+    return Shape(form, has_cells, reader.read_flag(), reader.read_flag())
+
+
+def _write_gap(writer: BitWriter, gap: int, order: int) -> None:
+    """The members of a crew have successive addresses, and report together."""
+    if not writer.write_flag(gap == 1):
+        writer.write_unsigned(gap, 1 if writer.write_flag(gap < NEAR_GAP_COUNT) else order + 1)
+
+
+def _read_next_address(reader: BitReader, previous: int, order: int) -> int:
+    if not reader.read_flag():
+        return read_address(reader, previous, 1 if reader.read_flag() else order + 1)
+    if previous + 1 == MAX_NODE_COUNT:
+        raise MalformedFrameError(f"address={previous + 1} is out of range")
+    return previous + 1
+
+
+def _write_cells(
+    writer: BitWriter, network: Network, record: Record, is_plain: bool, previous: GridPoint | None
+) -> None:
+    for kind, cell in enumerate(record.cells):
         if cell is None:
             continue
         writer.write_unsigned(record.tick - (cell.sequence >> SUBTICK_BITS), OFFSET_ORDERS[kind])
@@ -113,18 +166,15 @@ def _read_cells(
     reader: BitReader,
     network: Network,
     address: int,
-    form: Form,
+    shape: Shape,
     tick: int,
     previous: GridPoint | None,
 ) -> tuple[Cells, bool, Member | None, int]:
     if not 0 <= tick <= MAX_TICK:
         raise MalformedFrameError(f"tick={tick} is outside 0 to {MAX_TICK}")
-    is_plain = reader.read_flag()
-    is_ended = not is_plain and form is not Form.FIX and reader.read_flag()
+    form, has_cells, is_plain, is_ended = shape
     cells: list[Cell | None] = [None] * len(CELL_KINDS)
-    for kind in (POSITION,) if form is Form.FIX else CELL_KINDS:
-        if form is not Form.FIX and not reader.read_flag():
-            continue
+    for kind in compress(CELL_KINDS, has_cells):
         sequence = tick - reader.read_unsigned(OFFSET_ORDERS[kind], tick) << SUBTICK_BITS
         origin = value = None
         if not is_plain:
@@ -161,30 +211,20 @@ def _attribute_record(writer: BitWriter, record: Record, size_bits: int) -> None
     writer.attribute_bits(purpose, size_bits - telemetry.size_bits)
 
 
-def _write_form(writer: BitWriter, form: Form) -> None:
-    if writer.write_flag(form is not Form.FIX):
-        writer.write_flag(form is Form.COMPLETE)
-
-
-def _read_form(reader: BitReader) -> Form:
-    if not reader.read_flag():
-        return Form.FIX
-    return Form.COMPLETE if reader.read_flag() else Form.BRIEF
-
-
 def encode_own_record(network: Network, record: Record, frame_tick: int) -> BitWriter:
     """The envelope supplies the address, the session and, through its counter, `frame_tick`."""
     writer = BitWriter()
-    _write_form(writer, record.form)
+    shape = _write_shape(writer, record)
     writer.write_signed(record.tick - frame_tick)
-    _write_cells(writer, network, record, None)
+    _write_cells(writer, network, record, shape.is_plain, None)
     _attribute_record(writer, record, writer.size_bits)
     return writer
 
 
 def read_own_record(reader: BitReader, network: Network, address: int, frame_tick: int) -> Record:
-    form, tick = _read_form(reader), frame_tick + reader.read_signed()
-    cells, is_ended, member, base_tick = _read_cells(reader, network, address, form, tick, None)
+    shape, tick = _read_shape(reader), frame_tick + reader.read_signed()
+    form = shape.form
+    cells, is_ended, member, base_tick = _read_cells(reader, network, address, shape, tick, None)
     return Record(address, form, tick, cells, is_ended=is_ended, member=member, base_tick=base_tick)
 
 
@@ -203,14 +243,14 @@ def encode_records(network: Network, records: Sequence[Record]) -> BitWriter:
     gap_order, address, point = get_gap_order(network, len(records)), 0, None
     for record in sorted(records, key=lambda record: record.address):
         start_bits = writer.size_bits
-        writer.write_unsigned(record.address - address, gap_order)
-        _write_form(writer, record.form)
+        _write_gap(writer, record.address - address, gap_order)
+        shape = _write_shape(writer, record)
         writer.write_signed(record.tick - base_tick, tick_order)
         if record.session is not None:
             writer.write_unsigned(record.session[0], 1)
             writer.write_bits(record.session[1], SESSION_ID_BITS)
             write_age(writer, record.age_us)
-        _write_cells(writer, network, record, point)
+        _write_cells(writer, network, record, shape.is_plain, point)
         _attribute_record(writer, record, writer.size_bits - start_bits)
         address, position = record.address, record.cells[POSITION]
         point = point if position is None else position.value
@@ -224,14 +264,15 @@ def read_records(reader: BitReader, network: Network) -> tuple[Record, ...]:
     gap_order, address, point = get_gap_order(network, count), 0, None
     records = []
     for _ in range(count):
-        address = read_address(reader, address, gap_order)
-        form, tick = _read_form(reader), base_tick + reader.read_signed(tick_order)
+        address = _read_next_address(reader, address, gap_order)
+        shape, tick = _read_shape(reader), base_tick + reader.read_signed(tick_order)
+        form = shape.form
         session, age_us = None, short_age_us
         if form is Form.COMPLETE:
             session = reader.read_unsigned(1, MAX_WIRE_EPOCH), reader.read_bits(SESSION_ID_BITS)
             age_us = read_age(reader)
         cells, is_ended, member, required_tick = _read_cells(
-            reader, network, address, form, tick, point
+            reader, network, address, shape, tick, point
         )
         records.append(
             Record(address, form, tick, cells, age_us, session, is_ended, member, required_tick)
