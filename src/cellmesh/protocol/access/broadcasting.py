@@ -13,7 +13,8 @@ from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
 from cellmesh.protocol.cells.rows import SUBTICK_BITS
 from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
 from cellmesh.protocol.mail.recipients import list_recipients
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -48,13 +49,13 @@ FINAL_REPEAT_ROUNDS = {2: 3, 1: 9}  # By the number of sends that remain.
 STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
-def select_lasting_content(content: Content) -> Content:
+def select_lasting_content(network: Network, content: Content) -> Content:
     """Return what the second pass carries: all that no later update would replace."""
 
     def is_lasting(record: Record) -> bool:
         return (
             record.is_ended
-            or record.form is Form.COMPLETE
+            or (record.form is Form.COMPLETE and not is_large_mesh(network))
             or any(
                 (cell := record.cells[kind])
                 and cell.value is not None
@@ -143,7 +144,11 @@ class Broadcasting:
         """Return the duration of a frame and its passes."""
         sizes_bytes = [packer.size_bytes] * min(1 + len(packer.header.passes), 2)
         if len(packer.header.passes) > 1:
-            sizes_bytes.append(packer.measure_content(select_lasting_content(packer.content)))
+            sizes_bytes.append(
+                packer.measure_content(
+                    select_lasting_content(self._context.network, packer.content)
+                )
+            )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
     def _plan_row_frame(
@@ -173,7 +178,7 @@ class Broadcasting:
         return packer
 
     def _drop_needless_pass(self, packer: Packer) -> None:
-        lasting = select_lasting_content(packer.content)
+        lasting = select_lasting_content(self._context.network, packer.content)
         min_count = 1 if packer.header.schedule else MIN_SECOND_PASS_COUNT
         if len(lasting.records) < min_count and not any(
             isinstance(each, Entry) for each in lasting.items
@@ -185,7 +190,7 @@ class Broadcasting:
         return [
             address
             for item, task in state.backlog.items.items()
-            if isinstance(item, Entry) and _is_new_message(task) and task.remaining_count == 1
+            if isinstance(item, Entry) and _is_new_message(task) and task.ends_with_stub
             for address in list_recipients(self._context.network, item.recipient)
         ]
 

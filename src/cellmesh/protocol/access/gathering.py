@@ -217,7 +217,9 @@ class Gathering:
         state, radio = self._state, self._context.radio
         assert self._pass is not None
         frame, index, next_round_us = self._pass
-        content = select_lasting_content(frame.content) if index else frame.content
+        content = (
+            select_lasting_content(self._context.network, frame.content) if index else frame.content
+        )
         schedule, route = frame.header.schedule, frame.header.route
         assert route is not None
         offset_us = next_round_us - now_us - radio.turnaround_us

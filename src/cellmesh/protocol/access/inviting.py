@@ -29,11 +29,15 @@ ROOM_BYTES = T("sroom", 90)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
 FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
+SLOW_AGE_US = T("sla", 440) * SECOND_US
+SLOW_ROOM_BYTES = T("slr", 340)
+MAX_SLOW_COUNT = 100
+MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 14
 MAX_SUMMONS_COUNT = 3
 # While many owners are this old, they report without rows, which lets all report sooner.
-LATE_AGE_US = T("la", 540) * SECOND_US
-MAX_LATE_COUNT = T("lc", 40)
+LATE_AGE_US = T("la", 620) * SECOND_US
+MAX_LATE_COUNT = T("lc", 25)
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -94,15 +98,12 @@ class Inviting:
         polling = self._polling
         known, unknown = self._reporters.list_candidates(now_us)
         census = Census(unknown, polling.collectors, period_us, now_us)
-        room_bytes = LARGE_ROOM_BYTES if is_large_mesh(self._context.network) else ROOM_BYTES
-        room_bytes += (CENSUS_ROOM_BYTES - room_bytes) * min(
-            1, census.new_count / FULL_CENSUS_COUNT
-        )
-        room_bytes *= room_share
+        age_us = self._review_ages(known)
+        room_bytes = room_share * self._choose_room_bytes(known, census)
         queued_bytes = self._state.backlog.count_unsent_rows() * BRIEF_SIZE_BYTES
-        excess_bytes = max(0, queued_bytes - room_bytes - ROOM_BYTES)
+        excess_bytes = max(0, queued_bytes - min(room_bytes, MAX_QUEUED_BYTES) - ROOM_BYTES)
         polls = polling.choose_polls(room_bytes - excess_bytes, census.min_poll_bytes, now_us)
-        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * self._review_ages(known))
+        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
         invitations: list[Invitation] = []
         slot = 0
         while slot < MAX_SLOT_COUNT * min(1, 2 * room_share):
@@ -120,6 +121,26 @@ class Inviting:
             self._reporters.note_summons(reporter, period_us, now_us)
             invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
         return UplinkPlan(polls, tuple(sorted(invitations)), self._is_lean)
+
+    def _choose_room_bytes(self, known: list[Candidate], census: Census) -> float:
+        """Rounds grow while the mesh starts, and while owners report too seldom."""
+        table = self._state.announcements.table
+        new_count = (
+            census.new_count
+            + sum(
+                each.reporter.address in table and table[each.reporter.address].complete_count == 1
+                for each in known
+                if not each.needs_summons
+            )
+            * is_large_mesh(self._context.network)
+            / 2
+        )
+        slow_count = sum(each.age_us > SLOW_AGE_US and not each.needs_summons for each in known)
+        room_bytes = LARGE_ROOM_BYTES if is_large_mesh(self._context.network) else ROOM_BYTES
+        return room_bytes + max(
+            (CENSUS_ROOM_BYTES - room_bytes) * min(1, new_count / FULL_CENSUS_COUNT),
+            (SLOW_ROOM_BYTES - room_bytes) * min(1, slow_count / MAX_SLOW_COUNT),
+        )
 
     def _choose_summoned(self, known: list[Candidate], census: Census) -> list[Reporter]:
         """A summons needs no poll and wastes no slot, so it suits lone owners and absent ones."""

@@ -15,13 +15,28 @@ Point = tuple[float, float]  # Metres east and north of the reference point.
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
 # Urgency has a pole at the age at which the owner seems gone.
-MAX_RATED_AGE_US = 800 * SECOND_US
+POLE_AGE_US = T("po", 760) * SECOND_US
+MAX_RATED_AGE_US = POLE_AGE_US - 60 * SECOND_US
 VISIT_FAILURE_COUNT = int(
-    T("vf", 2)
+    T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
-SUMMONS_AGE_US = T("sa", 640) * SECOND_US  # As is one of this age.
-ABSENT_FAILURE_COUNT = 6  # After this many failures, an owner is probably away.
-SUMMONS_ROUNDS = (1, 1, 1, 1, 2, 2, 4, 4, 8, 8, 8, 16)  # Until the next, by the number of failures.
+SUMMONS_AGE_US = T("sa", 700) * SECOND_US  # As is one of this age.
+ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
+SUMMONS_ROUNDS = (
+    2,
+    2,
+    2,
+    2,
+    2,
+    2,
+    2,
+    4,
+    4,
+    8,
+    8,
+    8,
+    16,
+)  # Until the next, by the number of failures.
 RETURN_DISTANCE_M = 2000  # When an absent owner reports, those this near may have returned too.
 MAX_DRIFT_M = 3000
 DRIFT_SHARE = T("dr", 0.8)
@@ -149,8 +164,10 @@ class Reporters:
             reporter.size_bytes = BRIEF_SIZE_BYTES
         else:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
-        rated_age_us = min(age_us, MAX_RATED_AGE_US) if age_us < GONE_TIMEOUT_US else SUMMONS_AGE_US
-        urgency_us = rated_age_us / (1 - rated_age_us / GONE_TIMEOUT_US)
+        rated_age_us = (
+            min(age_us, MAX_RATED_AGE_US) if age_us < GONE_TIMEOUT_US else POLE_AGE_US * 0.7
+        )
+        urgency_us = rated_age_us / (1 - rated_age_us / POLE_AGE_US)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
         point = get_point(self._state, reporter.address)
         return Candidate(reporter, age_us, urgency_us, point, drift_m)

@@ -14,14 +14,14 @@ from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
 from cellmesh.protocol.tune import T
 
 MAX_MEMBER_COUNT = int(T("mc", 26))
-POLL_COST = T("pc", 5)  # The fixed cost of a poll, in rows.
+POLL_COST = T("pc", 6)  # The fixed cost of a poll, in rows.
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
 DETOUR_FACTOR = T("df", 1.4)
 DETOUR_M = T("dm", 1000)
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
 FAILED_SOURCE_FACTOR = 3
-MIN_POWER_RATIO = 10 ** (T("sir", 10) / 10)
+MIN_POWER_RATIO = 10 ** (T("sir", 8) / 10)
 RETRY_POWER_RATIO = 2  # A further factor for each failure, up to `MAX_RETRY_COUNT`.
 MAX_RETRY_COUNT = 3
 
@@ -70,7 +70,10 @@ def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: flo
         if reporter.failed_source in columns:
             row[columns[reporter.failed_source]] *= FAILED_SOURCE_FACTOR
     distances_m *= np.array([site.distance_factor for site in sites])
-    is_near = distances_m <= DETOUR_FACTOR * distances_m.min(axis=1, keepdims=True) + DETOUR_M
+    detours_m = DETOUR_M * np.array(
+        [min(3, each.age_us / max(least_us, 1) / 1.5) ** 2 for each in members]
+    ).clip(1).reshape(-1, 1)
+    is_near = distances_m <= DETOUR_FACTOR * distances_m.min(axis=1, keepdims=True) + detours_m
     visits = []
     for site, column in zip(sites, is_near.T, strict=True):
         chosen = [members[index] for index in np.flatnonzero(column)[:MAX_MEMBER_COUNT]]

@@ -26,6 +26,7 @@ class Task:
     send_count: int = 0
     form: Form = Form.FIX  # The least form in which a row must be sent.
     item: Item | None = None
+    ends_with_stub: bool = False  # The last send of the entry omits its body.
     forward_us: int = NEVER_US  # When a repeater in rounds stops waiting for its poll.
     holders: set[int] = field(default_factory=set)  # The neighbours heard to send the same.
 

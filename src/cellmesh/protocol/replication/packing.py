@@ -93,7 +93,10 @@ class Packer:
                 ranked.append((key, task.item))
         refusal_count = 0
         for _, item in sorted(ranked, key=lambda pair: pair[0]):
-            if self.add_fields(can_overflow=True, items=(*self.content.items, item)):
+            task, sent = self._backlog.items[item], item
+            if task.ends_with_stub and task.remaining_count == 1 and isinstance(item, Entry):
+                sent = replace(item, body=None)
+            if self.add_fields(can_overflow=True, items=(*self.content.items, sent)):
                 self._items.append(item)
             elif (refusal_count := refusal_count + 1) == MAX_REFUSAL_COUNT:
                 return
@@ -161,7 +164,9 @@ class Packer:
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
+            BROADCAST_COMPLETE_COUNT
+            if self._state.schedule is None or self.header.role is Role.BROADCAST
+            else 1,
             task.priority is Priority.URGENT,
             self._now_us,
         )

@@ -114,7 +114,8 @@ class Relaying:
                 self._add_row(backlog, record, is_urgent, now_us)
                 slot = state.schedule and state.schedule.find_slot(record.address)
                 if is_urgent or slot in (None, SUMMONS_SLOT):
-                    self._limit_wait(backlog.rows[record.address], now_us, slot == SUMMONS_SLOT)
+                    is_due = slot == SUMMONS_SLOT and not self._get_forward_delay_us(frame)
+                    self._limit_wait(backlog.rows[record.address], now_us, is_due)
         if news and news[0].record is content.own_record and content.own_record.is_ended:
             self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
@@ -309,10 +310,12 @@ class Relaying:
             if is_repair or backlog is state.replies:
                 count = 1 if is_repair else 2
             elif state.schedule is None or router.is_root:
-                count = self._get_entry_send_count() - self._is_narrow(entry)
+                count = self._get_entry_send_count()
             else:
                 count = ENTRY_GATHER_COUNT
             backlog.add_item(entry, priority, due_us, now_us, count)
+            if router.is_root and not is_repair and entry in backlog.items:
+                backlog.items[entry].ends_with_stub = self._is_narrow(entry)
         if entry.is_backfill or self._is_peripheral or not self._must_acknowledge(frame):
             return
         if state.schedule is None and entry.id.sender != frame.sender:
