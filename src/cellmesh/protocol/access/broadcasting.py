@@ -18,6 +18,7 @@ from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     Content,
@@ -33,7 +34,7 @@ from cellmesh.protocol.wire.frames import (
 FIRST_LIVENESS_US = 60 * SECOND_US
 LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
-REPEAT_SIZE_BYTES = 105
+REPEAT_SIZE_BYTES = int(T("rs", 80))
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8

@@ -34,6 +34,7 @@ SLOW_ROOM_BYTES = T("slr", 340)
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 14
+SHORT_SLOT_COUNT = T("ss", 6)
 MAX_SUMMONS_COUNT = 3
 # While many owners are this old, they report without rows, which lets all report sooner.
 LATE_AGE_US = T("la", 620) * SECOND_US
@@ -106,7 +107,10 @@ class Inviting:
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
         invitations: list[Invitation] = []
         slot = 0
-        while slot < MAX_SLOT_COUNT * min(1, 2 * room_share):
+        max_slot_count = MAX_SLOT_COUNT * min(1, 2 * room_share)
+        if not is_large_mesh(self._context.network) and room_bytes <= ROOM_BYTES:
+            max_slot_count = SHORT_SLOT_COUNT
+        while slot < max_slot_count:
             addresses = [] if self._is_lean and slot % 3 else census.fill_slot()
             if not addresses:
                 is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes

@@ -45,6 +45,7 @@ class Uplink:
         self._is_large = is_large_mesh(self._context.network)
         self._is_repair_round = self._is_volunteering = False
         self._is_message = False
+        self._layout: Layout | None = None  # Set while a second send in the round is to follow.
         self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
         self.beacon_us = NEVER_US
@@ -176,6 +177,16 @@ class Uplink:
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
         last = max(0, layout.slot_count - width)
+        self._layout = None
+        if self._is_message and not is_leaf and self._can_send_twice(packer, layout, first):
+            self._layout, self._max_size_bytes = layout, packer.size_bytes
+            open_width = max(
+                1, -(-(airtime_us + GUARD_US - layout.open_extension_us) // layout.slot_us)
+            )
+            self._agenda.plan_action(
+                layout.get_slot_start_us(layout.message_slot - open_width), self._send_frame
+            )
+            return
         if self._is_message or is_leaf:
             first = max(first, min(last, layout.message_slot))
         else:
@@ -189,6 +200,16 @@ class Uplink:
         # Frames of one width start on one grid, because a frame that starts first blocks others.
         index = rng.choice(range(last, first - 1, -width))
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
+
+    def _can_send_twice(self, packer: Packer, layout: Layout, first_index: int) -> bool:
+        """Where few repeaters listen, a new message also goes in the open slot, or just before."""
+        tasks = self._state.backlog.list_unacknowledged_tasks()
+        return (
+            not self._is_large
+            and any(not task.send_count for task in tasks)
+            and packer.size_bytes <= OFFER_SIZE_BYTES
+            and first_index <= layout.message_slot - 2
+        )
 
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
         state, router = self._state, self._state.router
@@ -228,6 +249,10 @@ class Uplink:
         elif packer.is_empty:
             return
         self._transmit_frame(packer, now_us)
+        if self._layout is not None:
+            for task in self._state.backlog.list_unacknowledged_tasks():
+                task.due_us = now_us
+            self.plan_frame(self._layout, self._transmitter.idle_us)
 
     def _transmit_frame(self, packer: Packer, now_us: int) -> None:
         state, period_us = self._state, self._period_us
