@@ -17,6 +17,7 @@ from cellmesh.protocol.wire.frames import Header, Role, Schedule
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
 CANDIDATE_COUNT = 4
+ABSENT_INTERVAL_ROUNDS = 8
 FAILURE_PENALTY_DB = 15
 DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
 MAX_RATED_MARGIN_DB = 60
@@ -46,8 +47,14 @@ class LocalRepair:
         refill = UPLINK_REQUESTS_PER_ROUND / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self.replies.begin_round(layout, schedule, now_us)
+        parent = self._state.router.parent
+        is_child = parent is not None and not parent.is_repeater and not self._state.can_collect
+        if is_child and self._context.rng.random() * ABSENT_INTERVAL_ROUNDS < 1:
+            requester.add_absent_owners(now_us)
         requester.begin_round(layout.uplink_us)
         if requester.get_due_us() > layout.uplink_us:
+            return False
+        if not requester.is_urgent and self._context.rng.random() * 2**schedule.repair_level >= 1:
             return False
         is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
         if is_near and self._plan_request(layout, schedule, now_us):

@@ -20,6 +20,7 @@ EMPTY_SIZE_BYTES = 20
 REPORT_SLOT_MARGIN_DB = 26  # At the requester: above most reports of radios of other crews.
 CHILD_MARGIN_DB = 14
 PARTING_ROUND_COUNT = 4  # A child needs the schedule until its next parent has heard it.
+LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
 DIRECT_COST = 4  # Of a typical path through a repeater.
 LESSER_ROOT_MEMORY_ROUNDS = 30
 SCHEDULE_OFFER_COUNT = 4  # Of the radios that hear a neighbour outside the rounds, so many answer.
@@ -119,6 +120,8 @@ class LocalReplies:
             header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
         size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
+        if header.route is not None and self._context.rng.random() * LIVENESS_INTERVAL_ROUNDS < 1:
+            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
         if request is not None and packer.add_fields(can_overflow=True, request=request):

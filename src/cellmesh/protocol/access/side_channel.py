@@ -15,15 +15,15 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 # The limits at a repeater that must listen. A frame that starts with the scheduled one loses by
 # capture. One that starts earlier must be inaudible, or the repeater locks on it.
-ALIGNED_MARGIN_DB = 2
-INAUDIBLE_MARGIN_DB = -4
+ALIGNED_MARGIN_DB = -2
+INAUDIBLE_MARGIN_DB = -6
 REPORT_NOISE_DB = 16  # The typical margin of the reports of a slot, at a radio.
 MIN_NOISE_DB = 4  # Of other frames of the side channel, and of messages.
 ANTENNA_GAIN_DB = 18  # A repeater hears another by this much better than a radio beside it does.
 # Capture, and the shadowing by which the interference at a neighbour differs from that here.
 MIN_CLEARANCE_DB = 8
 AMPLE_CLEARANCE_DB = 20
-POWER_CLEARANCE_DB = 38  # The margin of a near link changes by 20 dB as its ends move.
+POWER_CLEARANCE_DB = 32  # The margin of a near link changes by 20 dB as its ends move.
 
 
 class Window(NamedTuple):

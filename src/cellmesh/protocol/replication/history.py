@@ -1,4 +1,4 @@
-"""What the root has broadcast lately, kept for the neighbours that missed it."""
+"""When the broadcasts brought what no later one repeats, for the neighbours that missed them."""
 
 from cellmesh.protocol.values import MessageId
 
@@ -7,7 +7,8 @@ MAX_ENTRY_COUNT = 200
 
 class History:
     def __init__(self) -> None:
-        self._entries_us: dict[MessageId, int] = {}  # When each first arrived, in that order.
+        self._entries_us: dict[MessageId, int] = {}  # In the order of arrival.
+        self._rows_us: dict[int, int] = {}  # By address: the last new session or change of a text.
 
     def note_entry(self, message_id: MessageId, now_us: int) -> None:
         if message_id not in self._entries_us:
@@ -15,5 +16,11 @@ class History:
             if len(self._entries_us) > MAX_ENTRY_COUNT:
                 del self._entries_us[next(iter(self._entries_us))]
 
-    def list_entry_ids(self, start_us: int, end_us: int) -> list[MessageId]:
-        return [key for key, time_us in self._entries_us.items() if start_us <= time_us <= end_us]
+    def note_row(self, address: int, now_us: int) -> None:
+        self._rows_us[address] = now_us
+
+    def list_entry_ids(self, times_us: range) -> list[MessageId]:
+        return [key for key, time_us in self._entries_us.items() if time_us in times_us]
+
+    def list_addresses(self, times_us: range) -> list[int]:
+        return [key for key, time_us in self._rows_us.items() if time_us in times_us]

@@ -2,6 +2,7 @@
 
 from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.replication.control import Control
+from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.liveness import LivenessTracker
 from cellmesh.protocol.replication.neighbours import Neighbour
@@ -13,6 +14,8 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Content, Entry, Notice, Role
 
+NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node too.
+
 
 class Replicator:
     def __init__(self, state: NodeState) -> None:
@@ -21,8 +24,9 @@ class Replicator:
         self.liveness = LivenessTracker(state)
         self.relaying = Relaying(state)
         self.control = Control(state, self.intake, self.relaying)
+        self.history = History()
         self.requester = Requester(state, self.intake)
-        self.server = Server(state, self.intake)
+        self.server = Server(state, self.intake, self.history, self.requester.gap)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
         self._merged_content: Content | None = None
 
@@ -36,6 +40,11 @@ class Replicator:
         unresolved_count = len(self.intake.unresolved_us)
         news = self.intake.merge_records(frame, sent_us, now_us)
         self.relaying.note_rows(frame, news, now_us)
+        if role.is_downlink and not state.router.is_root:
+            self.requester.note_broadcast(content, now_us)
+        for record, is_urgent in news:
+            if is_urgent or (record.form is Form.COMPLETE and role.is_downlink):
+                self.history.note_row(record.address, now_us)
         has_progress = (
             not role.is_downlink
             and role is not Role.GATHER
@@ -53,11 +62,13 @@ class Replicator:
             is_new = self.intake.merge_item(item, frame.sender, now_us)
             has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
             if (role.is_downlink or role is Role.REPLY) and isinstance(item, Entry):
-                self.server.history.note_entry(item.id, now_us)
+                self.history.note_entry(item.id, now_us)
                 if role.is_downlink or is_new:
                     state.digests.confirm_heads(item.id.sender)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
                 self.control.answer_notice(item, now_us, sender)
+        if role is Role.REPLY and content.records:
+            has_progress |= self.requester.gap.note_reply(frame.sender)
         if has_progress:  # Under carrier sense it may be the reply to another node.
             sender.failure_count = 0 if state.schedule else max(0, sender.failure_count - 1)
             self.requester.note_progress(now_us)
@@ -83,6 +94,8 @@ class Replicator:
         assert request is not None
         if frame.header.role is Role.PASS and frame.header.route is not None:
             sender = state.neighbours.table.get(frame.header.route.root, sender)
+        if frame.header.role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
+            self.requester.note_near_request(request, now_us)
         if request.server != state.context.address:
             parent = state.router.parent
             if state.schedule is None and parent and parent.address == request.server:

@@ -7,13 +7,13 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
 from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.gap import Gap
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
     Entry,
-    Interval,
     Item,
     MissingRange,
     Notice,
@@ -27,15 +27,17 @@ from cellmesh.protocol.wire.frames import (
 MAX_RANGE_ENTRY_COUNT = 32
 RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
 MAX_QUEUED_COUNT = 160
-INTERVAL_MARGIN_US = 1 * SECOND_US  # For the airtime of the request.
+INTERVAL_MARGIN_US = 2 * SECOND_US  # For the rounding of an age, and the request's airtime.
+MAX_LOCAL_ROW_COUNT = 64  # In one reply; about what the polls of two rounds leave room for.
 
 
 class Server:
-    def __init__(self, state: NodeState, intake: Intake) -> None:
+    def __init__(self, state: NodeState, intake: Intake, history: History, gap: Gap) -> None:
         self._state = state
         self._context = state.context
         self._intake = intake
-        self.history = History()
+        self._history = history
+        self._gap = gap
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
         state = self._state
@@ -47,8 +49,14 @@ class Server:
         for missing in request.ranges:
             items += self._list_range(missing, requester)
         for interval in request.intervals:
+            times_us = range(
+                now_us - interval.start_age_us - INTERVAL_MARGIN_US,
+                now_us - interval.end_age_us + INTERVAL_MARGIN_US,
+            )
             if interval.topic is Topic.HEADS:
-                items += self._list_recent_entries(interval, requester, now_us)
+                items += self._list_recent_entries(times_us, requester)
+            elif not self._gap.times_us:  # The own row says that this is all, if there is no other.
+                addresses += self._history.list_addresses(times_us) or [self._context.address]
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
                 addresses += self._list_differing_owners(summary, now_us)
@@ -56,9 +64,13 @@ class Server:
                 items += self._list_differing_heads(summary, requester, now_us)
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             backlog.add_item(item, Priority.REPAIR, due_us, now_us, 1)
-        for address in addresses:
-            if state.replica.records[address] is not None or address == self._context.address:
-                backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, due_us, now_us, 1)
+        addresses = [
+            each
+            for each in addresses
+            if state.replica.records[each] is not None or each == self._context.address
+        ]
+        for address in addresses[: MAX_LOCAL_ROW_COUNT if is_local else None]:
+            backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, due_us, now_us, 1)
 
     def _prepare_entry(self, entry: Entry, requester: int) -> Entry:
         """In rounds, a radio gets only a stub of a message that is addressed to others."""
@@ -85,11 +97,9 @@ class Server:
                         entries.append(self._prepare_entry(entry, requester))
         return entries
 
-    def _list_recent_entries(self, interval: Interval, requester: int, now_us: int) -> list[Entry]:
+    def _list_recent_entries(self, times_us: range, requester: int) -> list[Entry]:
         entries = []
-        for message_id in self.history.list_entry_ids(
-            now_us - interval.start_age_us - INTERVAL_MARGIN_US, now_us - interval.end_age_us
-        ):
+        for message_id in self._history.list_entry_ids(times_us):
             stream = self._state.rings.get_stream(message_id)
             if stream is not None and (entry := stream.get_entry(message_id.number)) is not None:
                 entries.append(self._prepare_entry(entry, requester))
