@@ -196,7 +196,7 @@ class Requester:
 
     @property
     def is_urgent(self) -> bool:
-        """Whether it lacks more than a few rows, which may as well wait to be asked for together."""
+        """Whether it lacks more than a few rows, which can wait for a common request."""
         return (
             self.lacks_messages
             or bool(self._mismatches or self.gap.times_us)
