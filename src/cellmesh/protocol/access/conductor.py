@@ -1,6 +1,7 @@
 """The root's decisions in rounds: whom to poll, who relays, and how often owners report."""
 
 import math
+from bisect import bisect
 
 import numpy as np
 
@@ -17,8 +18,10 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
     MAX_WINDOW_COUNT,
+    POLL_MARGINS_DB,
     TIER_COUNT,
     Entry,
+    Poll,
     Schedule,
 )
 from cellmesh.protocol.wire.header_codec import (
@@ -141,7 +144,7 @@ class Conductor:
             min(round(repair_level), MAX_REPAIR_LEVEL),
             window_count,
             plan.is_lean,
-            plan.polls,
+            tuple(map(self._rate_poll, plan.polls)),
             plan.invitations,
             self._choose_tiers() if has_tiers else (),
         )
@@ -156,6 +159,13 @@ class Conductor:
         self._sender_count = max(len(senders), BURST_DECAY * self._sender_count)
         capacity = max(1, SENDERS_PER_ROOT_REPEATER_COUNT * math.sqrt(len(self._repeaters) + 1))
         return min(max(1, math.ceil(self._sender_count / capacity)), MAX_WINDOW_COUNT)
+
+    def _rate_poll(self, poll: Poll) -> Poll:
+        """Repair between neighbours runs during the polls, at a power that each poll tolerates."""
+        repeater = self._state.neighbours.table.get(poll.address)
+        return poll._replace(
+            margin_level=bisect(POLL_MARGINS_DB, repeater.margin_db if repeater else 0)
+        )
 
     def _list_audible_repeaters(self, least_margin_db: float) -> list[int]:
         """Return the strongest first."""

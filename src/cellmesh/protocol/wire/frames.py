@@ -22,6 +22,7 @@ MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
 MAX_WINDOW_COUNT = 4
 SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
+POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -126,6 +127,7 @@ class Poll(NamedTuple):
     address: int
     step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
     is_repeat: bool = False  # The root missed this repeater's last poll.
+    margin_level: int = 0  # The number of `POLL_MARGINS_DB` that its margin at the root reaches.
 
 
 class Invitation(NamedTuple):

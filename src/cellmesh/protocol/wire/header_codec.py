@@ -10,6 +10,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_COST,
     MAX_SCORE,
     MAX_WINDOW_COUNT,
+    POLL_MARGINS_DB,
     POWER_STEP_DB,
     TIER_COUNT,
     Header,
@@ -36,6 +37,7 @@ FAR_GAP_ORDER = 5
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
 POLL_STEP_BITS = 5
+POLL_MARGIN_BITS = len(POLL_MARGINS_DB).bit_length()
 MIN_POLL_STEP_COUNT = 10
 MAX_POLL_STEP_COUNT = 41
 MAX_BACKLOG_COUNT = 31
@@ -97,6 +99,7 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
         _write_repeater(writer, network, poll.address)
         writer.write_bits(poll.step_count - MIN_POLL_STEP_COUNT, POLL_STEP_BITS)
         writer.write_flag(poll.is_repeat)
+        writer.write_bits(poll.margin_level, POLL_MARGIN_BITS)
     _write_invitations(writer, schedule.invitations)
     if writer.write_flag(bool(schedule.tiers)):
         codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
@@ -161,6 +164,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
             _read_repeater(reader, network),
             MIN_POLL_STEP_COUNT + reader.read_bits(POLL_STEP_BITS),
             reader.read_flag(),
+            reader.read_bits(POLL_MARGIN_BITS),
         )
         for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
