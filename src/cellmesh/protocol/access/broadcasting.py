@@ -56,7 +56,7 @@ def select_lasting_content(network: Network, content: Content) -> Content:
     def is_lasting(record: Record) -> bool:
         return (
             record.is_ended
-            or (record.form is Form.COMPLETE and not is_large_mesh(network))
+            or (record.form is Form.COMPLETE and (T("p2", 0) or not is_large_mesh(network)))
             or any(
                 (cell := record.cells[kind])
                 and cell.value is not None
@@ -126,8 +126,8 @@ class Broadcasting:
         self._send_frame(packer, now_us)
         return schedule, start_us
 
-    def send_restart(self, now_us: int) -> int:
-        """Restart the forward sequence, and list the messages that it has brought so far."""
+    def send_region_start(self, region: int, now_us: int) -> int:
+        """Start a region of the forward sequence, and list the messages that have arrived."""
         state, radio = self._state, self._context.radio
         ids = [
             item.id
@@ -136,7 +136,7 @@ class Broadcasting:
         ]
         notices = tuple(Notice(NoticeKind.HELD, each) for each in ids[-MAX_HELD_COUNT:])
         transmission = state.envelope.seal_frame(
-            now_us, Header(Role.GATHER), Content(items=notices)
+            now_us, Header(Role.GATHER, region=region), Content(items=notices)
         )
         self._transmitter.transmit(transmission, now_us)
         return self._transmitter.idle_us - radio.turnaround_us
@@ -229,8 +229,10 @@ class Broadcasting:
         packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
         if not is_small_mesh(self._context.network) and now_us >= self._liveness_us:
-            self._liveness_us = now_us + LIVENESS_INTERVAL_US
-            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
+            liveness = self._replicator.liveness.describe_mesh(now_us)
+            if packer.add_fields(liveness=liveness):
+                is_young = now_us < liveness.age_us  # So are all rows, unless this root is new.
+                self._liveness_us = now_us + LIVENESS_INTERVAL_US * (4 if is_young else 1)
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))

@@ -87,7 +87,7 @@ class Gathering:
         self._pass = (frame, index, next_round_us)
         self._agenda.plan_action(time_us, self._send_pass)
 
-    def note_restart(self, frame: Frame, now_us: int) -> None:
+    def note_region_start(self, frame: Frame, now_us: int) -> None:
         """`frame` lists the messages that the root has; all others are due again."""
         held_ids = {item.id for item in frame.content.items if isinstance(item, Notice)}
         for item, task in self._state.backlog.items.items():

@@ -3,6 +3,7 @@
 It invites only as many reports as its polls and broadcasts can carry, so no row waits in a queue.
 """
 
+from bisect import bisect
 from itertools import chain
 from typing import NamedTuple
 
@@ -37,8 +38,7 @@ MAX_SLOT_COUNT = 14
 SHORT_SLOT_COUNT = T("ss", 6)
 MAX_SUMMONS_COUNT = 3
 # While many owners are this old, they report without rows, which lets all report sooner.
-LATE_AGE_US = T("la", 620) * SECOND_US
-MAX_LATE_COUNT = T("lc", 25)
+LATE_COUNTS = ((T("la", 450) * SECOND_US, T("lc", 100)), (T("lb", 580) * SECOND_US, 20))
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -111,7 +111,7 @@ class Inviting:
         if not is_large_mesh(self._context.network) and room_bytes <= ROOM_BYTES:
             max_slot_count = SHORT_SLOT_COUNT
         while slot < max_slot_count:
-            addresses = [] if self._is_lean and slot % 3 else census.fill_slot()
+            addresses = [] if self._is_lean and slot % 5 else census.fill_slot()
             if not addresses:
                 is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes
                 if is_full or (census.new_count > FULL_CENSUS_COUNT and not self._is_lean):
@@ -137,6 +137,7 @@ class Inviting:
                 if not each.needs_summons
             )
             * is_large_mesh(self._context.network)
+            * T("c2", 1)
             / 2
         )
         slow_count = sum(each.age_us > SLOW_AGE_US and not each.needs_summons for each in known)
@@ -170,7 +171,9 @@ class Inviting:
         age_us = ages_us[int(REFERENCE_QUANTILE * len(ages_us))] if ages_us else 0
         cycle_us = min(age_us / REFERENCE_QUANTILE, MAX_CYCLE_US)
         self.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.cycle_us)
-        self._is_lean = sum(each > LATE_AGE_US for each in ages_us) > MAX_LATE_COUNT
+        self._is_lean = any(
+            len(ages_us) - bisect(ages_us, limit_us) > count for limit_us, count in LATE_COUNTS
+        )
         return age_us
 
     def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:

@@ -54,7 +54,7 @@ class RoundAccess:
         )
         self._broadcasting = Broadcasting(replicator, transmitter, self._agenda, self.conductor)
         self._monitor = SequenceMonitor(
-            self._context, self._agenda, self._broadcasting.send_restart, self._send_broadcast
+            self._context, self._agenda, self._broadcasting.send_region_start, self._send_broadcast
         )
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
@@ -82,8 +82,8 @@ class RoundAccess:
             self._monitor.leave_sequence()
         elif header.role is Role.GATHER and self._layout and arrival_us > self._layout.forward_us:
             if frame.sender == state.router.root and state.is_core:
-                self._gathering.note_restart(frame, arrival_us)
-                self._member.restart_sequence(arrival_us)
+                self._gathering.note_region_start(frame, arrival_us)
+                self._member.start_region(header.region, arrival_us)
             else:
                 self._member.note_frame(frame.sender, arrival_us)
         if state.can_collect and state.schedule and not state.router.is_root:

@@ -14,8 +14,8 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Liveness, Role
 
 # A smaller age would leave out more owners, and so need more ranges.
-BROADCAST_AGE_US = 660 * SECOND_US
-MAX_SPAN_COUNT = 44
+BROADCAST_AGE_US = 700 * SECOND_US
+MAX_SPAN_COUNT = 60
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:

@@ -21,6 +21,7 @@ SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo o
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
 MAX_WINDOW_COUNT = 4
+MAX_REGION_COUNT = 4
 SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
 POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
@@ -172,6 +173,7 @@ class Header(NamedTuple):
     passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
     backlog_count: int | None = None  # From a repeater: the rows and items that it still holds.
     score: int = 0  # With `backlog_count`: its merit as root.
+    region: int = 0  # In a gather frame without it: the region that the root starts.
 
 
 class Topic(IntEnum):

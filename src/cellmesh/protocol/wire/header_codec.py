@@ -8,6 +8,7 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import (
     MAX_COST,
+    MAX_REGION_COUNT,
     MAX_SCORE,
     MAX_WINDOW_COUNT,
     POLL_MARGINS_DB,
@@ -31,6 +32,7 @@ OFFSET_BITS = 14  # In half symbols.
 PERIOD_BITS = 6
 PERIOD_UNIT_SYMBOLS = 48
 SLOT_BITS = 4
+REGION_BITS = (MAX_REGION_COUNT - 1).bit_length()
 CYCLE_BITS = 6
 NEAR_GAP_COUNT = 7  # A smaller gap between invited addresses has a code of order 0.
 FAR_GAP_ORDER = 5
@@ -205,6 +207,8 @@ def encode_header(network: Network, header: Header) -> BitWriter:
         if header.backlog_count is not None:
             writer.write_bits(header.backlog_count, MAX_BACKLOG_COUNT.bit_length())
             writer.write_bits(header.score, SCORE_BITS)
+        elif header.role is Role.GATHER:
+            writer.write_bits(header.region, REGION_BITS)
     else:
         writer.write_flag(header.schedule is not None)
         if header.schedule is not None:
@@ -221,7 +225,8 @@ def read_header(reader: BitReader, network: Network) -> Header:
     route = _read_route(reader) if reader.read_flag() else None
     if role <= Role.GATHER:
         if not reader.read_flag():
-            return Header(role, reduction_db, route)
+            region = reader.read_bits(REGION_BITS) if role is Role.GATHER else 0
+            return Header(role, reduction_db, route, region=region)
         backlog_count = reader.read_bits(MAX_BACKLOG_COUNT.bit_length())
         score = reader.read_bits(SCORE_BITS)
         return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
