@@ -56,7 +56,7 @@ def select_lasting_content(network: Network, content: Content) -> Content:
     def is_lasting(record: Record) -> bool:
         return (
             record.is_ended
-            or (record.form is Form.COMPLETE and (T("p2", 0) or not is_large_mesh(network)))
+            or (record.form is Form.COMPLETE and not is_large_mesh(network))
             or any(
                 (cell := record.cells[kind])
                 and cell.value is not None

@@ -143,7 +143,7 @@ class Conductor:
             round(self._inviting.cycle_us / period_us),
             min(round(repair_level), MAX_REPAIR_LEVEL),
             window_count,
-            plan.is_lean,
+            plan.beat_slot_count,
             tuple(map(self._rate_poll, plan.polls)),
             plan.invitations,
             self._choose_tiers() if has_tiers else (),

@@ -6,10 +6,11 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
 from cellmesh.protocol.wire.frames import (
@@ -25,7 +26,7 @@ from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 FORWARD_SIZE_BYTES = 110
 
 ROW_RETRY_ROUNDS = 3
-EVIDENCE_ROUNDS = 8
+EVIDENCE_TIMEOUT_US = int(T("et", 240)) * SECOND_US
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
@@ -68,20 +69,20 @@ class Gathering:
         if frame.header.role is Role.OFFER and content.is_empty:
             if schedule.find_slot(frame.sender) is not None:
                 self._evidence_us[frame.sender] = now_us
-        elif frame.header.role is Role.GATHER and content.liveness:
-            for address in chain(*content.liveness.spans):
+        elif frame.header.role is Role.GATHER or frame.header.role is Role.BROADCAST:
+            spans = content.liveness.spans if content.liveness and not frame.header.route else ()
+            for address in chain((each.address for each in content.records), *spans):
                 self._evidence_us.pop(address, None)
 
     def _add_evidence(self, packer: Packer, now_us: int) -> None:
-        since_us = now_us - EVIDENCE_ROUNDS * self._period_us
-        evidence_us = {**(self._sent_evidence_us if self._is_repeat else {}), **self._evidence_us}
-        addresses = [each for each, heard_us in evidence_us.items() if heard_us > since_us]
-        liveness = self._replicator.liveness
+        liveness, since_us = self._replicator.liveness, now_us - EVIDENCE_TIMEOUT_US
+        addresses = [each for each, heard_us in self._evidence_us.items() if heard_us > since_us]
+        self._evidence_us = {each: self._evidence_us[each] for each in addresses}
         while addresses and not packer.add_fields(
             liveness=liveness.describe_evidence(addresses, now_us)
         ):
             del addresses[0]
-        self._sent_evidence_us, self._evidence_us = evidence_us, {}
+        self._sent_evidence_us = {each: self._evidence_us.pop(each) for each in addresses}
 
     def plan_pass(self, frame: Frame, index: int, time_us: int, next_round_us: int) -> None:
         self._pass = (frame, index, next_round_us)
@@ -116,6 +117,7 @@ class Gathering:
 
         packer.add_items(is_uninvited)
         packer.add_rows(is_uninvited)
+        self._add_evidence(packer, now_us)
         self._send_frame(packer, now_us)
 
     def _send_poll(self, now_us: int) -> None:
@@ -148,6 +150,8 @@ class Gathering:
 
     def _review_sent_rows(self, now_us: int) -> None:
         """The root has the rows of the last poll, unless it asks for a repeat."""
+        if self._is_repeat:
+            self._evidence_us = {**self._sent_evidence_us, **self._evidence_us}
         rows = self._state.backlog.rows
         for address, task in list(rows.items()):
             if task.send_count and task.priority is not Priority.URGENT:

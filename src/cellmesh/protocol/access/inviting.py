@@ -3,15 +3,14 @@
 It invites only as many reports as its polls and broadcasts can carry, so no row waits in a queue.
 """
 
-from bisect import bisect
 from itertools import chain
 from typing import NamedTuple
 
+from cellmesh.protocol.access.beats import choose_beats
 from cellmesh.protocol.access.census import Census
 from cellmesh.protocol.access.polling import MAX_ATTEMPT_COUNT, Polling
 from cellmesh.protocol.access.reporters import (
     BRIEF_SIZE_BYTES,
-    EVIDENCE_SIZE_BYTES,
     Candidate,
     Reporter,
     Reporters,
@@ -31,14 +30,12 @@ LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
 FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
 SLOW_AGE_US = T("sla", 440) * SECOND_US
-SLOW_ROOM_BYTES = T("slr", 340)
+SLOW_ROOM_BYTES = T("slr", 240)
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260
-MAX_SLOT_COUNT = 14
+MAX_SLOT_COUNT = 15
 SHORT_SLOT_COUNT = T("ss", 6)
 MAX_SUMMONS_COUNT = 3
-# While many owners are this old, they report without rows, which lets all report sooner.
-LATE_COUNTS = ((T("la", 450) * SECOND_US, T("lc", 100)), (T("lb", 580) * SECOND_US, 20))
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -55,7 +52,7 @@ MAX_CYCLE_US = 400 * SECOND_US
 class UplinkPlan(NamedTuple):
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]
-    is_lean: bool
+    beat_slot_count: int
 
 
 class Inviting:
@@ -68,7 +65,7 @@ class Inviting:
         self._own_visit: Visit | None = None  # The root's own, if its invitations are all sent.
         self._own_size_bytes = 0.0  # Of this round's reports to the root itself.
         self._frames: list[tuple[Frame, int]] = []
-        self._is_lean = False
+
         self.cycle_us = float(state.publisher.report_delay_us)
 
     def note_frame(self, frame: Frame, now_us: int) -> None:
@@ -80,10 +77,14 @@ class Inviting:
         for frame, arrival_us in self._frames:
             content = frame.content
             spans = content.liveness.spans if content.liveness else ()
-            for address in chain((each.address for each in content.records), *spans):
-                reporters.note_report(address, frame.sender, arrival_us)
+            for record in content.records:
+                reporters.note_report(record.address, frame.sender, True, arrival_us)
+            for address in chain(*spans):
+                reporters.note_report(address, frame.sender, False, arrival_us)
             if content.own_record or content.is_empty or frame.header.backlog_count is not None:
-                reporters.note_report(frame.sender, self._context.address, arrival_us)
+                reporters.note_report(
+                    frame.sender, self._context.address, bool(content.own_record), arrival_us
+                )
             polling.note_frame(frame)
         self._frames.clear()
         for address in polling.list_silent_addresses():
@@ -104,17 +105,30 @@ class Inviting:
         queued_bytes = self._state.backlog.count_unsent_rows() * BRIEF_SIZE_BYTES
         excess_bytes = max(0, queued_bytes - min(room_bytes, MAX_QUEUED_BYTES) - ROOM_BYTES)
         polls = polling.choose_polls(room_bytes - excess_bytes, census.min_poll_bytes, now_us)
+
+        taken = {each.reporter for visit in self._visits for each in visit.waiting}
+        beats = choose_beats(
+            [each for each in known if each.reporter not in taken],
+            len(polling.collectors) + 1,
+            now_us,
+        )
+        invitations = [
+            Invitation(address, slot)
+            for slot, addresses in enumerate(beats)
+            for address in addresses
+        ]
+        polling.note_beats(len(invitations))
+        slot = len(beats)
+        known = [each for each in known if each.reporter.beat_us != now_us]
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
-        invitations: list[Invitation] = []
-        slot = 0
         max_slot_count = MAX_SLOT_COUNT * min(1, 2 * room_share)
         if not is_large_mesh(self._context.network) and room_bytes <= ROOM_BYTES:
-            max_slot_count = SHORT_SLOT_COUNT
+            max_slot_count = SHORT_SLOT_COUNT + slot
         while slot < max_slot_count:
-            addresses = [] if self._is_lean and slot % 5 else census.fill_slot()
+            addresses = census.fill_slot()
             if not addresses:
                 is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes
-                if is_full or (census.new_count > FULL_CENSUS_COUNT and not self._is_lean):
+                if is_full or census.new_count > FULL_CENSUS_COUNT:
                     break
                 addresses = self._fill_slot(proposals, now_us)
                 if not (addresses or proposals):
@@ -124,7 +138,7 @@ class Inviting:
         for reporter in self._choose_summoned(known, census):
             self._reporters.note_summons(reporter, period_us, now_us)
             invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
-        return UplinkPlan(polls, tuple(sorted(invitations)), self._is_lean)
+        return UplinkPlan(polls, tuple(sorted(invitations)), len(beats))
 
     def _choose_room_bytes(self, known: list[Candidate], census: Census) -> float:
         """Rounds grow while the mesh starts, and while owners report too seldom."""
@@ -171,9 +185,6 @@ class Inviting:
         age_us = ages_us[int(REFERENCE_QUANTILE * len(ages_us))] if ages_us else 0
         cycle_us = min(age_us / REFERENCE_QUANTILE, MAX_CYCLE_US)
         self.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.cycle_us)
-        self._is_lean = any(
-            len(ages_us) - bisect(ages_us, limit_us) > count for limit_us, count in LATE_COUNTS
-        )
         return age_us
 
     def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:
@@ -225,8 +236,6 @@ class Inviting:
                     reporter.invited_us = now_us
                     visit.invited.append(reporter)
                     addresses.append(reporter.address)
-                    if self._is_lean:
-                        reporter.size_bytes = EVIDENCE_SIZE_BYTES
                     self._own_size_bytes += visit.site.is_root * reporter.size_bytes
                     break
             else:

@@ -2,7 +2,12 @@
 
 from dataclasses import dataclass, field
 
-from cellmesh.protocol.access.reporters import BRIEF_SIZE_BYTES, COMPLETE_SIZE_BYTES, Reporter
+from cellmesh.protocol.access.reporters import (
+    BRIEF_SIZE_BYTES,
+    COMPLETE_SIZE_BYTES,
+    EVIDENCE_SIZE_BYTES,
+    Reporter,
+)
 from cellmesh.protocol.access.visits import Visit
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
@@ -21,6 +26,8 @@ MAX_ATTEMPT_COUNT = 3
 MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
 STRAY_LEAD_US = 30_000_000  # They go before a visit that has waited for less than this.
 MAX_BLIND_BYTES = T("bb", 110)  # For rows that a repeater has not confirmed.
+MAX_BEAT_BYTES = 16
+UNDELIVERED_SHARE = 0.4  # Of the beats that a repeater hears, others deliver the rest.
 HEARING_COUNT = T("hc", 3.5)  # The repeaters that capture one report.
 
 
@@ -37,6 +44,7 @@ class Collector:
     unknown: list[Reporter] = field(default_factory=list)  # Invited since its last poll.
     stray_bytes: float = 0  # What its last poll left behind.
     stray_owners: list[Reporter] = field(default_factory=list)  # The unknown ones it may have.
+    beat_bytes: float = 0
     due_us: int | None = None  # Since when a poll is needed.
     attempt_count: int = 0  # Unanswered polls.
     is_answered: bool = False
@@ -53,6 +61,7 @@ class Collector:
         blind_bytes = self.unknown_share * _count_unknown(self.unknown) * COMPLETE_SIZE_BYTES
         return (
             size_bytes
+            + min(self.beat_bytes, MAX_BEAT_BYTES)
             + min(blind_bytes, MAX_BLIND_BYTES)
             + sum(each.size_bytes for each in self.list_pending_reporters())
         )
@@ -82,6 +91,10 @@ class Polling:
             )
             collector.stray_owners = owners if len(owners) > count > 0 else []
             collector.is_answered = True
+
+    def note_beats(self, count: int) -> None:
+        for each in self.collectors.values():
+            each.beat_bytes += count * EVIDENCE_SIZE_BYTES * each.unknown_share * UNDELIVERED_SHARE
 
     def list_silent_addresses(self) -> list[int]:
         return [each.address for each in self._polled if not each.is_answered]
@@ -134,7 +147,7 @@ class Polling:
             owners = dict.fromkeys((*collector.stray_owners, *collector.unknown))
             collector.stray_owners = [each for each in owners if each.source is None]
             collector.stray_bytes = 0 if collector.visit else size_bytes
-        collector.unknown, collector.is_answered = [], False
+        collector.unknown, collector.beat_bytes, collector.is_answered = [], 0, False
         collector.due_us = collector.due_us or now_us
         self._polled.append(collector)
 

@@ -14,13 +14,10 @@ Point = tuple[float, float]  # Metres east and north of the reference point.
 
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
-# Urgency has a pole at the age at which the owner seems gone.
-POLE_AGE_US = T("po", 760) * SECOND_US
-MAX_RATED_AGE_US = POLE_AGE_US - 60 * SECOND_US
 VISIT_FAILURE_COUNT = int(
     T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
-SUMMONS_AGE_US = T("sa", 700) * SECOND_US  # As is one of this age.
+SUMMONS_AGE_US = T("sa", 690) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 SUMMONS_ROUNDS = (
     2,
@@ -50,6 +47,7 @@ class Reporter:
     reported_us: int = DISTANT_PAST_US
     invited_us: int | None = None  # Set until its report arrives or the invitation has failed.
     retry_us: int = 0
+    beat_us: int = DISTANT_PAST_US  # When it was last asked for a beat.
     failure_count: int = 0
     source: int | None = None  # The repeater that delivered its last report.
     failed_source: int | None = None
@@ -65,6 +63,7 @@ class Reporter:
 class Candidate(NamedTuple):
     reporter: Reporter
     age_us: int  # Of its last report.
+    evidence_age_us: int
     urgency_us: float
     point: Point | None
     drift_m: float  # How far from `point` it may be by now.
@@ -75,7 +74,7 @@ class Candidate(NamedTuple):
 
     @property
     def is_expiring(self) -> bool:
-        return SUMMONS_AGE_US < self.age_us < GONE_TIMEOUT_US
+        return SUMMONS_AGE_US < self.evidence_age_us < GONE_TIMEOUT_US
 
 
 def get_point(state: NodeState, address: int) -> Point | None:
@@ -90,23 +89,26 @@ class Reporters:
     def __init__(self, state: NodeState) -> None:
         self._state = state
         self._context = state.context
-        # A new root knows the reports that its predecessor broadcast or that it overheard.
+
         self._table = {
-            address: Reporter(address, state.replica.heard_us[address])
-            for address in sorted(state.context.network.roster)
+            address: Reporter(address) for address in sorted(state.context.network.roster)
         }
 
-    def note_report(self, address: int, source: int, now_us: int) -> None:
+    def note_report(self, address: int, source: int, has_row: bool, now_us: int) -> None:
         """Take a row or evidence that came from `source`, and that the replica has merged."""
-        replica = self._state.replica
-        if replica.records[address] is None:
+        held = self._state.replica.records[address]
+        if held is None:
             return
         reporter = self._table.setdefault(address, Reporter(address))
-        reported_us = min(now_us, replica.heard_us[address] + TICK_US)
+        reported_us = min(now_us, held.evidence_us + TICK_US)
         if reporter.invited_us is not None:
-            if reported_us < reporter.invited_us - TICK_US:
+            if has_row and reported_us < reporter.invited_us - TICK_US:
                 return
             reported_us = reporter.invited_us
+        elif not has_row:  # A beat.
+            if reporter.is_absent and reporter.point:
+                self._expect_returns(reporter.point)
+            return
         elif reporter.source is not None and reported_us < reporter.reported_us + TICK_US:
             return
         point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
@@ -164,10 +166,8 @@ class Reporters:
             reporter.size_bytes = BRIEF_SIZE_BYTES
         else:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
-        rated_age_us = (
-            min(age_us, MAX_RATED_AGE_US) if age_us < GONE_TIMEOUT_US else POLE_AGE_US * 0.7
-        )
-        urgency_us = rated_age_us / (1 - rated_age_us / POLE_AGE_US)
+        evidence_age_us = now_us - self._state.replica.heard_us[reporter.address]
+        urgency_us = age_us * (age_us / SECOND_US) ** T("ue", 0.5)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
         point = get_point(self._state, reporter.address)
-        return Candidate(reporter, age_us, urgency_us, point, drift_m)
+        return Candidate(reporter, age_us, evidence_age_us, urgency_us, point, drift_m)

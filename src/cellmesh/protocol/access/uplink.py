@@ -43,7 +43,7 @@ class Uplink:
         self._period_us = 0
         self._turn_count = self._invited_us = 0
         self._is_large = is_large_mesh(self._context.network)
-        self._is_repair_round = self._is_volunteering = False
+        self._is_repair_round = self._is_volunteering = self._is_beat = False
         self._is_message = False
         self._layout: Layout | None = None  # Set while a second send in the round is to follow.
         self._is_small = is_small_mesh(self._context.network)
@@ -80,6 +80,7 @@ class Uplink:
         self._period_us = layout.period_us
         if (slot := schedule.find_slot(self._context.address)) not in (None, SUMMONS_SLOT):
             assert slot is not None
+            self._is_beat = slot < schedule.beat_slot_count
             self._invited_us = layout.get_slot_start_us(slot)
             self._agenda.plan_action(self._invited_us, self._send_report)
 
@@ -87,7 +88,7 @@ class Uplink:
         state = self._state
         header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater)
         packer = Packer(state, state.backlog, header, REPORT_SIZE_BYTES, now_us)
-        if state.schedule and state.publisher.has_report(state.schedule.is_lean, now_us):
+        if not self._is_beat and state.publisher.has_report(now_us):
             packer.add_own_record()
             packer.add_items(
                 lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us

@@ -12,7 +12,7 @@ HEARTBEAT_INTERVAL_PER_MEMBER_US = 3 * SECOND_US
 MAX_HEARTBEAT_INTERVAL_US = 300 * SECOND_US
 MAX_WHOLE_INTERVAL_US = 520 * SECOND_US  # A restarted reader needs a whole row of each owner.
 
-MAX_LEAN_INTERVAL_US = 1200 * SECOND_US
+
 COMPLETE_ATTEMPT_COUNT = 3  # After this many failures, the receivers may lack a brief row's base.
 SENT_ROW_COUNT = 8
 
@@ -85,13 +85,11 @@ class Publisher:
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
 
-    def has_report(self, is_lean: bool, now_us: int) -> bool:
+    def has_report(self, now_us: int) -> bool:
         """Return whether an invited owner sends its row, or only a sign of life."""
         base = self._base_row
         if base is None or self.is_urgent:
             return True
-        if is_lean:
-            return now_us - self._get_tick_start_us(base) > MAX_LEAN_INTERVAL_US
         writes_us = self._first_writes_us[:1] if self.uses_fixes else self._first_writes_us
         return (
             self.attempt_count > 0

@@ -144,7 +144,7 @@ class Schedule(NamedTuple):
     cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     window_count: int  # For messages.
-    is_lean: bool  # The invited owners report without their routine rows.
+    beat_slot_count: int  # In the first slots, the invited owners send empty frames.
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]  # In address order.
     tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.

@@ -13,6 +13,7 @@ from cellmesh.protocol.wire.frames import (
     MAX_WINDOW_COUNT,
     POLL_MARGINS_DB,
     POWER_STEP_DB,
+    SUMMONS_SLOT,
     TIER_COUNT,
     Header,
     Invitation,
@@ -95,7 +96,7 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(min(schedule.cycle_round_count, (1 << CYCLE_BITS) - 1), CYCLE_BITS)
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
     writer.write_unsigned(schedule.window_count - 1)
-    writer.write_flag(schedule.is_lean)
+    writer.write_unsigned(schedule.beat_slot_count)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
@@ -160,7 +161,8 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     if not period_us:
         raise MalformedFrameError("empty round: period_us=0")
     cycle_round_count, repair_level = reader.read_bits(CYCLE_BITS), reader.read_bits(LEVEL_BITS)
-    window_count, is_lean = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1, reader.read_flag()
+    window_count = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1
+    beat_slot_count = reader.read_unsigned(0, SUMMONS_SLOT)
     polls = tuple(
         Poll(
             _read_repeater(reader, network),
@@ -178,7 +180,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         cycle_round_count,
         repair_level,
         window_count,
-        is_lean,
+        beat_slot_count,
         polls,
         invitations,
         tiers,

@@ -1,0 +1,50 @@
+"""Keeps owners alive while their rows are too slow for that.
+
+A beat is an empty frame. Many share a slot, and the repeaters that hear them add the addresses to
+their next frames. It needs no poll of its own, so it costs a quarter of a row.
+"""
+
+import math
+
+from cellmesh.protocol.access.reporters import Candidate
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.tune import T
+
+BEAT_AGE_US = T("ba", 430) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+RETRY_US = T("bt", 130) * SECOND_US
+LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.95)
+MIN_DISTANCE_M = 1500  # Between the owners of one slot.
+MAX_SLOT_COUNT = 6
+
+
+def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> list[list[int]]:
+    """Return the owners of each slot. A slot must be full, or have an owner that cannot wait."""
+    due = [
+        each
+        for each in known
+        if each.evidence_age_us > BEAT_AGE_US
+        and each.reporter.beat_us + RETRY_US < now_us
+        and each.reporter.invited_us is None
+        and not each.reporter.is_absent
+    ]
+    due.sort(key=lambda each: -each.evidence_age_us)
+    lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(repeater_count)))
+    slots: list[list[int]] = []
+    while due and len(slots) < MAX_SLOT_COUNT:
+        chosen: list[Candidate] = []
+        for each in due:
+            if len(chosen) < lane_count and not any(_is_near(each, other) for other in chosen):
+                chosen.append(each)
+        if len(chosen) < lane_count and chosen[0].evidence_age_us < BEAT_AGE_US + RETRY_US // 2:
+            break
+        for each in chosen:
+            due.remove(each)
+            each.reporter.beat_us = now_us
+        slots.append([each.reporter.address for each in chosen])
+    return slots
+
+
+def _is_near(first: Candidate, second: Candidate) -> bool:
+    return bool(
+        first.point and second.point and math.dist(first.point, second.point) < MIN_DISTANCE_M
+    )
