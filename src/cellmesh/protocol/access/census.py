@@ -9,6 +9,7 @@ from cellmesh.protocol.access.polling import MIN_STRAY_BYTES, Collector
 from cellmesh.protocol.access.reporters import COMPLETE_SIZE_BYTES, Reporter
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.tune import T
+from cellmesh.protocol.wire.header_codec import MAX_LIST_SIZE
 
 LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
 OUTSTANDING_PER_REPEATER_COUNT = T("oc", 5)  # Reports that may wait for a poll.
@@ -31,6 +32,7 @@ class Census:
         self._collectors = collectors
         self._period_us = period_us
         self._now_us = now_us
+        new_addresses = {each.address for each in unknown if each.failure_count < 2}
         due = [each for each in unknown if each.retry_us <= now_us]
         for reporter in due:
             if (collector := collectors.get(reporter.address)) is not None:
@@ -38,8 +40,19 @@ class Census:
                 collector.stray_bytes = max(collector.stray_bytes, COMPLETE_SIZE_BYTES / 2)
                 self._postpone_retry(reporter)
         self._due = [each for each in due if each.address not in collectors]
+        # Relays are chosen by their positions, so the repeaters come first.
+        self._is_blind = (
+            len(
+                [
+                    each
+                    for each in collectors.values()
+                    if each.due_us and each.address in new_addresses
+                ]
+            )
+            > MAX_LIST_SIZE
+        )
         self._due.sort(key=lambda each: each.failure_count)
-        self.new_count = sum(each.failure_count < 2 for each in unknown)  # Probably present.
+        self.new_count = len(new_addresses)  # Probably present.
         self._outstanding_count = sum(
             each.failure_count == 1 and each.retry_us > now_us for each in unknown
         )
@@ -54,7 +67,12 @@ class Census:
         collectors = [each for each in self._collectors.values() if not each.attempt_count]
         max_count = max(MIN_OUTSTANDING_COUNT, OUTSTANDING_PER_REPEATER_COUNT * len(collectors))
         peers = [each for each in self._due if each.failure_count <= self._due[0].failure_count]
-        if not peers or self._outstanding_count >= max_count or self._are_stragglers(peers):
+        if (
+            self._is_blind
+            or not peers
+            or self._outstanding_count >= max_count
+            or self._are_stragglers(peers)
+        ):
             return []
         lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(len(collectors) + 1)))
         chosen = peers[:: -(-len(peers) // lane_count)]

@@ -47,7 +47,8 @@ BURST_DECAY = 0.7
 BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 HANDOVER_MARGIN = 2
-MARGIN_STEP_US = 200 * SECOND_US  # Each such time under one root adds one to that margin.
+STARTING_HANDOVER_MARGIN = 14
+MARGIN_STEP_US = 300 * SECOND_US  # Each such time under one root adds one to that margin.
 SETTLED_US = 1000 * SECOND_US
 MIN_CORE_MARGIN_DB = 6
 CORE_HYSTERESIS_DB = 3
@@ -68,7 +69,7 @@ class Conductor:
 
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
-        self.successor: tuple[int, int] | None = None  # Score and address of a better root.
+        self._scores: dict[int, int] = {}  # Those heard in this round.
 
     def is_mesh_suitable(self, now_us: int) -> bool:
         """Rounds need a crowd, and a root that can poll most repeaters directly."""
@@ -105,18 +106,27 @@ class Conductor:
             MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
-    def _note_score(self, score: int, sender: int, now_us: int) -> None:
-        """A root that has served for longer hands over only to a clearly better one."""
-        router = self._state.router
+    def choose_successor(self, now_us: int) -> tuple[int, int] | None:
+        """Return the score and address of a clearly better root.
 
-        margin = HANDOVER_MARGIN + min(now_us - router.root_since_us, SETTLED_US) // MARGIN_STEP_US
-        best_score = router.root_score + margin if self.successor is None else self.successor[0]
-        if score > best_score and sender in self._list_audible_repeaters(MIN_RELAY_MARGIN_DB):
-            self.successor = (score, sender)
+        A handover loses the polls in progress, which costs most while the mesh starts.
+        """
+        state = self._state
+        margin = (
+            HANDOVER_MARGIN + min(now_us - state.router.root_since_us, SETTLED_US) // MARGIN_STEP_US
+        )
+        if self._inviting is not None and self._inviting.is_starting:
+            margin = STARTING_HANDOVER_MARGIN
+        audible = self._list_audible_repeaters(MIN_RELAY_MARGIN_DB)
+        best = max(
+            ((self._scores[each], each) for each in audible if each in self._scores), default=None
+        )
+        self._scores.clear()
+        return best if best and best[0] > state.neighbours.compute_score() + margin else None
 
     def note_frame(self, frame: Frame, now_us: int) -> None:
         if frame.header.backlog_count is not None:
-            self._note_score(frame.header.score, frame.sender, now_us)
+            self._scores[frame.sender] = frame.header.score
         if self._inviting is not None and self._state.schedule is not None:
             self._inviting.note_frame(frame, now_us)
 
@@ -128,25 +138,40 @@ class Conductor:
         """Return the next round, without its start."""
         state, context = self._state, self._context
         if self._inviting is None or state.schedule is None:
-            self._inviting, self._round_count = Inviting(state, self._repeaters), 0
+            self._inviting, self._round_count = (
+                Inviting(state, self._repeaters),
+                TIER_INTERVAL_ROUNDS,
+            )
         elif now_us - self._planned_us < 6 * self._period_us:
             self._period_us += PERIOD_SMOOTHING * (now_us - self._planned_us - self._period_us)
         self._planned_us, period_us = now_us, int(self._period_us)
         window_count = self._choose_window_count()
-        plan = self._inviting.plan_round(BURST_ROOM_SHARE ** (window_count - 1), period_us, now_us)
-        has_tiers = self._round_count < 2 or self._round_count % TIER_INTERVAL_ROUNDS == 0
+        plan = self._inviting.plan_round(
+            BURST_ROOM_SHARE ** max(0, window_count - 2), period_us, now_us
+        )
+        tiers = self._choose_tiers()
+        if state.schedule is None or tiers != state.schedule.tiers:
+            if (
+                state.schedule
+                and self._round_count < TIER_INTERVAL_ROUNDS
+                and not self._inviting.is_starting
+            ):
+                tiers = state.schedule.tiers
+            else:
+                self._round_count = 0
+        has_tiers = self._round_count < 2 or self._round_count % (2 * TIER_INTERVAL_ROUNDS) == 0
         self._round_count += 1
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
         return Schedule(
             0,
             period_us,
             round(self._inviting.cycle_us / period_us),
-            min(round(repair_level), MAX_REPAIR_LEVEL),
+            MAX_REPAIR_LEVEL if self._inviting.is_starting else round(repair_level),
             window_count,
             plan.beat_slot_count,
             tuple(map(self._rate_poll, plan.polls)),
             plan.invitations,
-            self._choose_tiers() if has_tiers else (),
+            tiers if has_tiers else (),
         )
 
     def _choose_window_count(self) -> int:

@@ -32,7 +32,7 @@ OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this ma
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
 MAX_LACKING_COUNT = 30  # A repeater that lacks more rows and entries does not bid to be root.
 REQUEST_ADDRESS_COUNT = 8
-NEW_ROOT_NOTICE_S = 60
+NEW_ROOT_NOTICE_S = 30
 REQUEST_INTERVAL_S = 15
 
 
@@ -45,7 +45,7 @@ class Gathering:
         self._agenda = agenda
         self._period_us = 0
         self._poll_size_bytes = 0
-        self._is_repeat = False
+        self._is_repeat = self._is_audible = False
         self._evidence_us: dict[int, int] = {}  # When each owner reported without a row.
         self._sent_evidence_us: dict[int, int] = {}
 
@@ -60,7 +60,7 @@ class Gathering:
                 self._poll_size_bytes = context.radio.get_max_size_bytes(
                     end_us - start_us - GUARD_US
                 )
-                self._is_repeat = poll.is_repeat
+                self._is_repeat, self._is_audible = poll.is_repeat, poll.margin_level > 0
                 self._agenda.plan_action(start_us, self._send_poll)
 
     def note_frame(self, frame: Frame, schedule: Schedule, now_us: int) -> None:
@@ -123,7 +123,7 @@ class Gathering:
     def _send_poll(self, now_us: int) -> None:
         """The core takes over the content of a repeater that the root may not hear."""
         state, publisher = self._state, self._state.publisher
-        role = Role.GATHER if state.is_core else Role.OFFER
+        role = Role.GATHER if state.is_core or self._is_audible else Role.OFFER
         self._review_sent_rows(now_us)
         packer = self._begin_frame(role, self._poll_size_bytes, now_us)
 

@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 ROOM_BYTES = T("sroom", 90)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
+STARTING_SHARE = 0.08  # Of the roster.
 FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
 SLOW_AGE_US = T("sla", 440) * SECOND_US
 SLOW_ROOM_BYTES = T("slr", 240)
@@ -64,6 +65,7 @@ class Inviting:
         self._visits: list[Visit] = []  # Those with owners that are still to be invited.
         self._own_visit: Visit | None = None  # The root's own, if its invitations are all sent.
         self._own_size_bytes = 0.0  # Of this round's reports to the root itself.
+        self.is_starting = True  # Many owners are still unknown.
         self._frames: list[tuple[Frame, int]] = []
 
         self.cycle_us = float(state.publisher.report_delay_us)
@@ -100,8 +102,11 @@ class Inviting:
         polling = self._polling
         known, unknown = self._reporters.list_candidates(now_us)
         census = Census(unknown, polling.collectors, period_us, now_us)
+        self.is_starting = census.new_count > STARTING_SHARE * len(self._context.network.roster)
         age_us = self._review_ages(known)
-        room_bytes = room_share * self._choose_room_bytes(known, census)
+        room_bytes = (1 if self.is_starting else room_share) * self._choose_room_bytes(
+            known, census
+        )
         queued_bytes = self._state.backlog.count_unsent_rows() * BRIEF_SIZE_BYTES
         excess_bytes = max(0, queued_bytes - min(room_bytes, MAX_QUEUED_BYTES) - ROOM_BYTES)
         polls = polling.choose_polls(room_bytes - excess_bytes, census.min_poll_bytes, now_us)
@@ -121,7 +126,7 @@ class Inviting:
         slot = len(beats)
         known = [each for each in known if each.reporter.beat_us != now_us]
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
-        max_slot_count = MAX_SLOT_COUNT * min(1, 2 * room_share)
+        max_slot_count = float(MAX_SLOT_COUNT)
         if not is_large_mesh(self._context.network) and room_bytes <= ROOM_BYTES:
             max_slot_count = SHORT_SLOT_COUNT + slot
         while slot < max_slot_count:

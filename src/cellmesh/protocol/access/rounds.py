@@ -91,11 +91,20 @@ class RoundAccess:
         schedule, route = header.schedule, header.route
         if route is None and header.role is Role.OFFER and state.router.parent is not None:
             self._repair.replies.note_direct_radio(frame.sender, arrival_us)
+        if (
+            header.role is Role.PASS
+            and route
+            and route.root == address
+            and schedule
+            and not state.router.is_root
+        ):
+            state.router.become_root(arrival_us)  # It missed the broadcast that handed over to it.
         if route is None or route.root != state.router.root:
             return
         if self._context.options.access != "rounds":
             return
-        if state.router.is_root and header.role is not Role.BROADCAST:
+        is_new_root = state.router.root_since_us == arrival_us
+        if state.router.is_root and header.role is not Role.BROADCAST and not is_new_root:
             return
         if schedule is not None:
             offset_us = schedule.start_offset_us
@@ -166,6 +175,9 @@ class RoundAccess:
             return
         layout = self._layout = compute_layout(self._context, schedule, self._start_us)
         self._next_round_us = NEVER_US
+        state.open_span_us = range(
+            layout.get_slot_start_us(schedule.turn_count) + 1, layout.forward_us + layout.slot_us
+        )
         self._agenda.clear_actions()
         self._member.leave_sequence()
         self._monitor.leave_sequence()

@@ -113,7 +113,8 @@ class Relaying:
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
                 slot = state.schedule and state.schedule.find_slot(record.address)
-                if is_urgent or slot in (None, SUMMONS_SLOT):
+                is_open = now_us in state.open_span_us and slot in (None, SUMMONS_SLOT)
+                if is_urgent or is_open or (frame.header.backlog_count is not None):
                     is_due = slot == SUMMONS_SLOT and not self._get_forward_delay_us(frame)
                     self._limit_wait(backlog.rows[record.address], now_us, is_due)
         if news and news[0].record is content.own_record and content.own_record.is_ended:

@@ -37,6 +37,7 @@ class NodeState:
         self.duty = create_duty_budget(context.is_repeater)
         self.envelope = Envelope(context, self.owner, self.replica)
         self.schedule: Schedule | None = None  # Set while the node follows rounds.
+        self.open_span_us = range(0)  # In which the uninvited frames of this round end.
         # In rounds, `backlog` goes toward the root, or from it, and `replies` to near neighbours.
         self.backlog = Backlog()
         self.replies = Backlog()
