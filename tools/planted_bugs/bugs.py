@@ -124,7 +124,7 @@ PLANTED_BUGS = (
     ),
     PlantedBug(
         "ignore a difference between digests",
-        "replication/requester.py",
+        "replication/comparison.py",
         "if self._is_matched(topic, digest, now_us):",
         "if True:",
     ),

@@ -17,7 +17,6 @@ from cellmesh.protocol.wire.frames import Header, Role, Schedule
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
 CANDIDATE_COUNT = 4
-ABSENT_INTERVAL_ROUNDS = 8
 FAILURE_PENALTY_DB = 15
 DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
 MAX_RATED_MARGIN_DB = 60
@@ -25,9 +24,9 @@ SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random with
 WINDOW_SPREAD_DB = 10
 POLL_PENALTY_DB = 6  # A request in a poll competes with replies, and waits longer for its own.
 
-UPLINK_REQUESTS_PER_ROUND = 24  # Of all nodes together, in the long run.
-MAX_TOKEN_COUNT = 6  # The last token is kept for messages.
-MESSAGE_WEIGHT = 4  # A node that lacks messages asks this many times sooner.
+UPLINK_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
+MAX_TOKEN_COUNT = 3  # All but one are kept for messages.
+UPLINK_WEIGHT = 2
 
 
 class LocalRepair:
@@ -39,28 +38,27 @@ class LocalRepair:
         self._agenda = agenda
         self.replies = LocalReplies(replicator, transmitter, agenda)
         self._plan: tuple[Neighbour, Window, Layout] | None = None
-        self._token_count = 1 + self._context.rng.random()
+        self._token_count = float(MAX_TOKEN_COUNT)
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Plan this round's reply and request. Return whether to ask in an uplink slot instead."""
-        requester = self._requester
+        state, requester, rng = self._state, self._requester, self._context.rng
         refill = UPLINK_REQUESTS_PER_ROUND / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self.replies.begin_round(layout, schedule, now_us)
-        parent = self._state.router.parent
-        is_child = parent is not None and not parent.is_repeater and not self._state.can_collect
-        if is_child and self._context.rng.random() * ABSENT_INTERVAL_ROUNDS < 1:
-            requester.add_absent_owners(now_us)
-        requester.begin_round(layout.uplink_us)
-        if requester.get_due_us() > layout.uplink_us:
+        requester.begin_round(layout.uplink_us, now_us)
+        if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
-        if not requester.is_urgent and self._context.rng.random() * 2**schedule.repair_level >= 1:
-            return False
+        if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
+            is_near = requester.attempt_count % 2 == 0 and not requester.is_mismatch_shared
+            return not (is_near and self._plan_request(layout, schedule, now_us))
         is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
-        if is_near and self._plan_request(layout, schedule, now_us):
+        is_rationed = self._token_count < (1 if requester.lacks_messages else MAX_TOKEN_COUNT)
+        if (
+            (is_near or is_rationed) and self._plan_request(layout, schedule, now_us)
+        ) or is_rationed:
             return False
-        weight = MESSAGE_WEIGHT if requester.lacks_messages else self._token_count >= 2
-        if self._token_count < 1 or self._context.rng.random() * 2**schedule.repair_level >= weight:
+        if rng.random() * 2**schedule.repair_level >= UPLINK_WEIGHT:
             return False
         self._token_count -= 1
         return True
@@ -88,17 +86,28 @@ class LocalRepair:
             penalty_db = POLL_PENALTY_DB * (window.start_us < layout.uplink_us)
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
+        duration_us = 0
         for server in servers[:CANDIDATE_COUNT]:
             windows = channel.list_slot_windows(server) + channel.list_poll_windows(server)
+            duration_us = duration_us or self._measure_request_us(server, now_us)
+            windows = [each for each in windows if each.end_us - each.start_us >= duration_us]
             if not windows:
                 continue
-            window = max(windows, key=rate_window)
+            window = max(
+                {each.start_us: each for each in reversed(windows)}.values(), key=rate_window
+            )
             # The reply to the last round's request comes in this round's polls.
             if self._requester.get_due_us() <= now_us or window.start_us >= layout.uplink_us:
                 self._plan = (server, window, layout)
                 self._agenda.plan_action(window.start_us, self._send_request)
             return True
         return False
+
+    def _measure_request_us(self, server: Neighbour, now_us: int) -> int:
+        packer = Packer(self._state, self._state.replies, Header(Role.REPLY, 4), 0, now_us)
+        request = self._requester.build_near_request(server.address, now_us)
+        packer.add_fields(can_overflow=True, request=request)
+        return self._context.radio.airtime_us[packer.size_bytes]
 
     def _send_request(self, now_us: int) -> None:
         state, requester = self._state, self._requester
@@ -109,7 +118,7 @@ class LocalRepair:
         packer = Packer(
             state, state.replies, Header(Role.REPLY, window.power_reduction_db), 0, now_us
         )
-        request = requester.build_request(server.address, now_us=now_us)
+        request = requester.build_near_request(server.address, now_us)
         if packer.add_fields(can_overflow=True, request=request):
             server.failure_count += 1
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)

@@ -87,12 +87,15 @@ class LocalReplies:
         replies, airtime_us = self._state.replies, self._context.radio.airtime_us
         size_bytes = EMPTY_SIZE_BYTES + TASK_SIZE_BYTES * (len(replies.rows) + len(replies.items))
         duration_us = airtime_us[min(size_bytes, len(airtime_us) - 1)]
+        spreads_db = {
+            each.start_us: WINDOW_SPREAD_DB * self._context.rng.random() for each in windows
+        }
         self._window = max(
             windows,
             key=lambda each: (
                 each.clearance_db
                 + FIT_BONUS_DB * min(1, (each.end_us - each.start_us) / duration_us)
-                + WINDOW_SPREAD_DB * self._context.rng.random()
+                + spreads_db[each.start_us]
             ),
         )
         self._agenda.plan_action(self._window.start_us, self._send_frame)

@@ -4,6 +4,7 @@ During the polls only the root must listen, and no radio has a scheduled frame. 
 frame must be too weak for the repeaters, and a report of the same crew drowns it.
 """
 
+import math
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -13,17 +14,17 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import MAX_POWER_REDUCTION_DB, POWER_STEP_DB, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
-# The limits at a repeater that must listen. A frame that starts with the scheduled one loses by
-# capture. One that starts earlier must be inaudible, or the repeater locks on it.
-ALIGNED_MARGIN_DB = -2
-INAUDIBLE_MARGIN_DB = -6
+# The limit of one frame at the root, by the poll's margin level. Several such frames add up.
+POLL_LIMITS_DB = (-16, -7, 0, 6)
+INAUDIBLE_MARGIN_DB = -6  # A repeater that locks on a frame misses those that start later.
+UNHEARD_ROOT_MARGIN_DB = -8
 REPORT_NOISE_DB = 16  # The typical margin of the reports of a slot, at a radio.
 MIN_NOISE_DB = 4  # Of other frames of the side channel, and of messages.
 ANTENNA_GAIN_DB = 18  # A repeater hears another by this much better than a radio beside it does.
 # Capture, and the shadowing by which the interference at a neighbour differs from that here.
 MIN_CLEARANCE_DB = 8
 AMPLE_CLEARANCE_DB = 20
-POWER_CLEARANCE_DB = 32  # The margin of a near link changes by 20 dB as its ends move.
+POWER_CLEARANCE_DB = 36  # The margin of a near link changes by 20 dB as its ends move.
 
 
 class Window(NamedTuple):
@@ -31,6 +32,11 @@ class Window(NamedTuple):
     end_us: int
     power_reduction_db: int
     clearance_db: float = AMPLE_CLEARANCE_DB  # Expected at the neighbour, above the interference.
+
+
+def _round_reduction_db(excess_db: float) -> int:
+    step_count = max(0, math.ceil(excess_db / POWER_STEP_DB))
+    return min(step_count * POWER_STEP_DB, MAX_POWER_REDUCTION_DB)
 
 
 class SideChannel:
@@ -51,58 +57,67 @@ class SideChannel:
         state, polls = self._state, self.list_polls()
         if target.is_repeater:  # It hears every poll too well.
             return []
-        aligned_db = self._compute_reduction_db(state.router.root, ALIGNED_MARGIN_DB)
-        inaudible_db = self._compute_reduction_db(state.router.root, INAUDIBLE_MARGIN_DB)
+        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
+        root_db = (
+            UNHEARD_ROOT_MARGIN_DB if root is None else state.neighbours.get_two_way_margin_db(root)
+        )
         windows = []
-        for first, poll in enumerate(polls):
+        for first, start in enumerate(polls):
             noise_db: float = MIN_NOISE_DB
-            for last in range(first, len(polls)):
-                address = self._schedule.polls[last].address
-                if address == state.context.address:
+            limit_db = POLL_LIMITS_DB[-1]
+            for last, poll in enumerate(self._schedule.polls[first:], first):
+                if poll.address == state.context.address:
                     break
-                if (polled := state.neighbours.table.get(address)) is not None:
+                if (polled := state.neighbours.table.get(poll.address)) is not None:
                     noise_db = max(noise_db, polled.margin_db - ANTENNA_GAIN_DB * state.can_collect)
-                reduction_db = aligned_db if last == first else inaudible_db
-                window = Window(poll.start_us, polls[last].end_us, reduction_db)
+                limit_db = min(limit_db, POLL_LIMITS_DB[poll.margin_level])
+                if last > first:
+                    limit_db = min(limit_db, INAUDIBLE_MARGIN_DB)
+                window = Window(
+                    start.start_us, polls[last].end_us, _round_reduction_db(root_db - limit_db)
+                )
                 windows += self._fit_window(window, target, noise_db)
         return windows
 
     def list_slot_windows(self, target: Neighbour) -> list[Window]:
         """A repeater must hear the reports. A message reaches several, so one can be busy."""
         state, layout = self._state, self._layout
-        reduction_db = max(
-            (
-                self._compute_reduction_db(each, INAUDIBLE_MARGIN_DB)
-                for each in list_roster_repeaters(state.context.network)
-                if each != target.address
-            ),
-            default=0,
-        )
+        neighbours = state.neighbours
+        margins_db = [
+            neighbours.get_two_way_margin_db(neighbours.table[each])
+            for each in list_roster_repeaters(state.context.network)
+            if each != target.address and each in neighbours.table
+        ]
+        reduction_db = _round_reduction_db(max(margins_db, default=0) - INAUDIBLE_MARGIN_DB)
+        noises_db = self._estimate_slot_noises_db(target)
         first_index = layout.message_slot if target.is_repeater or state.can_collect else 0
-        end_us, windows = layout.forward_us - GUARD_US, []
-        for index in range(first_index, layout.slot_count):
-            noise_db = REPORT_NOISE_DB if index < layout.message_slot else MIN_NOISE_DB
-            window = Window(layout.get_slot_start_us(index), end_us, reduction_db)
-            windows += self._fit_window(window, target, noise_db)
+        windows = []
+        for first in range(first_index, layout.slot_count):
+            for end in range(first + 1, layout.slot_count + 1):
+                end_us = layout.get_slot_start_us(end) - GUARD_US
+                window = Window(layout.get_slot_start_us(first), end_us, reduction_db)
+                windows += self._fit_window(window, target, max(noises_db[first:end]))
         return windows
+
+    def _estimate_slot_noises_db(self, target: Neighbour) -> list[float]:
+        layout, table = self._layout, self._state.neighbours.table
+        noises_db: list[float] = [REPORT_NOISE_DB] * self._schedule.turn_count
+        noises_db += [MIN_NOISE_DB] * (layout.slot_count - len(noises_db))
+        for address, slot in self._schedule.invitations:
+            if address in (self._state.context.address, target.address):
+                noises_db[slot] = math.inf
+            elif address in table:
+                noises_db[slot] = max(noises_db[slot], table[address].margin_db)
+        return noises_db
 
     def _fit_window(self, window: Window, target: Neighbour, noise_db: float) -> list[Window]:
         """Lower the power to what `target` needs. Return no window if it is too low for that."""
-        neighbours, context = self._state.neighbours, self._state.context
-        reduction_db = neighbours.get_power_reduction_db(target, noise_db + POWER_CLEARANCE_DB)
-        reduction_db = max(reduction_db, window.power_reduction_db)
+        context = self._state.context
         advantage_db = REPEATER_POWER_ADVANTAGE_DB * (context.is_repeater - target.is_repeater)
-        clearance_db = target.margin_db + advantage_db - reduction_db - noise_db
-        if clearance_db < MIN_CLEARANCE_DB:
+        full_clearance_db = target.margin_db + advantage_db - noise_db
+        if full_clearance_db - window.power_reduction_db < MIN_CLEARANCE_DB:
             return []
-        clearance_db = min(clearance_db, AMPLE_CLEARANCE_DB)
+        reduction_db = _round_reduction_db(full_clearance_db - POWER_CLEARANCE_DB)
+        reduction_db = max(reduction_db, window.power_reduction_db)
+        clearance_db = min(full_clearance_db - reduction_db, AMPLE_CLEARANCE_DB)
         return [Window(window.start_us, window.end_us, reduction_db, clearance_db)]
-
-    def _compute_reduction_db(self, address: int | None, max_margin_db: float) -> int:
-        neighbours = self._state.neighbours
-        repeater = None if address is None else neighbours.table.get(address)
-        if repeater is None:
-            return 0
-        excess_db = neighbours.get_two_way_margin_db(repeater) - max_margin_db
-        step_count = max(0, -int(-excess_db // POWER_STEP_DB))
-        return min(step_count * POWER_STEP_DB, MAX_POWER_REDUCTION_DB)

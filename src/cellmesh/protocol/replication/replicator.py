@@ -1,6 +1,7 @@
 """Routes the content of each accepted frame to the components that handle it."""
 
 from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.control import Control
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
@@ -26,8 +27,9 @@ class Replicator:
         self.control = Control(state, self.intake, self.relaying)
         self.history = History()
         self.requester = Requester(state, self.intake)
-        self.server = Server(state, self.intake, self.history, self.requester.gap)
+        self.server = Server(state, self.intake, self.history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
+        self._root_us: int | None = None  # The last time at which it became the root of rounds.
         self._merged_content: Content | None = None
 
     def receive_content(self, frame: Frame, sender: Neighbour, sent_us: int, now_us: int) -> None:
@@ -63,12 +65,12 @@ class Replicator:
             has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
             if (role.is_downlink or role is Role.REPLY) and isinstance(item, Entry):
                 self.history.note_entry(item.id, now_us)
-                if role.is_downlink or is_new:
+                if role.is_downlink:
                     state.digests.confirm_heads(item.id.sender)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
                 self.control.answer_notice(item, now_us, sender)
         if role is Role.REPLY and content.records:
-            has_progress |= self.requester.gap.note_reply(frame.sender)
+            has_progress |= self.requester.absence.note_reply(frame.sender)
         if has_progress:  # Under carrier sense it may be the reply to another node.
             sender.failure_count = 0 if state.schedule else max(0, sender.failure_count - 1)
             self.requester.note_progress(now_us)
@@ -88,6 +90,22 @@ class Replicator:
         if content.request is not None:
             self._receive_request(frame, sender, now_us)
         self.control.send_replies(now_us)
+        if state.router.is_root and state.schedule and self._root_us != state.router.root_since_us:
+            self._root_us = state.router.root_since_us
+            self._queue_unannounced_data(now_us)
+
+    def _queue_unannounced_data(self, now_us: int) -> None:
+        """A new root has overheard rows and entries that its predecessor did not broadcast."""
+        state = self.state
+        for record in state.replica.known_records:
+            row = record.row
+            announcement = state.announcements.table.get(row.address)
+            if record.is_shown and not (announcement and announcement.session_id == row.session_id):
+                state.backlog.add_row(
+                    row.address, Form.COMPLETE, Priority.NORMAL, now_us, now_us, 1
+                )
+        for sender in self.requester.comparison.ahead_counts:
+            self.requester.comparison.offer_last_entry(sender, now_us)
 
     def _receive_request(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
         state, request = self.state, frame.content.request

@@ -7,7 +7,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
 from cellmesh.protocol.replication.backlog import Priority
-from cellmesh.protocol.replication.gap import Gap
+from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
@@ -32,12 +32,14 @@ MAX_LOCAL_ROW_COUNT = 64  # In one reply; about what the polls of two rounds lea
 
 
 class Server:
-    def __init__(self, state: NodeState, intake: Intake, history: History, gap: Gap) -> None:
+    def __init__(
+        self, state: NodeState, intake: Intake, history: History, absence: Absence
+    ) -> None:
         self._state = state
         self._context = state.context
         self._intake = intake
         self._history = history
-        self._gap = gap
+        self._absence = absence
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
         state = self._state
@@ -55,7 +57,9 @@ class Server:
             )
             if interval.topic is Topic.HEADS:
                 items += self._list_recent_entries(times_us, requester)
-            elif not self._gap.times_us:  # The own row says that this is all, if there is no other.
+            elif (
+                not self._absence.times_us
+            ):  # The own row says that this is all, if there is no other.
                 addresses += self._history.list_addresses(times_us) or [self._context.address]
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:

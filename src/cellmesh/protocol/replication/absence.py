@@ -1,0 +1,49 @@
+"""When this node heard no broadcast, until a neighbour has supplied the rows of that time."""
+
+from cellmesh.protocol.wire.frames import Interval, Topic
+
+MISSED_ROUNDS = 1.4  # A longer silence of the root probably hid one of its frames.
+MIN_ABSENCE_ROUNDS = 3.5  # A shorter one misses no status, because the root repeats these.
+MAX_REQUEST_COUNT = 6
+
+
+class Absence:
+    def __init__(self) -> None:
+        self.times_us = range(0)
+        self._heard_us: int | None = None  # The last broadcast.
+        self._missed_us = 0  # The end of the last silence.
+        self._request_count = 0
+        self._server: int | None = None  # The neighbour that was last asked, by any near node.
+
+    def note_broadcast(self, period_us: int, now_us: int) -> None:
+        if self.has_missed_since(now_us, period_us, now_us):
+            self._missed_us = now_us
+        if self._heard_us is not None and now_us - self._heard_us > MIN_ABSENCE_ROUNDS * period_us:
+            self.times_us = range(self.times_us.start if self.times_us else self._heard_us, now_us)
+            self._request_count, self._server = 0, None
+        self._heard_us = now_us
+
+    def has_missed_since(self, since_us: int, period_us: int, now_us: int) -> bool:
+        """Return whether this node has probably missed a broadcast after `since_us`."""
+        return (
+            self._heard_us is None
+            or now_us - self._heard_us > MISSED_ROUNDS * period_us
+            or self._missed_us > since_us
+        )
+
+    def describe_interval(self, now_us: int) -> Interval:
+        return Interval(Topic.ROWS, now_us - self.times_us.start, now_us - self.times_us.stop)
+
+    def note_request(self, server: int) -> None:
+        """Take a request for the rows of the absence, from this node or a near one."""
+        self._request_count += 1
+        self._server = server
+        if self._request_count > MAX_REQUEST_COUNT:
+            self.times_us = range(0)
+
+    def note_reply(self, server: int) -> bool:
+        """Return whether the reply has the rows of the absence."""
+        is_awaited = bool(self.times_us) and server == self._server
+        if is_awaited:
+            self.times_us = range(0)
+        return is_awaited

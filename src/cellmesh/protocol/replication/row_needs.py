@@ -1,0 +1,85 @@
+"""The owners of whom a reader in rounds lacks the session, or the base of a short record."""
+
+from cellmesh.protocol.cells.records import Record
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.replication.intake import Intake
+from cellmesh.protocol.replication.state import NodeState
+
+SCAN_INTERVAL_ROUNDS = 4
+# With more complete records the mesh is starting, and the root lacks rows of owners that it heard.
+MAX_COMPLETE_SHARE = 0.35
+SHARE_SMOOTHING = 0.15
+PROMPT_REQUEST_COUNT = 2  # Each further request halves the weight of an owner.
+# A reader that lacks one in so many members asks in every round. Others ask less often, so that
+# one reply serves several needs.
+MEMBERS_PER_URGENT_ROW = 32
+MIN_URGENCY = 0.08
+
+
+class RowNeeds:
+    def __init__(self, state: NodeState, intake: Intake) -> None:
+        self._state = state
+        self._intake = intake
+        self._request_counts: dict[int, int] = {}  # By address.
+        self._absent_addresses: set[int] = set()  # Of the last scan.
+        self._complete_share = 1.0  # Of the records in recent broadcasts.
+        self._round_count = state.context.address  # The offset spreads the nodes' scans.
+
+    def note_broadcast(self, records: tuple[Record, ...]) -> None:
+        """Take merged records. No neighbour has a better base than a complete one among them."""
+        if records:
+            share = sum(each.session is not None for each in records) / len(records)
+            self._complete_share += SHARE_SMOOTHING * (share - self._complete_share)
+        if unresolved_us := self._intake.unresolved_us:
+            addresses = {each.address for each in records if each.address in unresolved_us}
+            addresses -= {each.address for each in records if each.session is not None}
+            for address in sorted(addresses):
+                count = self._request_counts.get(address, 0)
+                self._request_counts[address] = min(count, PROMPT_REQUEST_COUNT)
+
+    def begin_round(self, now_us: int) -> None:
+        """A record that was only overheard on its way to the root is no reason to ask."""
+        unresolved_us = self._intake.unresolved_us
+        counts = {key: count for key, count in self._request_counts.items() if key in unresolved_us}
+        self._round_count += 1
+        if self._round_count % SCAN_INTERVAL_ROUNDS == 0:
+            absent_addresses = self._find_absent_owners()
+            # The row of an owner that is absent for the first time may be on its way.
+            counts = dict.fromkeys(sorted(absent_addresses & self._absent_addresses), 0) | counts
+            self._absent_addresses = absent_addresses
+        self._request_counts = counts
+        self._intake.unresolved_us = {key: unresolved_us.get(key, now_us) for key in counts}
+
+    def list_addresses(self) -> list[int]:
+        """Return those that were asked for least often first."""
+        counts, unresolved_us = self._request_counts, self._intake.unresolved_us
+        return sorted((each for each in counts if each in unresolved_us), key=counts.__getitem__)
+
+    def get_urgency(self) -> float:
+        """Return the probability of a request in this round."""
+        weights = [
+            0.5 ** max(0, self._request_counts[address] - PROMPT_REQUEST_COUNT)
+            for address in self.list_addresses()
+        ]
+        share = sum(weights) * MEMBERS_PER_URGENT_ROW / len(self._state.context.network.roster)
+        return max(share, MIN_URGENCY * max(weights, default=0))
+
+    def note_request(self, addresses: tuple[int, ...]) -> None:
+        for address in addresses:
+            if address in self._request_counts:
+                self._request_counts[address] += 1
+
+    def _find_absent_owners(self) -> set[int]:
+        """Return the owners without a row that are known to run. A child may not know."""
+        state, replica = self._state, self._state.replica
+        parent = state.router.parent
+        is_child = parent is not None and not (parent.is_repeater or state.can_collect)
+        if self._complete_share > MAX_COMPLETE_SHARE and not is_child:
+            return set()
+        return {
+            address
+            for address in state.context.network.roster
+            if replica.records[address] is None
+            and (is_child or replica.heard_us[address] != DISTANT_PAST_US)
+            and address != state.context.address
+        }
