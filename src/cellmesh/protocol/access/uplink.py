@@ -12,7 +12,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.tune import T
-from cellmesh.protocol.wire.frames import Header, Notice, NoticeKind, Role, Schedule
+from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Header, Notice, NoticeKind, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 300
@@ -41,10 +41,11 @@ class Uplink:
         self._agenda = agenda
         self._max_size_bytes = 0
         self._period_us = 0
-        self._turn_count = 0
+        self._turn_count = self._invited_us = 0
         self._is_large = is_large_mesh(self._context.network)
         self._is_repair_round = self._is_volunteering = False
         self._is_message = False
+        self._layout: Layout | None = None  # Set while a second send in the round is to follow.
         self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
         self.beacon_us = NEVER_US
@@ -77,15 +78,20 @@ class Uplink:
 
     def plan_report(self, layout: Layout, schedule: Schedule) -> None:
         self._period_us = layout.period_us
-        if (slot := schedule.find_slot(self._context.address)) is not None:
-            self._agenda.plan_action(layout.get_slot_start_us(slot), self._send_report)
+        if (slot := schedule.find_slot(self._context.address)) not in (None, SUMMONS_SLOT):
+            assert slot is not None
+            self._invited_us = layout.get_slot_start_us(slot)
+            self._agenda.plan_action(self._invited_us, self._send_report)
 
     def _send_report(self, now_us: int) -> None:
         state = self._state
         header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater)
         packer = Packer(state, state.backlog, header, REPORT_SIZE_BYTES, now_us)
-        packer.add_own_record()
-        packer.add_items(lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us)
+        if state.schedule and state.publisher.has_report(state.schedule.is_lean, now_us):
+            packer.add_own_record()
+            packer.add_items(
+                lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us
+            )
         self._is_volunteering = False
         self._transmit_frame(packer, now_us)
 
@@ -95,9 +101,10 @@ class Uplink:
         self._is_repair_round = (
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
-        self._is_volunteering = schedule.find_slot(
-            self._context.address
-        ) is None and self._should_volunteer(now_us)
+        slot = schedule.find_slot(self._context.address)
+        self._is_volunteering = (
+            self._should_volunteer(now_us) if slot is None else slot == SUMMONS_SLOT
+        )
 
     def _should_volunteer(self, now_us: int) -> bool:
         """Return whether to report uninvited. The more owners the root lacks, the less each does."""
@@ -106,7 +113,12 @@ class Uplink:
         if publisher.attempt_count and due_us > now_us:
             return False
         is_omitted = self._replicator.liveness.is_omitted
-        is_overdue = due_us + OVERDUE_CYCLES * publisher.report_delay_us < now_us
+        is_overdue = (
+            max(due_us, self._invited_us)
+            + OVERDUE_CYCLES * publisher.report_delay_us
+            + self._period_us
+            < now_us
+        )
         if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
             return True
         if not (is_omitted or is_overdue or publisher.is_unknown):
@@ -165,6 +177,16 @@ class Uplink:
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
         last = max(0, layout.slot_count - width)
+        self._layout = None
+        if self._is_message and not is_leaf and self._can_send_twice(packer, layout, first):
+            self._layout, self._max_size_bytes = layout, packer.size_bytes
+            open_width = max(
+                1, -(-(airtime_us + GUARD_US - layout.open_extension_us) // layout.slot_us)
+            )
+            self._agenda.plan_action(
+                layout.get_slot_start_us(layout.message_slot - open_width), self._send_frame
+            )
+            return
         if self._is_message or is_leaf:
             first = max(first, min(last, layout.message_slot))
         else:
@@ -178,6 +200,16 @@ class Uplink:
         # Frames of one width start on one grid, because a frame that starts first blocks others.
         index = rng.choice(range(last, first - 1, -width))
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
+
+    def _can_send_twice(self, packer: Packer, layout: Layout, first_index: int) -> bool:
+        """Where few repeaters listen, a new message also goes in the open slot, or just before."""
+        tasks = self._state.backlog.list_unacknowledged_tasks()
+        return (
+            not self._is_large
+            and any(not task.send_count for task in tasks)
+            and packer.size_bytes <= OFFER_SIZE_BYTES
+            and first_index <= layout.message_slot - 2
+        )
 
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
         state, router = self._state, self._state.router
@@ -217,6 +249,10 @@ class Uplink:
         elif packer.is_empty:
             return
         self._transmit_frame(packer, now_us)
+        if self._layout is not None:
+            for task in self._state.backlog.list_unacknowledged_tasks():
+                task.due_us = now_us
+            self.plan_frame(self._layout, self._transmitter.idle_us)
 
     def _transmit_frame(self, packer: Packer, now_us: int) -> None:
         state, period_us = self._state, self._period_us

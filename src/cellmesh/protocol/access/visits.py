@@ -13,17 +13,15 @@ import numpy as np
 from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
 from cellmesh.protocol.tune import T
 
-MAX_MEMBER_COUNT = int(T("mc", 20))
-MIN_URGENCY_SHARE = T("th", 0.5)  # Of the urgency at which visits happen.
-REFERENCE_QUANTILE = 0.85
-POLL_COST = T("pc", 5)  # The fixed cost of a poll, in rows.
+MAX_MEMBER_COUNT = int(T("mc", 26))
+POLL_COST = T("pc", 6)  # The fixed cost of a poll, in rows.
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
 DETOUR_FACTOR = T("df", 1.4)
 DETOUR_M = T("dm", 1000)
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
-FAILED_SOURCE_FACTOR = 3
-MIN_POWER_RATIO = 10 ** (T("sir", 10) / 10)
+FAILED_SOURCE_FACTOR = 40
+MIN_POWER_RATIO = 10 ** (T("sir", 8) / 10)
 RETRY_POWER_RATIO = 2  # A further factor for each failure, up to `MAX_RETRY_COUNT`.
 MAX_RETRY_COUNT = 3
 
@@ -46,23 +44,18 @@ class Visit:
         return [each for each in self.invited if each.invited_us is not None]
 
 
-def compute_reference_urgency_us(candidates: list[Candidate]) -> float:
-    urgencies_us = sorted(each.weighted_age_us for each in candidates)
-    return urgencies_us[int(REFERENCE_QUANTILE * len(urgencies_us))] if candidates else 0
-
-
 def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: float) -> list[Visit]:
     """Return a visit for each site with urgent owners, the best first. They may share members."""
     columns = {site.address: index for index, site in enumerate(sites)}
     own_urgencies_us = {
-        each.reporter.address: each.urgency_us
+        each.reporter.address: each.urgency_us * (each.age_us >= least_us)
         for each in candidates
         if each.reporter.address in columns
     }
     members = [
         each
         for each in candidates
-        if each.urgency_us >= least_us and each.reporter.address not in columns
+        if each.age_us >= least_us and each.reporter.address not in columns
     ]
     members.sort(key=lambda each: -each.urgency_us)
     points_m = np.array([each.point or (0, 0) for each in members]).reshape(-1, 1, 2)
@@ -77,12 +70,15 @@ def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: flo
         if reporter.failed_source in columns:
             row[columns[reporter.failed_source]] *= FAILED_SOURCE_FACTOR
     distances_m *= np.array([site.distance_factor for site in sites])
-    is_near = distances_m <= DETOUR_FACTOR * distances_m.min(axis=1, keepdims=True) + DETOUR_M
+    detours_m = DETOUR_M * np.array(
+        [min(3, each.age_us / max(least_us, 1) / 1.5) ** 2 for each in members]
+    ).clip(1).reshape(-1, 1)
+    is_near = distances_m <= DETOUR_FACTOR * distances_m.min(axis=1, keepdims=True) + detours_m
     visits = []
     for site, column in zip(sites, is_near.T, strict=True):
         chosen = [members[index] for index in np.flatnonzero(column)[:MAX_MEMBER_COUNT]]
         own_us = own_urgencies_us.get(site.address, 0)
-        if chosen or own_us >= max(least_us, 1):
+        if chosen or own_us:
             gain = own_us**2 + sum(each.urgency_us**2 for each in chosen)
             merit = gain / (len(chosen) + POLL_COST * (not site.is_root))
             chosen.sort(key=lambda each: -each.reporter.address)

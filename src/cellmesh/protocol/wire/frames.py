@@ -20,6 +20,9 @@ SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
+MAX_WINDOW_COUNT = 4
+SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
+POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -124,6 +127,7 @@ class Poll(NamedTuple):
     address: int
     step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
     is_repeat: bool = False  # The root missed this repeater's last poll.
+    margin_level: int = 0  # The number of `POLL_MARGINS_DB` that its margin at the root reaches.
 
 
 class Invitation(NamedTuple):
@@ -138,6 +142,8 @@ class Schedule(NamedTuple):
     period_us: int  # The recent mean length of a round.
     cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
+    window_count: int  # For messages.
+    is_lean: bool  # The invited owners report without their routine rows.
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]  # In address order.
     tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
@@ -145,7 +151,9 @@ class Schedule(NamedTuple):
     @property
     def turn_count(self) -> int:
         """Return the number of report slots."""
-        return 1 + max((each.slot for each in self.invitations), default=0)
+        return 1 + max(
+            (each.slot for each in self.invitations if each.slot != SUMMONS_SLOT), default=0
+        )
 
     @property
     def core(self) -> tuple[int, ...]:
@@ -218,3 +226,7 @@ class Content:
     digests: tuple[int | None, int | None] = (None, None)  # By topic.
     liveness: Liveness | None = None
     request: Request | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.own_record or self.records or self.items or self.request)

@@ -9,6 +9,8 @@ from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameErro
 from cellmesh.protocol.wire.frames import (
     MAX_COST,
     MAX_SCORE,
+    MAX_WINDOW_COUNT,
+    POLL_MARGINS_DB,
     POWER_STEP_DB,
     TIER_COUNT,
     Header,
@@ -35,6 +37,7 @@ FAR_GAP_ORDER = 5
 MAX_LIST_SIZE = 14
 MAX_PASS_COUNT = 2
 POLL_STEP_BITS = 5
+POLL_MARGIN_BITS = len(POLL_MARGINS_DB).bit_length()
 MIN_POLL_STEP_COUNT = 10
 MAX_POLL_STEP_COUNT = 41
 MAX_BACKLOG_COUNT = 31
@@ -89,11 +92,14 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(min(max(1, period), (1 << PERIOD_BITS) - 1), PERIOD_BITS)
     writer.write_bits(min(schedule.cycle_round_count, (1 << CYCLE_BITS) - 1), CYCLE_BITS)
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
+    writer.write_unsigned(schedule.window_count - 1)
+    writer.write_flag(schedule.is_lean)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
         writer.write_bits(poll.step_count - MIN_POLL_STEP_COUNT, POLL_STEP_BITS)
         writer.write_flag(poll.is_repeat)
+        writer.write_bits(poll.margin_level, POLL_MARGIN_BITS)
     _write_invitations(writer, schedule.invitations)
     if writer.write_flag(bool(schedule.tiers)):
         codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
@@ -152,18 +158,28 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     if not period_us:
         raise MalformedFrameError("empty round: period_us=0")
     cycle_round_count, repair_level = reader.read_bits(CYCLE_BITS), reader.read_bits(LEVEL_BITS)
+    window_count, is_lean = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1, reader.read_flag()
     polls = tuple(
         Poll(
             _read_repeater(reader, network),
             MIN_POLL_STEP_COUNT + reader.read_bits(POLL_STEP_BITS),
             reader.read_flag(),
+            reader.read_bits(POLL_MARGIN_BITS),
         )
         for _ in range(reader.read_unsigned(2, MAX_LIST_SIZE))
     )
     invitations = _read_invitations(reader)
     tiers = _read_tiers(reader, network) if reader.read_flag() else ()
     return Schedule(
-        start_offset_us, period_us, cycle_round_count, repair_level, polls, invitations, tiers
+        start_offset_us,
+        period_us,
+        cycle_round_count,
+        repair_level,
+        window_count,
+        is_lean,
+        polls,
+        invitations,
+        tiers,
     )
 
 
