@@ -104,6 +104,7 @@ class SideChannel:
         noises_db: list[float] = [REPORT_NOISE_DB] * self._schedule.turn_count
         noises_db += [MIN_NOISE_DB] * (layout.slot_count - len(noises_db))
         for address, slot in self._schedule.invitations:
+            slot = min(slot, self._schedule.turn_count)  # A summons uses the open slot.
             if address in (self._state.context.address, target.address):
                 noises_db[slot] = math.inf
             elif address in table:

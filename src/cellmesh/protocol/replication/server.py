@@ -6,8 +6,8 @@ from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
-from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.absence import Absence
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
