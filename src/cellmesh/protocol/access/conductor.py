@@ -233,7 +233,7 @@ class Conductor:
         if own is None or not candidates:
             return tuple((each,) for each in context.rng.sample(audible, min(2, len(audible))))
         if self._planner is None:
-            self._planner = RelayPlanner()
+            self._planner = RelayPlanner(context.rng)
         cell_size_m = context.network.position_tolerance_m
         return self._planner.choose_relays(
             np.array(own.value) * cell_size_m,

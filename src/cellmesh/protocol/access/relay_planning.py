@@ -4,6 +4,8 @@ The model is nominal: every repeater and radio has the same antenna, and power f
 fourth power of distance. A wrong prediction only costs repairs.
 """
 
+from random import Random
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -23,6 +25,7 @@ MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
 DEFICIT_SMOOTHING = 0.35
 DEFICIT_WEIGHT = 20
+REST_PROBABILITY = T("rp", 0.65)
 RECIPIENT_WEIGHT = T("rw", 150)
 
 
@@ -68,7 +71,8 @@ class RelayPlanner:
     The rotation also evens out the links that the nominal model gets wrong.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
         self._deficits = np.zeros(MAX_NODE_COUNT)
         self._resting: set[int] = set()
 
@@ -87,6 +91,7 @@ class RelayPlanner:
         root_powers, powers = ROOT_GAIN * powers[-1], powers[:-1]
         missing = 1 - _predict_reception(root_powers, root_powers)
         is_free = np.array([each not in self._resting for each in candidates])
+        is_free |= not is_free.any()
         passes: list[tuple[int, ...]] = []
         bonuses = np.isin(readers, recipients) * RECIPIENT_WEIGHT / max(1, len(recipients)) ** 0.5
         while len(passes) < MAX_PASS_COUNT and is_free.any():
@@ -99,5 +104,8 @@ class RelayPlanner:
             is_free[indexes] = False
             passes.append(tuple(candidates[index] for index in indexes))
         self._deficits[readers] += DEFICIT_SMOOTHING * (missing - self._deficits[readers])
-        self._resting = set(passes[-1]) if len(candidates) > 2 * MAX_RELAY_COUNT else set()
+        if len(candidates) > 2 * MAX_RELAY_COUNT:
+            used = {*self._resting, *passes[0]}
+            self._resting = {each for each in sorted(used) if self._rng.random() < REST_PROBABILITY}
+            self._resting = self._resting if len(self._resting) < len(candidates) / 3 else set()
         return tuple(passes)
