@@ -10,22 +10,28 @@ from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Header, Role, Schedule
+from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
 CANDIDATE_COUNT = 4
 FAILURE_PENALTY_DB = 15
+SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
+REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
 DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
 MAX_RATED_MARGIN_DB = 60
 SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random within this range.
 WINDOW_SPREAD_DB = 10
-POLL_PENALTY_DB = 6  # A request in a poll competes with replies, and waits longer for its own.
+EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
+COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
+COMPARISON_MARGIN_DB = 14
 UPLINK_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
-MAX_TOKEN_COUNT = 3  # All but one are kept for messages.
+MAX_TOKEN_COUNT = 3
 UPLINK_WEIGHT = 2
 
 
@@ -50,10 +56,17 @@ class LocalRepair:
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
-            is_near = requester.attempt_count % 2 == 0 and not requester.is_mismatch_shared
-            return not (is_near and self._plan_request(layout, schedule, now_us))
+            if requester.needs_comparison and self._plan_comparison(layout):
+                return False
+            needs_root = requester.needs_root and (
+                requester.attempt_count % 2 == 1 or requester.is_mismatch_shared
+            )
+            is_planned = not needs_root and self._plan_request(layout, schedule, now_us)
+            return requester.needs_root and not is_planned
         is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
-        is_rationed = self._token_count < (1 if requester.lacks_messages else MAX_TOKEN_COUNT)
+        is_rationed = self._token_count < 1 or not (
+            requester.lacks_messages or is_small_mesh(self._context.network)
+        )
         if (
             (is_near or is_rationed) and self._plan_request(layout, schedule, now_us)
         ) or is_rationed:
@@ -61,6 +74,19 @@ class LocalRepair:
         if rng.random() * 2**schedule.repair_level >= UPLINK_WEIGHT:
             return False
         self._token_count -= 1
+        return True
+
+    def _plan_comparison(self, layout: Layout) -> bool:
+        """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
+        state = self._state
+        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
+        draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
+        if root is None or not state.is_core or draw >= COMPARISON_COUNT:
+            return False
+        reduction_db = state.neighbours.get_power_reduction_db(root, COMPARISON_MARGIN_DB)
+        start_us = layout.get_slot_start_us(layout.message_slot)
+        self._plan = (root, Window(start_us, layout.forward_us, reduction_db), layout)
+        self._agenda.plan_action(start_us, self._send_request)
         return True
 
     def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
@@ -71,9 +97,13 @@ class LocalRepair:
             each for each in state.neighbours.table.values() if each.address != state.router.root
         ]
 
+        last = self._plan and self._plan[0]
+
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
+            penalty_db += REPEATER_PENALTY_DB * server.is_repeater
+            penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             return (
                 min(server.margin_db, MAX_RATED_MARGIN_DB)
                 - penalty_db
@@ -82,8 +112,10 @@ class LocalRepair:
 
         servers.sort(key=rate_server, reverse=True)
 
+        message_us = layout.get_slot_start_us(layout.message_slot)
+
         def rate_window(window: Window) -> float:
-            penalty_db = POLL_PENALTY_DB * (window.start_us < layout.uplink_us)
+            penalty_db = EARLY_PENALTY_DB * ((window.start_us < message_us) != server.is_repeater)
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
@@ -118,7 +150,10 @@ class LocalRepair:
         packer = Packer(
             state, state.replies, Header(Role.REPLY, window.power_reduction_db), 0, now_us
         )
-        request = requester.build_near_request(server.address, now_us)
+        if server.address == state.router.root:
+            request = requester.build_request(server.address)
+        else:
+            request = requester.build_near_request(server.address, now_us)
         if packer.add_fields(can_overflow=True, request=request):
             server.failure_count += 1
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)

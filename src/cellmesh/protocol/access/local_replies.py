@@ -8,15 +8,18 @@ from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Header, Role, Schedule, Topic
+from cellmesh.protocol.wire.frames import Entry, Header, Role, Schedule, Topic
 
 WINDOW_SPREAD_DB = 6
 FIT_BONUS_DB = 10  # For a window that holds the whole reply.
-SLOT_PENALTY_DB = 8  # In the slots, the requester may be sending its next request.
+DELAY_PENALTY_DB = 5  # For each frame's time that a reply of several frames leaves unused.
+SLOT_PENALTY_DB = 4  # The interference in a slot is harder to predict than in a poll.
 TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
+MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 REPORT_SLOT_MARGIN_DB = 26  # At the requester: above most reports of radios of other crews.
 CHILD_MARGIN_DB = 14
 PARTING_ROUND_COUNT = 4  # A child needs the schedule until its next parent has heard it.
@@ -63,11 +66,17 @@ class LocalReplies:
         state, target = self._state, self._replicator.reply_target
         has_children = bool(state.router.children) and not state.can_collect
         self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
+        if not has_children:  # The requester asks again for what one round has not brought.
+            rows = state.replies.rows
+            state.replies.rows = {
+                key: each for key, each in rows.items() if each.since_us > self._round_us
+            }
+        self._round_us = layout.start_us
         has_reply = bool(state.replies or self._replicator.requester.mutual_request)
         if not (has_reply or self._offer_count) or state.duty.get_balance_us(now_us) < 0:
             return
         channel, reduction_db = SideChannel(state, layout, schedule), 0
-        self._round_us, self._later_windows = layout.start_us, []
+        self._later_windows = []
         windows: list[Window] = []
         if self._offer_count:
             reduction_db = self._get_child_reduction_db()
@@ -76,10 +85,17 @@ class LocalReplies:
             ]
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, REPORT_SLOT_MARGIN_DB)
+            message_us = layout.get_slot_start_us(layout.message_slot)
             windows = self._later_windows = channel.list_poll_windows(target) + [
                 each._replace(clearance_db=each.clearance_db - SLOT_PENALTY_DB)
                 for each in channel.list_slot_windows(target)
+                if each.end_us < message_us or target.is_repeater or state.can_collect
             ]
+        if not (windows or self._offer_count or is_small_mesh(self._context.network)):
+            # Only a message is worth the reports that such a frame drowns.
+            state.replies.rows.clear()
+            if not any(isinstance(each, Entry) for each in state.replies.items):
+                return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
 
@@ -87,6 +103,7 @@ class LocalReplies:
         replies, airtime_us = self._state.replies, self._context.radio.airtime_us
         size_bytes = EMPTY_SIZE_BYTES + TASK_SIZE_BYTES * (len(replies.rows) + len(replies.items))
         duration_us = airtime_us[min(size_bytes, len(airtime_us) - 1)]
+        delay_penalty = DELAY_PENALTY_DB / airtime_us[-1] * (size_bytes >= len(airtime_us))
         spreads_db = {
             each.start_us: WINDOW_SPREAD_DB * self._context.rng.random() for each in windows
         }
@@ -96,6 +113,7 @@ class LocalReplies:
                 each.clearance_db
                 + FIT_BONUS_DB * min(1, (each.end_us - each.start_us) / duration_us)
                 + spreads_db[each.start_us]
+                - delay_penalty * (each.start_us - self._round_us)
             ),
         )
         self._agenda.plan_action(self._window.start_us, self._send_frame)
@@ -140,6 +158,11 @@ class LocalReplies:
             return
         self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
         idle_us = self._transmitter.idle_us
-        windows = [each for each in self._later_windows if each.start_us >= idle_us]
+        windows = [
+            each
+            for each in self._later_windows
+            if each.start_us >= idle_us
+            and each.end_us - each.start_us >= radio.airtime_us[MIN_LATER_SIZE_BYTES]
+        ]
         if windows and state.replies and state.duty.has_reserve(now_us):
             self._plan_frame(windows)

@@ -24,6 +24,7 @@ ANTENNA_GAIN_DB = 18  # A repeater hears another by this much better than a radi
 # Capture, and the shadowing by which the interference at a neighbour differs from that here.
 MIN_CLEARANCE_DB = 8
 AMPLE_CLEARANCE_DB = 20
+REPEATER_CLEARANCE_DB = 16  # A near sender's message is still captured there.
 POWER_CLEARANCE_DB = 36  # The margin of a near link changes by 20 dB as its ends move.
 
 
@@ -55,8 +56,7 @@ class SideChannel:
     def list_poll_windows(self, target: Neighbour) -> list[Window]:
         """Return the polls, and the runs of polls, in which a frame probably reaches `target`."""
         state, polls = self._state, self.list_polls()
-        if target.is_repeater:  # It hears every poll too well.
-            return []
+        gain_db = ANTENNA_GAIN_DB * (target.is_repeater - state.context.is_repeater)
         root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
         root_db = (
             UNHEARD_ROOT_MARGIN_DB if root is None else state.neighbours.get_two_way_margin_db(root)
@@ -66,10 +66,10 @@ class SideChannel:
             noise_db: float = MIN_NOISE_DB
             limit_db = POLL_LIMITS_DB[-1]
             for last, poll in enumerate(self._schedule.polls[first:], first):
-                if poll.address == state.context.address:
+                if poll.address in (state.context.address, target.address):
                     break
-                if (polled := state.neighbours.table.get(poll.address)) is not None:
-                    noise_db = max(noise_db, polled.margin_db - ANTENNA_GAIN_DB * state.can_collect)
+                polled = state.neighbours.table.get(poll.address)
+                noise_db = max(noise_db, gain_db + (0 if polled is None else polled.margin_db))
                 limit_db = min(limit_db, POLL_LIMITS_DB[poll.margin_level])
                 if last > first:
                     limit_db = min(limit_db, INAUDIBLE_MARGIN_DB)
@@ -118,7 +118,8 @@ class SideChannel:
         full_clearance_db = target.margin_db + advantage_db - noise_db
         if full_clearance_db - window.power_reduction_db < MIN_CLEARANCE_DB:
             return []
-        reduction_db = _round_reduction_db(full_clearance_db - POWER_CLEARANCE_DB)
+        clearance_db: float = REPEATER_CLEARANCE_DB if target.is_repeater else POWER_CLEARANCE_DB
+        reduction_db = _round_reduction_db(full_clearance_db - clearance_db)
         reduction_db = max(reduction_db, window.power_reduction_db)
         clearance_db = min(full_clearance_db - reduction_db, AMPLE_CLEARANCE_DB)
         return [Window(window.start_us, window.end_us, reduction_db, clearance_db)]

@@ -1,9 +1,12 @@
 """When this node heard no broadcast, until a neighbour has supplied the rows of that time."""
 
+import math
+
 from cellmesh.protocol.wire.frames import Interval, Topic
 
 MISSED_ROUNDS = 1.4  # A longer silence of the root probably hid one of its frames.
 MIN_ABSENCE_ROUNDS = 3.5  # A shorter one misses no status, because the root repeats these.
+MAX_TAKEOVER_ROUNDS = 14  # A shorter silence that a new root ends was the same for all.
 MAX_REQUEST_COUNT = 6
 
 
@@ -11,17 +14,20 @@ class Absence:
     def __init__(self) -> None:
         self.times_us = range(0)
         self._heard_us: int | None = None  # The last broadcast.
+        self._root: int | None = None  # Its origin.
         self._missed_us = 0  # The end of the last silence.
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
 
-    def note_broadcast(self, period_us: int, now_us: int) -> None:
-        if self.has_missed_since(now_us, period_us, now_us):
-            self._missed_us = now_us
-        if self._heard_us is not None and now_us - self._heard_us > MIN_ABSENCE_ROUNDS * period_us:
-            self.times_us = range(self.times_us.start if self.times_us else self._heard_us, now_us)
-            self._request_count, self._server = 0, None
-        self._heard_us = now_us
+    def note_broadcast(self, root: int | None, period_us: int, now_us: int) -> None:
+        round_count = math.inf if self._heard_us is None else (now_us - self._heard_us) / period_us
+        if root == self._root or round_count > MAX_TAKEOVER_ROUNDS:
+            if round_count > MISSED_ROUNDS:
+                self._missed_us = now_us
+            if round_count > MIN_ABSENCE_ROUNDS and self._heard_us is not None:
+                start_us = self.times_us.start if self.times_us else self._heard_us
+                self.times_us, self._request_count, self._server = range(start_us, now_us), 0, None
+        self._heard_us, self._root = now_us, root
 
     def has_missed_since(self, since_us: int, period_us: int, now_us: int) -> bool:
         """Return whether this node has probably missed a broadcast after `since_us`."""

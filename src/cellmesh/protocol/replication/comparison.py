@@ -23,9 +23,15 @@ class Comparison:
         self.mismatches: dict[Topic, Mismatch] = {}
         self.matched_us: int | None = None  # When the root's digest of heads last matched.
         self.ahead_counts: dict[int, int] = {}  # The digests that lacked a sender's last entry.
+        self.early_addresses: set[int] = set()  # Owners overheard since their last broadcast.
         self._digests: tuple[int | None, int | None] = (None, None)
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
+        if (
+            self._state.schedule is not None
+            and (digests[Topic.ROWS] or -1) != self._digests[Topic.ROWS]
+        ):
+            self.mismatches.pop(Topic.ROWS, None)  # The root is still collecting.
         self._digests = digests
         for topic, digest in zip(Topic, digests, strict=True):
             if digest is None:

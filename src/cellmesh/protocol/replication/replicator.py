@@ -15,6 +15,9 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Content, Entry, Notice, Role
 
+NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
+NEEDY_FAILURE_COUNT = 2
+JOIN_PROBABILITY = 0.2
 NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node too.
 
 
@@ -44,6 +47,8 @@ class Replicator:
         self.relaying.note_rows(frame, news, now_us)
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
+        elif news and state.schedule is not None and role is not Role.REPLY:
+            self.requester.comparison.early_addresses.update(each.record.address for each in news)
         for record, is_urgent in news:
             if is_urgent or (record.form is Form.COMPLETE and role.is_downlink):
                 self.history.note_row(record.address, now_us)
@@ -71,6 +76,7 @@ class Replicator:
                 self.control.answer_notice(item, now_us, sender)
         if role is Role.REPLY and content.records:
             has_progress |= self.requester.absence.note_reply(frame.sender)
+        has_progress |= role is Role.REPLY and bool(news) and frame.header.schedule is None
         if has_progress:  # Under carrier sense it may be the reply to another node.
             sender.failure_count = 0 if state.schedule else max(0, sender.failure_count - 1)
             self.requester.note_progress(now_us)
@@ -107,6 +113,18 @@ class Replicator:
         for sender in self.requester.comparison.ahead_counts:
             self.requester.comparison.offer_last_entry(sender, now_us)
 
+    def _should_join_reply(self, frame: Frame) -> bool:
+        """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
+        state, request = self.state, frame.content.request
+        return bool(
+            frame.header.role.is_downlink
+            and request
+            and request.summaries
+            and state.is_core
+            and self.requester.is_mismatch_shared
+            and state.context.rng.random() < JOIN_PROBABILITY
+        )
+
     def _receive_request(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
         state, request = self.state, frame.content.request
         assert request is not None
@@ -114,12 +132,15 @@ class Replicator:
             sender = state.neighbours.table.get(frame.header.route.root, sender)
         if frame.header.role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
             self.requester.note_near_request(request, now_us)
-        if request.server != state.context.address:
+        if len(request.addresses) >= NEEDY_ADDRESS_COUNT and state.schedule is not None:
+            sender.failure_count = max(sender.failure_count, NEEDY_FAILURE_COUNT)
+        elif request.server == state.context.address:
+            sender.failure_count = 0
+        if request.server != state.context.address and not self._should_join_reply(frame):
             parent = state.router.parent
             if state.schedule is None and parent and parent.address == request.server:
                 self.requester.postpone_request(now_us)
             return
-        sender.failure_count = 0
         target = self.reply_target
         if target is None or not state.replies or sender.margin_db < target.margin_db:
             self.reply_target = sender

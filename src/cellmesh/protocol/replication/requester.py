@@ -15,6 +15,7 @@ from cellmesh.protocol.wire.frames import (
     SALT_BITS,
     SESSION_TAG_BITS,
     Content,
+    Entry,
     Interval,
     MissingRange,
     Request,
@@ -32,6 +33,9 @@ SHARED_GRACE_ROUNDS = 3  # By then the root has begun its search for an entry th
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
 SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then it doubles.
+ROWS_URGENCY = 0.6  # Hashes of the rows fill several slots.
+AHEAD_URGENCY = 0.15  # A row that was only overheard probably explains the mismatch.
+BULK_ENTRY_COUNT = 4
 PROMPT_ATTEMPT_COUNT = 4  # In rounds, so many near requests have no backoff and start no search.
 INTERVAL_ATTEMPT_COUNT = 2  # Of every four requests for one mismatch. The others carry hashes.
 MAX_BACKOFF_FACTOR = 6
@@ -49,6 +53,7 @@ class Requester:
         self._next_request_us = 0
         self._awaits_reply = False
         self._backoff_us = 0  # After the wait for the reply.
+        self._bulk_end_us = 0  # Until then, the root is merging the messages of two partitions.
         self._progress_us = 0  # What repair has shown to be missing will not come by a repeat.
         self._reviewed_us = 0  # The last broadcast, digest or start of a round.
         self._jitter = state.context.rng.random()
@@ -72,8 +77,18 @@ class Requester:
     def note_broadcast(self, content: Content, now_us: int) -> None:
         """Take a frame of the root whose records have been merged."""
         if self._state.schedule is not None:
-            self.absence.note_broadcast(self._state.schedule.period_us, now_us)
+            self.absence.note_broadcast(
+                self._state.router.root, self._state.schedule.period_us, now_us
+            )
             self._row_needs.note_broadcast(content.records)
+            self.comparison.early_addresses -= {each.address for each in content.records}
+            backfill_count = sum(
+                isinstance(each, Entry) and each.is_backfill for each in content.items
+            )
+            if backfill_count >= BULK_ENTRY_COUNT or (
+                content.request and content.request.summaries
+            ):
+                self._bulk_end_us = now_us + 2 * self._grace_us
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         """Take the digests of the parent, or in rounds of the root."""
@@ -136,7 +151,13 @@ class Requester:
         urgency = self._row_needs.get_urgency()
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            if topic is Topic.ROWS or state.can_collect or not self.is_mismatch_shared:
+            if topic is Topic.ROWS:
+                is_ahead = bool(self.comparison.early_addresses)
+                urgency += (AHEAD_URGENCY if is_ahead else ROWS_URGENCY) / (
+                    1 + mismatch.request_count // 3
+                )
+                continue
+            if state.can_collect or not self.is_mismatch_shared:
                 return 1
             round_count = min(
                 (self._reviewed_us - mismatch.since_us) / self._grace_us * GRACE_ROUNDS, 16
@@ -147,6 +168,17 @@ class Requester:
     @property
     def lacks_messages(self) -> bool:
         return Topic.HEADS in self._list_topics() or bool(self._list_missing_entries())
+
+    @property
+    def needs_root(self) -> bool:
+        return self.lacks_messages or bool(self._row_needs.list_shared_addresses())
+
+    @property
+    def needs_comparison(self) -> bool:
+        """Whether only an exchange of hashes with the root can tell who lacks what."""
+        return Topic.HEADS in self._list_topics() and (
+            self.is_mismatch_shared or self.attempt_count > PROMPT_ATTEMPT_COUNT
+        )
 
     def get_entry_source(self) -> int | None:
         """Return the neighbour that told of an entry that is missing, on every other attempt."""
@@ -159,8 +191,15 @@ class Requester:
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
         summaries = tuple(self._summarize(each, MAX_BUCKET_COUNTS) for each in self._list_topics())
-        addresses = tuple(sorted(self._list_addresses()[:address_count]))
-        is_mutual = bool(summaries) and (self._state.schedule is None or self.attempt_count > 0)
+        candidates = self._list_addresses()
+        if self._is_reader and server == self._state.router.root:
+            candidates = (
+                self._row_needs.list_shared_addresses()
+            )  # The reply takes all readers' air.
+        addresses = tuple(sorted(candidates[:address_count]))
+        is_mutual = bool(summaries) and (
+            self._state.schedule is None or self.attempt_count > 0 or self.is_mismatch_shared
+        )
         return Request(server, addresses, self._list_ranges(), summaries, is_mutual)
 
     def build_near_request(self, server: int, now_us: int) -> Request:
@@ -247,10 +286,14 @@ class Requester:
             topic
             for topic, mismatch in self.comparison.mismatches.items()
             if mismatch.digest_count
+            and self._reviewed_us >= self._bulk_end_us
             and (
                 is_backbone
+                or (
+                    state.is_core and (self.comparison.matched_us or 0) < state.router.root_since_us
+                )
                 or self._reviewed_us - mismatch.since_us >= self._grace_us
-                or (self._is_reader and (topic is Topic.ROWS or not self.is_mismatch_shared))
+                or (self._is_reader and topic is Topic.HEADS and not self.is_mismatch_shared)
             )
         ]
 
@@ -281,6 +324,8 @@ class Requester:
 
     def _is_held_nearby(self, missing: MissingEntry) -> bool:
         """Return whether the root has probably broadcast the entry."""
+        if self._reviewed_us < self._bulk_end_us:
+            return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
         if self._reviewed_us - missing.announced_us < silence_us:
             return missing.is_blocking and missing.is_lost

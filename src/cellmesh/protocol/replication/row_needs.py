@@ -55,6 +55,13 @@ class RowNeeds:
         counts, unresolved_us = self._request_counts, self._intake.unresolved_us
         return sorted((each for each in counts if each in unresolved_us), key=counts.__getitem__)
 
+    def list_shared_addresses(self) -> list[int]:
+        """Return those that the neighbours seem to lack too. A restarted node cannot tell."""
+        addresses = self.list_addresses()
+        if 2 * len(addresses) > len(self._state.replica.known_records):
+            return []
+        return [each for each in addresses if self._request_counts[each] >= PROMPT_REQUEST_COUNT]
+
     def get_urgency(self) -> float:
         """Return the probability of a request in this round."""
         weights = [

@@ -26,6 +26,9 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_RANGE_ENTRY_COUNT = 32
 RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
+ROUNDS_RECENT_CHANGE_US = 1800 * SECOND_US  # In rounds, each further exchange takes a round.
+MAX_HEAD_ENTRY_COUNT = 4
+RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 160
 INTERVAL_MARGIN_US = 2 * SECOND_US  # For the rounding of an age, and the request's airtime.
 MAX_LOCAL_ROW_COUNT = 64  # In one reply; about what the polls of two rounds leave room for.
@@ -40,6 +43,7 @@ class Server:
         self._intake = intake
         self._history = history
         self._absence = absence
+        self._supplied_us: dict[Item, int] = {}
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
         state = self._state
@@ -57,9 +61,7 @@ class Server:
             )
             if interval.topic is Topic.HEADS:
                 items += self._list_recent_entries(times_us, requester)
-            elif (
-                not self._absence.times_us
-            ):  # The own row says that this is all, if there is no other.
+            elif not self._absence.times_us:  # With no other row, the own one ends the absence.
                 addresses += self._history.list_addresses(times_us) or [self._context.address]
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
@@ -68,6 +70,8 @@ class Server:
                 items += self._list_differing_heads(summary, requester, now_us)
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             backlog.add_item(item, Priority.REPAIR, due_us, now_us, 1)
+        if role.is_downlink and items and (task := backlog.items.get(items[0])):
+            task.forward_us = now_us  # A forward tells the root that a poll is worthwhile.
         addresses = [
             each
             for each in addresses
@@ -127,19 +131,34 @@ class Server:
         senders.sort(key=lambda sender: -changed_us.get(sender, DISTANT_PAST_US))
         items: list[Item] = []
         for sender in senders:
-            is_recent = now_us - changed_us.get(sender, DISTANT_PAST_US) < RECENT_CHANGE_US
-            is_recent |= state.schedule is not None  # Each further exchange would take a round.
+            recent_us = RECENT_CHANGE_US if state.schedule is None else ROUNDS_RECENT_CHANGE_US
+            is_recent = now_us - changed_us.get(sender, DISTANT_PAST_US) < recent_us
             for head in state.rings.list_heads(sender):
                 stream = state.rings.streams[sender][head.session_id]
-                items += self._describe_head(stream, is_recent, requester)
+                items += self._describe_head(stream, is_recent, requester, now_us - recent_us)
+        if not (state.schedule and state.router.is_root):
+            return items
+        # Many repeaters ask the root for the same, and each reply reaches them all.
+        self._supplied_us = {
+            key: us for key, us in self._supplied_us.items() if us > now_us - RESUPPLY_US
+        }
+        items = [each for each in items if each not in self._supplied_us][:MAX_QUEUED_COUNT]
+        self._supplied_us |= dict.fromkeys(items, now_us)
         return items
 
-    def _describe_head(self, stream: Stream, is_recent: bool, requester: int) -> list[Item]:
+    def _describe_head(
+        self, stream: Stream, is_recent: bool, requester: int, since_us: int
+    ) -> list[Item]:
         """A preface goes with its head, because it decides which streams count as heads."""
         preface = stream.get_entry(1) if stream.preface else None
         last = stream.entries.get(stream.entry_count) if is_recent else None
+        earlier = [
+            entry
+            for _, entry in sorted(stream.entries.items())[-MAX_HEAD_ENTRY_COUNT:]
+            if last and entry is not last and self._history.get_entry_us(entry.id) > since_us
+        ]
         items: list[Item] = [
-            self._prepare_entry(each, requester) for each in (preface, last) if each
+            self._prepare_entry(each, requester) for each in (preface, *earlier, last) if each
         ]
         if last is None:
             items.append(Notice(NoticeKind.HEAD, stream.get_id(stream.entry_count)))
