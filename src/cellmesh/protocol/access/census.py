@@ -33,6 +33,7 @@ class Census:
         self._period_us = period_us
         self._now_us = now_us
         new_addresses = {each.address for each in unknown if each.failure_count < 2}
+        self.new_count = len(new_addresses)  # Probably present.
         due = [each for each in unknown if each.retry_us <= now_us]
         for reporter in due:
             if (collector := collectors.get(reporter.address)) is not None:
@@ -52,7 +53,6 @@ class Census:
             > MAX_LIST_SIZE
         )
         self._due.sort(key=lambda each: each.failure_count)
-        self.new_count = len(new_addresses)  # Probably present.
         self._outstanding_count = sum(
             each.failure_count == 1 and each.retry_us > now_us for each in unknown
         )
@@ -102,7 +102,7 @@ class Census:
         ]
 
     def _postpone_retry(self, reporter: Reporter) -> None:
-        round_count = 2 + RETRY_ROUNDS_PER_REPEATER * len(self._collectors)
+        round_count = 2 + RETRY_ROUNDS_PER_REPEATER * min(len(self._collectors), self.new_count / 4)
         reporter.failure_count += 1
         delay_us = int(round_count * self._period_us * max(1, reporter.failure_count - 2))
         reporter.retry_us = self._now_us + min(delay_us, MAX_RETRY_US)

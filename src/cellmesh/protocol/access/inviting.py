@@ -3,7 +3,7 @@
 It invites only as many reports as its polls and broadcasts can carry, so no row waits in a queue.
 """
 
-from itertools import chain
+from itertools import chain, zip_longest
 from typing import NamedTuple
 
 from cellmesh.protocol.access.beats import choose_beats
@@ -36,7 +36,7 @@ MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 15
 SHORT_SLOT_COUNT = T("ss", 6)
-MAX_SUMMONS_COUNT = 3
+MAX_SUMMONS_COUNT = 4
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -177,12 +177,15 @@ class Inviting:
             and each.reporter not in taken
         ]
         late.sort(key=lambda each: -each.urgency_us)
-        reporters = [each.reporter for each in late] + census.list_stragglers()
+        pairs = zip_longest((each.reporter for each in late), census.list_stragglers())
+        reporters = list(filter(None, chain(*pairs)))
         max_count = 1 if is_small_mesh(self._context.network) else MAX_SUMMONS_COUNT
         absent = sorted(
             (each for each in reporters if each.is_absent), key=lambda each: each.retry_us
         )
-        return [each for each in reporters if not each.is_absent][:max_count] + absent[:max_count]
+        return [each for each in reporters if not each.is_absent][:max_count] + absent[
+            : max_count - 1 or 1
+        ]
 
     def _review_ages(self, known: list[Candidate]) -> int:
         """Return the reference age."""

@@ -8,11 +8,11 @@ from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.tune import T
-from cellmesh.protocol.wire.frames import Schedule
+from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-OPEN_SLOT_COUNT = int(T("os", 1))  # For any frame that no invitation covers.
+SUMMONS_PER_SLOT_COUNT = 3  # With more, a round has a second open slot.
 OPEN_SIZE_BYTES = 32
 MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
@@ -47,7 +47,8 @@ class Layout:
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    message_slot = schedule.turn_count + OPEN_SLOT_COUNT
+    summons_count = sum(each.slot == SUMMONS_SLOT for each in schedule.invitations)
+    message_slot = schedule.turn_count + 1 + (summons_count > SUMMONS_PER_SLOT_COUNT)
     slot_count = message_slot + MESSAGE_SLOT_COUNT * schedule.window_count
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
