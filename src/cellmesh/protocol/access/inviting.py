@@ -35,12 +35,16 @@ SLOW_ROOM_BYTES = T("slr", 240)
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 15
-SHORT_SLOT_COUNT = T("ss", 6)
+SHORT_SLOT_COUNT = T("ss", 7)
 MAX_SUMMONS_COUNT = 4
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
+POLL_COST = T("pc", 6)
+SMALL_POLL_COST = 0.3
+POWER_RATIO = 10 ** (T("sir", 8) / 10)  # Of a report to the others of its slot.
+SMALL_POWER_RATIO = 200
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
@@ -140,6 +144,9 @@ class Inviting:
                     break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
+        for visit in [each for each in self._visits if not each.site.poll_cost]:
+            self._visits.remove(visit)  # It needs no poll, so the next round chooses afresh.
+            self._own_visit = visit
         for reporter in self._choose_summoned(known, census):
             self._reporters.note_summons(reporter, period_us, now_us)
             invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
@@ -210,20 +217,25 @@ class Inviting:
         is_small = is_small_mesh(self._context.network)
         own_point = get_point(state, address) or (0, 0)
         factor = SMALL_ROOT_DISTANCE_FACTOR if is_small else ROOT_DISTANCE_FACTOR
-        sites = [Site(address, own_point, factor, True)]
+        sites = [Site(address, own_point, factor, 0)]
         for address, collector in self._polling.collectors.items():
             neighbour = state.neighbours.table.get(address)
             is_audible = neighbour is not None and neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB
             if state.replica.is_alive(address) and collector.attempt_count < MAX_ATTEMPT_COUNT:
                 factor = 1 if is_audible else INAUDIBLE_DISTANCE_FACTOR
                 point = get_point(state, address) or own_point
-                sites.append(Site(address, point, factor, False))
+                sites.append(
+                    Site(address, point, factor, SMALL_POLL_COST if is_small else POLL_COST)
+                )
 
         return sites
 
     def _fill_slot(self, proposals: list[Visit], now_us: int) -> list[int]:
         """Serve the running visits, and start others where they fit."""
-        plan, addresses = SlotPlan(), []
+        plan, addresses = (
+            SlotPlan(SMALL_POWER_RATIO if is_small_mesh(self._context.network) else POWER_RATIO),
+            [],
+        )
         is_blocked = False
         for visit in (*self._visits, *proposals):
             is_new = visit not in self._visits
@@ -238,13 +250,13 @@ class Inviting:
                 if len(visit.waiting) < MIN_MEMBER_SHARE * member_count:
                     proposals.remove(visit)
                     continue
-            for index in range(len(visit.waiting) - 1, -1, -1):
+            for index in range(len(visit.waiting)):
                 if plan.add_report(visit.waiting[index], visit.site):
                     reporter = visit.waiting.pop(index).reporter
                     reporter.invited_us = now_us
                     visit.invited.append(reporter)
                     addresses.append(reporter.address)
-                    self._own_size_bytes += visit.site.is_root * reporter.size_bytes
+                    self._own_size_bytes += (not visit.site.poll_cost) * reporter.size_bytes
                     break
             else:
                 # One visit at a time may start without a slot, so that neighbours cannot starve it.
@@ -257,7 +269,7 @@ class Inviting:
                 self._visits.append(visit)
         for visit in [each for each in self._visits if not each.waiting]:
             self._visits.remove(visit)
-            if visit.site.is_root:
+            if not visit.site.poll_cost:
                 self._own_visit = visit
             else:
                 collector = self._polling.collectors[visit.site.address]

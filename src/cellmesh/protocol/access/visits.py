@@ -14,14 +14,12 @@ from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
 from cellmesh.protocol.tune import T
 
 MAX_MEMBER_COUNT = int(T("mc", 26))
-POLL_COST = T("pc", 6)  # The fixed cost of a poll, in rows.
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
 DETOUR_FACTOR = T("df", 1.4)
 DETOUR_M = T("dm", 1000)
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
 FAILED_SOURCE_FACTOR = 40
-MIN_POWER_RATIO = 10 ** (T("sir", 8) / 10)
 RETRY_POWER_RATIO = 2  # A further factor for each failure, up to `MAX_RETRY_COUNT`.
 MAX_RETRY_COUNT = 3
 
@@ -30,14 +28,14 @@ class Site(NamedTuple):
     address: int
     point: Point
     distance_factor: float  # Below 1 for a repeater that is cheap to poll.
-    is_root: bool
+    poll_cost: float  # The fixed cost of its poll, in reports; 0 for the root.
 
 
 @dataclass(slots=True, eq=False)
 class Visit:
     site: Site
     merit: float
-    waiting: list[Candidate]  # In descending address order.
+    waiting: list[Candidate]
     invited: list[Reporter] = field(default_factory=list)
 
     def list_pending_reporters(self) -> list[Reporter]:
@@ -80,8 +78,9 @@ def propose_visits(sites: list[Site], candidates: list[Candidate], least_us: flo
         own_us = own_urgencies_us.get(site.address, 0)
         if chosen or own_us:
             gain = own_us**2 + sum(each.urgency_us**2 for each in chosen)
-            merit = gain / (len(chosen) + POLL_COST * (not site.is_root))
-            chosen.sort(key=lambda each: -each.reporter.address)
+            merit = gain / (len(chosen) + site.poll_cost)
+            if site.poll_cost:
+                chosen.sort(key=lambda each: each.reporter.address)
             visits.append(Visit(site, merit, chosen))
     return sorted(visits, key=lambda visit: -visit.merit)
 
@@ -93,7 +92,8 @@ def _get_power(distance_m: float) -> float:
 class SlotPlan:
     """The reports of one slot, each of which its own repeater is expected to capture."""
 
-    def __init__(self) -> None:
+    def __init__(self, min_power_ratio: float) -> None:
+        self._min_power_ratio = min_power_ratio
         self._links: list[tuple[Point, Point]] = []  # Of the owner and its repeater.
         self._allowances: list[float] = []  # The interference that each report can still take.
 
@@ -101,7 +101,7 @@ class SlotPlan:
         point = member.point or site.point
         retry_count = min(member.reporter.failure_count, MAX_RETRY_COUNT)
         allowance = _get_power(math.hypot(math.dist(point, site.point), member.drift_m))
-        allowance /= MIN_POWER_RATIO * RETRY_POWER_RATIO**retry_count
+        allowance /= self._min_power_ratio * RETRY_POWER_RATIO**retry_count
         allowance -= sum(_get_power(math.dist(other, site.point)) for other, _ in self._links)
         allowances = [
             each - _get_power(math.dist(point, other))
