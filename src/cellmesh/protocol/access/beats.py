@@ -10,9 +10,10 @@ from cellmesh.protocol.access.reporters import Candidate
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.tune import T
 
-BEAT_AGE_US = T("ba", 430) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+BEAT_AGE_US = T("ba", 480) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
 RETRY_US = T("bt", 130) * SECOND_US
 LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.95)
+MIN_LATE_COUNT = T("bc", 50)  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 6
 
@@ -27,6 +28,11 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
         and each.reporter.invited_us is None
         and not each.reporter.is_absent
     ]
+    if (
+        sum(each.evidence_age_us > BEAT_AGE_US for each in known if not each.needs_summons)
+        < MIN_LATE_COUNT
+    ):
+        return []
     due.sort(key=lambda each: -each.evidence_age_us)
     lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(repeater_count)))
     slots: list[list[int]] = []

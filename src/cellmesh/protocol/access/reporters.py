@@ -14,6 +14,10 @@ Point = tuple[float, float]  # Metres east and north of the reference point.
 
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
+# Urgency has a pole shortly before an owner seems gone, so that even a lone one earns a poll.
+POLE_AGE_US = int(T("po", 740)) * SECOND_US
+MAX_RATED_AGE_US = POLE_AGE_US - 70 * SECOND_US
+MAX_AGE_US = 2000 * SECOND_US
 VISIT_FAILURE_COUNT = int(
     T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
@@ -167,7 +171,10 @@ class Reporters:
         else:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
         evidence_age_us = now_us - self._state.replica.heard_us[reporter.address]
-        urgency_us = age_us * (age_us / SECOND_US) ** T("ue", 0.5)
+        rated_age_us = min(age_us, evidence_age_us, MAX_RATED_AGE_US)
+        if evidence_age_us > GONE_TIMEOUT_US:
+            rated_age_us = POLE_AGE_US // 2
+        urgency_us = min(age_us, MAX_AGE_US) / (1 - rated_age_us / POLE_AGE_US)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
         point = get_point(self._state, reporter.address)
         return Candidate(reporter, age_us, evidence_age_us, urgency_us, point, drift_m)
