@@ -10,26 +10,30 @@ from cellmesh.protocol.access.reporters import Candidate
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.tune import T
 
-BEAT_AGE_US = T("ba", 480) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+BEAT_AGE_US = T("ba", 520) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+# After a cold start, the visits reach the owners in another order than the census did.
+EARLY_BEAT_AGE_US = T("eb", 400) * SECOND_US
+EARLY_UPTIME_US = T("eu", 1000) * SECOND_US
 RETRY_US = T("bt", 130) * SECOND_US
 LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.95)
-MIN_LATE_COUNT = T("bc", 50)  # Visits reach fewer such owners in time.
+MIN_LATE_COUNT = T("bc", 35)  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 6
 
 
 def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> list[list[int]]:
     """Return the owners of each slot. A slot must be full, or have an owner that cannot wait."""
+    age_us = EARLY_BEAT_AGE_US if now_us < EARLY_UPTIME_US else BEAT_AGE_US
     due = [
         each
         for each in known
-        if each.evidence_age_us > BEAT_AGE_US
+        if each.evidence_age_us > age_us
         and each.reporter.beat_us + RETRY_US < now_us
         and each.reporter.invited_us is None
         and not each.reporter.is_absent
     ]
     if (
-        sum(each.evidence_age_us > BEAT_AGE_US for each in known if not each.needs_summons)
+        sum(each.evidence_age_us > age_us for each in known if not each.needs_summons)
         < MIN_LATE_COUNT
     ):
         return []
@@ -41,7 +45,7 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
         for each in due:
             if len(chosen) < lane_count and not any(_is_near(each, other) for other in chosen):
                 chosen.append(each)
-        if len(chosen) < lane_count and chosen[0].evidence_age_us < BEAT_AGE_US + RETRY_US // 2:
+        if len(chosen) < lane_count and chosen[0].evidence_age_us < age_us + RETRY_US // 2:
             break
         for each in chosen:
             due.remove(each)

@@ -12,7 +12,7 @@ from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.header_codec import MAX_LIST_SIZE
 
 LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
-OUTSTANDING_PER_REPEATER_COUNT = T("oc", 5)  # Reports that may wait for a poll.
+OUTSTANDING_PER_REPEATER_COUNT = T("oc", 3.5)  # Reports that may wait for a poll.
 MIN_OUTSTANDING_COUNT = 14
 RETRY_ROUNDS_PER_REPEATER = 0.2
 MAX_STRAGGLER_COUNT = 25

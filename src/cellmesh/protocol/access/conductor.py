@@ -46,10 +46,10 @@ SENDERS_PER_ROOT_REPEATER_COUNT = T("wc", 0.42)
 BURST_DECAY = 0.7
 BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
-HANDOVER_MARGIN = 2
+HANDOVER_MARGIN = 3
 STARTING_HANDOVER_MARGIN = 14
-MARGIN_STEP_US = 300 * SECOND_US  # Each such time under one root adds one to that margin.
-SETTLED_US = 1000 * SECOND_US
+
+SETTLED_US = 600 * SECOND_US  # A newer root doubles that margin.
 MIN_CORE_MARGIN_DB = 6
 CORE_HYSTERESIS_DB = 3
 MIN_RELAY_MARGIN_DB = 7
@@ -113,9 +113,9 @@ class Conductor:
         """
         state = self._state
         margin = (
-            HANDOVER_MARGIN + min(now_us - state.router.root_since_us, SETTLED_US) // MARGIN_STEP_US
+            HANDOVER_MARGIN + (now_us - state.router.root_since_us < SETTLED_US) * HANDOVER_MARGIN
         )
-        if self._inviting is not None and self._inviting.is_starting:
+        if self._inviting is not None and self._inviting.is_strained:
             margin = STARTING_HANDOVER_MARGIN
         audible = self._list_audible_repeaters(MIN_RELAY_MARGIN_DB)
         best = max(

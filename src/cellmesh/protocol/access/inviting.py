@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 ROOM_BYTES = T("sroom", 90)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
+PIPELINE_SHARE = T("ps", 0.85)
 STARTING_SHARE = 0.08  # Of the roster.
 FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
 SLOW_AGE_US = T("sla", 440) * SECOND_US
@@ -70,6 +71,7 @@ class Inviting:
         self._own_visit: Visit | None = None  # The root's own, if its invitations are all sent.
         self._own_size_bytes = 0.0  # Of this round's reports to the root itself.
         self.is_starting = True  # Many owners are still unknown.
+        self.is_strained = True  # Or many are late.
         self._frames: list[tuple[Frame, int]] = []
 
         self.cycle_us = float(state.publisher.report_delay_us)
@@ -127,6 +129,11 @@ class Inviting:
             for address in addresses
         ]
         polling.note_beats(len(invitations))
+        self.is_strained = (
+            self.is_starting
+            or sum(each.is_expiring and not each.needs_summons for each in known) > 2
+            or bool(beats)
+        )
         slot = len(beats)
         known = [each for each in known if each.reporter.beat_us != now_us]
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
@@ -136,7 +143,10 @@ class Inviting:
         while slot < max_slot_count:
             addresses = census.fill_slot()
             if not addresses:
-                is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes
+                is_full = (
+                    polling.measure_backlog_bytes() + self._own_size_bytes
+                    >= PIPELINE_SHARE * room_bytes
+                )
                 if is_full or census.new_count > FULL_CENSUS_COUNT:
                     break
                 addresses = self._fill_slot(proposals, now_us)
@@ -147,43 +157,33 @@ class Inviting:
         for visit in [each for each in self._visits if not each.site.poll_cost]:
             self._visits.remove(visit)  # It needs no poll, so the next round chooses afresh.
             self._own_visit = visit
-        for reporter in self._choose_summoned(known, census):
+        for reporter in self._choose_summoned(
+            known, census, {each.address for each in invitations}
+        ):
             self._reporters.note_summons(reporter, period_us, now_us)
             invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
         return UplinkPlan(polls, tuple(sorted(invitations)), len(beats))
 
     def _choose_room_bytes(self, known: list[Candidate], census: Census) -> float:
         """Rounds grow while the mesh starts, and while owners report too seldom."""
-        table = self._state.announcements.table
-        new_count = (
-            census.new_count
-            + sum(
-                each.reporter.address in table and table[each.reporter.address].complete_count == 1
-                for each in known
-                if not each.needs_summons
-            )
-            * is_large_mesh(self._context.network)
-            * T("c2", 1)
-            / 2
-        )
         slow_count = sum(each.age_us > SLOW_AGE_US and not each.needs_summons for each in known)
         room_bytes = LARGE_ROOM_BYTES if is_large_mesh(self._context.network) else ROOM_BYTES
         return room_bytes + max(
-            (CENSUS_ROOM_BYTES - room_bytes) * min(1, new_count / FULL_CENSUS_COUNT),
+            (CENSUS_ROOM_BYTES - room_bytes) * min(1, census.new_count / FULL_CENSUS_COUNT),
             (SLOW_ROOM_BYTES - room_bytes) * min(1, slow_count / MAX_SLOW_COUNT),
         )
 
-    def _choose_summoned(self, known: list[Candidate], census: Census) -> list[Reporter]:
+    def _choose_summoned(
+        self, known: list[Candidate], census: Census, invited: set[int]
+    ) -> list[Reporter]:
         """A summons needs no poll and wastes no slot, so it suits lone owners and absent ones."""
-        taken = {each.reporter for visit in self._visits for each in visit.waiting}
         late = [
             each
             for each in known
-            if (each.needs_summons or each.is_expiring)
-            and each.reporter.invited_us is None
-            and each.reporter not in taken
+            if (each.is_expiring or (each.needs_summons and each.reporter.invited_us is None))
+            and each.reporter.address not in invited
         ]
-        late.sort(key=lambda each: -each.urgency_us)
+        late.sort(key=lambda each: (not each.is_expiring, -each.evidence_age_us))
         pairs = zip_longest((each.reporter for each in late), census.list_stragglers())
         reporters = list(filter(None, chain(*pairs)))
         max_count = 1 if is_small_mesh(self._context.network) else MAX_SUMMONS_COUNT
@@ -207,7 +207,12 @@ class Inviting:
         taken = {each.reporter for visit in self._visits for each in visit.waiting}
         busy = {visit.site.address for visit in self._visits}
         busy.update(address for address, each in collectors.items() if each.visit)
-        known = [each for each in known if not (each.needs_summons or each.reporter in taken)]
+        known = [
+            each
+            for each in known
+            if not (each.needs_summons or each.reporter in taken)
+            and each.reporter.invited_us is None
+        ]
         visits = propose_visits(sites, known, least_us)
         visits = [visit for visit in visits if visit.site.address not in busy]
         return [visit for visit in visits if visit.merit >= MIN_MERIT_SHARE * visits[0].merit]

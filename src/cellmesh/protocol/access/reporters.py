@@ -21,7 +21,7 @@ MAX_AGE_US = 2000 * SECOND_US
 VISIT_FAILURE_COUNT = int(
     T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
-SUMMONS_AGE_US = T("sa", 690) * SECOND_US  # As is one of this age.
+SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 SUMMONS_ROUNDS = (
     2,
@@ -142,7 +142,7 @@ class Reporters:
         reporter.retry_us = now_us + int((round_count - 0.5) * period_us)
 
     def list_candidates(self, now_us: int) -> tuple[list[Candidate], list[Reporter]]:
-        """Return the owners with a row that may be invited, and all the owners without one."""
+        """Return the owners with a row that may need a report, and all the owners without one."""
         state, known, unknown = self._state, [], []
         for record in state.replica.known_records:
             if record.row.address not in self._table:
@@ -152,7 +152,7 @@ class Reporters:
             held = state.replica.records[address]
             if held is None:
                 unknown += [reporter] * (address != self._context.address)
-            elif reporter.invited_us is None and reporter.retry_us <= now_us:
+            elif reporter.retry_us <= now_us:
                 age_us = now_us - max(reporter.reported_us, held.evidence_us)
                 if age_us >= min_age_us and not held.row.is_ended:
                     known.append(self._describe_candidate(reporter, held, age_us, now_us))

@@ -10,7 +10,6 @@ from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.backlog import Backlog, Priority, Task
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
@@ -165,9 +164,7 @@ class Packer:
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            BROADCAST_COMPLETE_COUNT
-            if self._state.schedule is None or (self.header.role is Role.BROADCAST and T("c2", 1))
-            else 1,
+            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
             task.priority is Priority.URGENT,
             self._now_us,
         )
