@@ -12,7 +12,7 @@ from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.header_codec import MAX_LIST_SIZE
 
 LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
-OUTSTANDING_PER_REPEATER_COUNT = T("oc", 5)  # Reports that may wait for a poll.
+OUTSTANDING_PER_REPEATER_COUNT = T("oc", 3.5)  # Reports that may wait for a poll.
 MIN_OUTSTANDING_COUNT = 14
 RETRY_ROUNDS_PER_REPEATER = 0.2
 MAX_STRAGGLER_COUNT = 25
@@ -33,6 +33,7 @@ class Census:
         self._period_us = period_us
         self._now_us = now_us
         new_addresses = {each.address for each in unknown if each.failure_count < 2}
+        self.new_count = len(new_addresses)  # Probably present.
         due = [each for each in unknown if each.retry_us <= now_us]
         for reporter in due:
             if (collector := collectors.get(reporter.address)) is not None:
@@ -52,7 +53,6 @@ class Census:
             > MAX_LIST_SIZE
         )
         self._due.sort(key=lambda each: each.failure_count)
-        self.new_count = len(new_addresses)  # Probably present.
         self._outstanding_count = sum(
             each.failure_count == 1 and each.retry_us > now_us for each in unknown
         )
@@ -102,7 +102,7 @@ class Census:
         ]
 
     def _postpone_retry(self, reporter: Reporter) -> None:
-        round_count = 2 + RETRY_ROUNDS_PER_REPEATER * len(self._collectors)
+        round_count = 2 + RETRY_ROUNDS_PER_REPEATER * min(len(self._collectors), self.new_count / 4)
         reporter.failure_count += 1
         delay_us = int(round_count * self._period_us * max(1, reporter.failure_count - 2))
         reporter.retry_us = self._now_us + min(delay_us, MAX_RETRY_US)

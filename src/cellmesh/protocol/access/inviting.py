@@ -3,7 +3,7 @@
 It invites only as many reports as its polls and broadcasts can carry, so no row waits in a queue.
 """
 
-from itertools import chain
+from itertools import chain, zip_longest
 from typing import NamedTuple
 
 from cellmesh.protocol.access.beats import choose_beats
@@ -28,19 +28,24 @@ from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 ROOM_BYTES = T("sroom", 90)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = T("mroom", 560)
+PIPELINE_SHARE = T("ps", 0.85)
 STARTING_SHARE = 0.08  # Of the roster.
 FULL_CENSUS_COUNT = T("fc", 60)  # With so many unknown owners, a round has the room of a census.
 SLOW_AGE_US = T("sla", 440) * SECOND_US
-SLOW_ROOM_BYTES = T("slr", 240)
+SLOW_ROOM_BYTES = T("slr", 340)
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 15
-SHORT_SLOT_COUNT = T("ss", 6)
-MAX_SUMMONS_COUNT = 3
+SHORT_SLOT_COUNT = T("ss", 7)
+MAX_SUMMONS_COUNT = 4
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
+POLL_COST = T("pc", 6)
+SMALL_POLL_COST = 0.3
+POWER_RATIO = 10 ** (T("sir", 8) / 10)  # Of a report to the others of its slot.
+SMALL_POWER_RATIO = 200
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
@@ -66,6 +71,7 @@ class Inviting:
         self._own_visit: Visit | None = None  # The root's own, if its invitations are all sent.
         self._own_size_bytes = 0.0  # Of this round's reports to the root itself.
         self.is_starting = True  # Many owners are still unknown.
+        self.is_strained = True  # Or many are late.
         self._frames: list[tuple[Frame, int]] = []
 
         self.cycle_us = float(state.publisher.report_delay_us)
@@ -123,6 +129,11 @@ class Inviting:
             for address in addresses
         ]
         polling.note_beats(len(invitations))
+        self.is_strained = (
+            self.is_starting
+            or sum(each.is_expiring and not each.needs_summons for each in known) > 2
+            or bool(beats)
+        )
         slot = len(beats)
         known = [each for each in known if each.reporter.beat_us != now_us]
         proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
@@ -132,7 +143,10 @@ class Inviting:
         while slot < max_slot_count:
             addresses = census.fill_slot()
             if not addresses:
-                is_full = polling.measure_backlog_bytes() + self._own_size_bytes >= room_bytes
+                is_full = (
+                    polling.measure_backlog_bytes() + self._own_size_bytes
+                    >= PIPELINE_SHARE * room_bytes
+                )
                 if is_full or census.new_count > FULL_CENSUS_COUNT:
                     break
                 addresses = self._fill_slot(proposals, now_us)
@@ -140,49 +154,45 @@ class Inviting:
                     break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
-        for reporter in self._choose_summoned(known, census):
+        for visit in [each for each in self._visits if not each.site.poll_cost]:
+            self._visits.remove(visit)  # It needs no poll, so the next round chooses afresh.
+            self._own_visit = visit
+        for reporter in self._choose_summoned(
+            known, census, {each.address for each in invitations}
+        ):
             self._reporters.note_summons(reporter, period_us, now_us)
             invitations.append(Invitation(reporter.address, SUMMONS_SLOT))
         return UplinkPlan(polls, tuple(sorted(invitations)), len(beats))
 
     def _choose_room_bytes(self, known: list[Candidate], census: Census) -> float:
         """Rounds grow while the mesh starts, and while owners report too seldom."""
-        table = self._state.announcements.table
-        new_count = (
-            census.new_count
-            + sum(
-                each.reporter.address in table and table[each.reporter.address].complete_count == 1
-                for each in known
-                if not each.needs_summons
-            )
-            * is_large_mesh(self._context.network)
-            * T("c2", 1)
-            / 2
-        )
         slow_count = sum(each.age_us > SLOW_AGE_US and not each.needs_summons for each in known)
         room_bytes = LARGE_ROOM_BYTES if is_large_mesh(self._context.network) else ROOM_BYTES
         return room_bytes + max(
-            (CENSUS_ROOM_BYTES - room_bytes) * min(1, new_count / FULL_CENSUS_COUNT),
+            (CENSUS_ROOM_BYTES - room_bytes) * min(1, census.new_count / FULL_CENSUS_COUNT),
             (SLOW_ROOM_BYTES - room_bytes) * min(1, slow_count / MAX_SLOW_COUNT),
         )
 
-    def _choose_summoned(self, known: list[Candidate], census: Census) -> list[Reporter]:
+    def _choose_summoned(
+        self, known: list[Candidate], census: Census, invited: set[int]
+    ) -> list[Reporter]:
         """A summons needs no poll and wastes no slot, so it suits lone owners and absent ones."""
-        taken = {each.reporter for visit in self._visits for each in visit.waiting}
         late = [
             each
             for each in known
-            if (each.needs_summons or each.is_expiring)
-            and each.reporter.invited_us is None
-            and each.reporter not in taken
+            if (each.is_expiring or (each.needs_summons and each.reporter.invited_us is None))
+            and each.reporter.address not in invited
         ]
-        late.sort(key=lambda each: -each.urgency_us)
-        reporters = [each.reporter for each in late] + census.list_stragglers()
+        late.sort(key=lambda each: (not each.is_expiring, -each.evidence_age_us))
+        pairs = zip_longest((each.reporter for each in late), census.list_stragglers())
+        reporters = list(filter(None, chain(*pairs)))
         max_count = 1 if is_small_mesh(self._context.network) else MAX_SUMMONS_COUNT
         absent = sorted(
             (each for each in reporters if each.is_absent), key=lambda each: each.retry_us
         )
-        return [each for each in reporters if not each.is_absent][:max_count] + absent[:max_count]
+        return [each for each in reporters if not each.is_absent][:max_count] + absent[
+            : max_count - 1 or 1
+        ]
 
     def _review_ages(self, known: list[Candidate]) -> int:
         """Return the reference age."""
@@ -197,7 +207,12 @@ class Inviting:
         taken = {each.reporter for visit in self._visits for each in visit.waiting}
         busy = {visit.site.address for visit in self._visits}
         busy.update(address for address, each in collectors.items() if each.visit)
-        known = [each for each in known if not (each.needs_summons or each.reporter in taken)]
+        known = [
+            each
+            for each in known
+            if not (each.needs_summons or each.reporter in taken)
+            and each.reporter.invited_us is None
+        ]
         visits = propose_visits(sites, known, least_us)
         visits = [visit for visit in visits if visit.site.address not in busy]
         return [visit for visit in visits if visit.merit >= MIN_MERIT_SHARE * visits[0].merit]
@@ -207,20 +222,25 @@ class Inviting:
         is_small = is_small_mesh(self._context.network)
         own_point = get_point(state, address) or (0, 0)
         factor = SMALL_ROOT_DISTANCE_FACTOR if is_small else ROOT_DISTANCE_FACTOR
-        sites = [Site(address, own_point, factor, True)]
+        sites = [Site(address, own_point, factor, 0)]
         for address, collector in self._polling.collectors.items():
             neighbour = state.neighbours.table.get(address)
             is_audible = neighbour is not None and neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB
             if state.replica.is_alive(address) and collector.attempt_count < MAX_ATTEMPT_COUNT:
                 factor = 1 if is_audible else INAUDIBLE_DISTANCE_FACTOR
                 point = get_point(state, address) or own_point
-                sites.append(Site(address, point, factor, False))
+                sites.append(
+                    Site(address, point, factor, SMALL_POLL_COST if is_small else POLL_COST)
+                )
 
         return sites
 
     def _fill_slot(self, proposals: list[Visit], now_us: int) -> list[int]:
         """Serve the running visits, and start others where they fit."""
-        plan, addresses = SlotPlan(), []
+        plan, addresses = (
+            SlotPlan(SMALL_POWER_RATIO if is_small_mesh(self._context.network) else POWER_RATIO),
+            [],
+        )
         is_blocked = False
         for visit in (*self._visits, *proposals):
             is_new = visit not in self._visits
@@ -235,13 +255,13 @@ class Inviting:
                 if len(visit.waiting) < MIN_MEMBER_SHARE * member_count:
                     proposals.remove(visit)
                     continue
-            for index in range(len(visit.waiting) - 1, -1, -1):
+            for index in range(len(visit.waiting)):
                 if plan.add_report(visit.waiting[index], visit.site):
                     reporter = visit.waiting.pop(index).reporter
                     reporter.invited_us = now_us
                     visit.invited.append(reporter)
                     addresses.append(reporter.address)
-                    self._own_size_bytes += visit.site.is_root * reporter.size_bytes
+                    self._own_size_bytes += (not visit.site.poll_cost) * reporter.size_bytes
                     break
             else:
                 # One visit at a time may start without a slot, so that neighbours cannot starve it.
@@ -254,7 +274,7 @@ class Inviting:
                 self._visits.append(visit)
         for visit in [each for each in self._visits if not each.waiting]:
             self._visits.remove(visit)
-            if visit.site.is_root:
+            if not visit.site.poll_cost:
                 self._own_visit = visit
             else:
                 collector = self._polling.collectors[visit.site.address]

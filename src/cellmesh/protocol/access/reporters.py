@@ -14,10 +14,14 @@ Point = tuple[float, float]  # Metres east and north of the reference point.
 
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
+# Urgency has a pole shortly before an owner seems gone, so that even a lone one earns a poll.
+POLE_AGE_US = int(T("po", 740)) * SECOND_US
+MAX_RATED_AGE_US = POLE_AGE_US - 70 * SECOND_US
+MAX_AGE_US = 2000 * SECOND_US
 VISIT_FAILURE_COUNT = int(
     T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
-SUMMONS_AGE_US = T("sa", 690) * SECOND_US  # As is one of this age.
+SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 SUMMONS_ROUNDS = (
     2,
@@ -138,7 +142,7 @@ class Reporters:
         reporter.retry_us = now_us + int((round_count - 0.5) * period_us)
 
     def list_candidates(self, now_us: int) -> tuple[list[Candidate], list[Reporter]]:
-        """Return the owners with a row that may be invited, and all the owners without one."""
+        """Return the owners with a row that may need a report, and all the owners without one."""
         state, known, unknown = self._state, [], []
         for record in state.replica.known_records:
             if record.row.address not in self._table:
@@ -148,7 +152,7 @@ class Reporters:
             held = state.replica.records[address]
             if held is None:
                 unknown += [reporter] * (address != self._context.address)
-            elif reporter.invited_us is None and reporter.retry_us <= now_us:
+            elif reporter.retry_us <= now_us:
                 age_us = now_us - max(reporter.reported_us, held.evidence_us)
                 if age_us >= min_age_us and not held.row.is_ended:
                     known.append(self._describe_candidate(reporter, held, age_us, now_us))
@@ -167,7 +171,10 @@ class Reporters:
         else:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
         evidence_age_us = now_us - self._state.replica.heard_us[reporter.address]
-        urgency_us = age_us * (age_us / SECOND_US) ** T("ue", 0.5)
+        rated_age_us = min(age_us, evidence_age_us, MAX_RATED_AGE_US)
+        if evidence_age_us > GONE_TIMEOUT_US:
+            rated_age_us = POLE_AGE_US // 2
+        urgency_us = min(age_us, MAX_AGE_US) / (1 - rated_age_us / POLE_AGE_US)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)
         point = get_point(self._state, reporter.address)
         return Candidate(reporter, age_us, evidence_age_us, urgency_us, point, drift_m)
