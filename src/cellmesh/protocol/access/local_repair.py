@@ -10,7 +10,7 @@ from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
@@ -18,6 +18,7 @@ from cellmesh.protocol.wire.frames import Header, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
+RETRY_PROBABILITY = 0.6  # In each round, so that requests that collided do not meet again.
 CANDIDATE_COUNT = 4
 FAILURE_PENALTY_DB = 15
 SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
@@ -55,6 +56,8 @@ class LocalRepair:
         requester.begin_round(layout.uplink_us, now_us)
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
+        if requester.attempt_count and rng.random() >= RETRY_PROBABILITY:
+            return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             if requester.needs_comparison and self._plan_comparison(layout):
                 return False
@@ -65,7 +68,9 @@ class LocalRepair:
             return requester.needs_root and not is_planned
         is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
         is_rationed = self._token_count < 1 or not (
-            requester.lacks_messages or is_small_mesh(self._context.network)
+            requester.lacks_messages
+            or requester.absence.times_us
+            or is_small_mesh(self._context.network)
         )
         if (
             (is_near or is_rationed) and self._plan_request(layout, schedule, now_us)
@@ -121,6 +126,8 @@ class LocalRepair:
         duration_us = 0
         for server in servers[:CANDIDATE_COUNT]:
             windows = channel.list_slot_windows(server) + channel.list_poll_windows(server)
+            if server.is_repeater and not (windows or is_large_mesh(self._context.network)):
+                windows = channel.list_message_windows(server)
             duration_us = duration_us or self._measure_request_us(server, now_us)
             windows = [each for each in windows if each.end_us - each.start_us >= duration_us]
             if not windows:
@@ -137,7 +144,7 @@ class LocalRepair:
 
     def _measure_request_us(self, server: Neighbour, now_us: int) -> int:
         packer = Packer(self._state, self._state.replies, Header(Role.REPLY, 4), 0, now_us)
-        request = self._requester.build_near_request(server.address, now_us)
+        request = self._requester.build_request(server.address)
         packer.add_fields(can_overflow=True, request=request)
         return self._context.radio.airtime_us[packer.size_bytes]
 
@@ -150,10 +157,7 @@ class LocalRepair:
         packer = Packer(
             state, state.replies, Header(Role.REPLY, window.power_reduction_db), 0, now_us
         )
-        if server.address == state.router.root:
-            request = requester.build_request(server.address)
-        else:
-            request = requester.build_near_request(server.address, now_us)
+        request = requester.build_request(server.address)
         if packer.add_fields(can_overflow=True, request=request):
             server.failure_count += 1
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)

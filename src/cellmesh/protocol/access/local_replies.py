@@ -9,6 +9,7 @@ from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Entry, Header, Role, Schedule, Topic
@@ -20,13 +21,17 @@ SLOT_PENALTY_DB = 4  # The interference in a slot is harder to predict than in a
 TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
 MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
-REPORT_SLOT_MARGIN_DB = 26  # At the requester: above most reports of radios of other crews.
-CHILD_MARGIN_DB = 14
+AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
+PARENT_MARGIN_DB = 14
 PARTING_ROUND_COUNT = 4  # A child needs the schedule until its next parent has heard it.
 LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
 DIRECT_COST = 4  # Of a typical path through a repeater.
 LESSER_ROOT_MEMORY_ROUNDS = 30
 SCHEDULE_OFFER_COUNT = 4  # Of the radios that hear a neighbour outside the rounds, so many answer.
+
+
+def _is_text(task: Task) -> bool:
+    return task.priority is not Priority.REPAIR
 
 
 class LocalReplies:
@@ -58,12 +63,13 @@ class LocalReplies:
         if state.schedule is None or route is None or neighbour.is_repeater:
             return
         if neighbour is not state.router.parent:  # A good link is worth a further relay.
-            is_relay = neighbour.margin_db >= CHILD_MARGIN_DB
+            is_relay = neighbour.margin_db >= PARENT_MARGIN_DB
             neighbour.route = route._replace(cost=DIRECT_COST, parent=None, is_relay=is_relay)
             neighbour.route_us = now_us
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> None:
         state, target = self._state, self._replicator.reply_target
+        self._drop_former_children()
         has_children = bool(state.router.children) and not state.can_collect
         self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
         if not has_children:  # The requester asks again for what one round has not brought.
@@ -84,7 +90,7 @@ class LocalReplies:
                 each._replace(power_reduction_db=reduction_db) for each in channel.list_polls()
             ]
         elif target is not None:
-            reduction_db = state.neighbours.get_power_reduction_db(target, REPORT_SLOT_MARGIN_DB)
+            reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             message_us = layout.get_slot_start_us(layout.message_slot)
             windows = self._later_windows = channel.list_poll_windows(target) + [
                 each._replace(clearance_db=each.clearance_db - SLOT_PENALTY_DB)
@@ -92,12 +98,21 @@ class LocalReplies:
                 if each.end_us < message_us or target.is_repeater or state.can_collect
             ]
         if not (windows or self._offer_count or is_small_mesh(self._context.network)):
-            # Only a message is worth the reports that such a frame drowns.
-            state.replies.rows.clear()
-            if not any(isinstance(each, Entry) for each in state.replies.items):
+            # Only a message or a status is worth the reports that such a frame drowns.
+            replies = state.replies
+            replies.rows = {key: each for key, each in replies.rows.items() if _is_text(each)}
+            if not (replies.rows or any(isinstance(each, Entry) for each in replies.items)):
                 return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
+
+    def _drop_former_children(self) -> None:
+        """Radios that resume together form a tree of their own until they hear the rounds."""
+        router, table = self._state.router, self._state.neighbours.table
+        for address in list(router.children):
+            route = table[address].route if address in table else None
+            if route is not None and not self._state.directory.is_repeater(route.root):
+                del router.children[address]
 
     def _plan_frame(self, windows: list[Window]) -> None:
         replies, airtime_us = self._state.replies, self._context.radio.airtime_us
@@ -123,7 +138,7 @@ class LocalReplies:
         children = map(neighbours.table.get, self._state.router.children)
         return min(
             (
-                neighbours.get_power_reduction_db(each, CHILD_MARGIN_DB) if each else 0
+                neighbours.get_power_reduction_db(each, AMPLE_MARGIN_DB) if each else 0
                 for each in children
             ),
             default=0,
@@ -143,6 +158,8 @@ class LocalReplies:
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         if header.route is not None and self._context.rng.random() * LIVENESS_INTERVAL_ROUNDS < 1:
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
+        if header.route is None:
+            packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
         if request is not None and packer.add_fields(can_overflow=True, request=request):

@@ -79,6 +79,19 @@ class SideChannel:
                 windows += self._fit_window(window, target, noise_db)
         return windows
 
+    def list_message_windows(self, repeater: Neighbour) -> list[Window]:
+        """Return the message slots, at a power that other repeaters may hear too."""
+        layout = self._layout
+        return [
+            window
+            for index in range(layout.message_slot, layout.slot_count)
+            for window in self._fit_window(
+                Window(layout.get_slot_start_us(index), layout.forward_us - GUARD_US, 0),
+                repeater,
+                MIN_NOISE_DB,
+            )
+        ]
+
     def list_slot_windows(self, target: Neighbour) -> list[Window]:
         """A repeater must hear the reports. A message reaches several, so one can be busy."""
         state, layout = self._state, self._layout

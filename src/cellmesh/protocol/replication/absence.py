@@ -7,7 +7,7 @@ from cellmesh.protocol.wire.frames import Interval, Topic
 MISSED_ROUNDS = 1.4  # A longer silence of the root probably hid one of its frames.
 MIN_ABSENCE_ROUNDS = 3.5  # A shorter one misses no status, because the root repeats these.
 MAX_TAKEOVER_ROUNDS = 14  # A shorter silence that a new root ends was the same for all.
-MAX_REQUEST_COUNT = 6
+MAX_REQUEST_COUNT = 16
 
 
 class Absence:
@@ -36,6 +36,10 @@ class Absence:
             or now_us - self._heard_us > MISSED_ROUNDS * period_us
             or self._missed_us > since_us
         )
+
+    def overlaps(self, times_us: range) -> bool:
+        own_us = self.times_us
+        return max(own_us.start, times_us.start) < min(own_us.stop, times_us.stop)
 
     def describe_interval(self, now_us: int) -> Interval:
         return Interval(Topic.ROWS, now_us - self.times_us.start, now_us - self.times_us.stop)

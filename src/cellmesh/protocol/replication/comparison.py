@@ -27,10 +27,9 @@ class Comparison:
         self._digests: tuple[int | None, int | None] = (None, None)
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
-        if (
-            self._state.schedule is not None
-            and (digests[Topic.ROWS] or -1) != self._digests[Topic.ROWS]
-        ):
+        if digests == (None, None):
+            return
+        if self._state.schedule is not None and digests[Topic.ROWS] != self._digests[Topic.ROWS]:
             self.mismatches.pop(Topic.ROWS, None)  # The root is still collecting.
         self._digests = digests
         for topic, digest in zip(Topic, digests, strict=True):

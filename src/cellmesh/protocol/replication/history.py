@@ -9,7 +9,7 @@ MAX_ENTRY_COUNT = 200
 class History:
     def __init__(self) -> None:
         self._entries_us: dict[MessageId, int] = {}  # In the order of arrival.
-        self._rows_us: dict[int, int] = {}  # By address: the last new session or change of a text.
+        self._rows_us: dict[int, int] = {}  # By address: the last change of a text, or shutdown.
 
     def note_entry(self, message_id: MessageId, now_us: int) -> None:
         if message_id not in self._entries_us:
@@ -23,8 +23,8 @@ class History:
     def note_row(self, address: int, now_us: int) -> None:
         self._rows_us[address] = now_us
 
-    def list_entry_ids(self, times_us: range) -> list[MessageId]:
-        return [key for key, time_us in self._entries_us.items() if time_us in times_us]
+    def list_entry_ids(self, since_us: int) -> list[MessageId]:
+        return [key for key, time_us in self._entries_us.items() if time_us >= since_us]
 
-    def list_addresses(self, times_us: range) -> list[int]:
-        return [key for key, time_us in self._rows_us.items() if time_us in times_us]
+    def list_addresses(self, since_us: int) -> list[int]:
+        return [key for key, time_us in self._rows_us.items() if time_us >= since_us]

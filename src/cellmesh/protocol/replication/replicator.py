@@ -50,7 +50,7 @@ class Replicator:
         elif news and state.schedule is not None and role is not Role.REPLY:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         for record, is_urgent in news:
-            if is_urgent or (record.form is Form.COMPLETE and role.is_downlink):
+            if is_urgent:
                 self.history.note_row(record.address, now_us)
         has_progress = (
             not role.is_downlink
@@ -74,7 +74,7 @@ class Replicator:
                     state.digests.confirm_heads(item.id.sender)
             if self.relaying.note_item(frame, item, is_new, now_us) and isinstance(item, Notice):
                 self.control.answer_notice(item, now_us, sender)
-        if role is Role.REPLY and content.records:
+        if role is Role.REPLY and any(each.address == frame.sender for each in content.records):
             has_progress |= self.requester.absence.note_reply(frame.sender)
         has_progress |= role is Role.REPLY and bool(news) and frame.header.schedule is None
         if has_progress:  # Under carrier sense it may be the reply to another node.

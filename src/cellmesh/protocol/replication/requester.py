@@ -36,8 +36,10 @@ SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatc
 ROWS_URGENCY = 0.6  # Hashes of the rows fill several slots.
 AHEAD_URGENCY = 0.15  # A row that was only overheard probably explains the mismatch.
 BULK_ENTRY_COUNT = 4
-PROMPT_ATTEMPT_COUNT = 4  # In rounds, so many near requests have no backoff and start no search.
-INTERVAL_ATTEMPT_COUNT = 2  # Of every four requests for one mismatch. The others carry hashes.
+PROMPT_ATTEMPT_COUNT = (
+    4  # In rounds, so many requests of a reader have no backoff and start no search.
+)
+INTERVAL_ATTEMPT_COUNT = 3  # After each such number of requests for a mismatch, one has hashes.
 MAX_BACKOFF_FACTOR = 6
 MAX_RELAY_BACKOFF_FACTOR = 2  # Under carrier sense, a whole subtree waits for a relay.
 
@@ -190,36 +192,44 @@ class Requester:
         return self._intake.head_sources.get(missing[0].id.sender)
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
-        summaries = tuple(self._summarize(each, MAX_BUCKET_COUNTS) for each in self._list_topics())
-        candidates = self._list_addresses()
-        if self._is_reader and server == self._state.router.root:
-            candidates = (
-                self._row_needs.list_shared_addresses()
-            )  # The reply takes all readers' air.
-        addresses = tuple(sorted(candidates[:address_count]))
-        is_mutual = bool(summaries) and (
-            self._state.schedule is None or self.attempt_count > 0 or self.is_mismatch_shared
+        """A neighbour in rounds is told when broadcasts were missed, in place of hashes."""
+        state, topics, candidates = self._state, self._list_topics(), self._list_addresses()
+        is_local = self._is_reader and server != state.router.root
+        intervals = self._list_intervals() if is_local else []
+        if any(each.topic is Topic.HEADS for each in intervals):
+            topics.remove(Topic.HEADS)
+        if self._is_reader and not is_local:
+            candidates = self._row_needs.list_shared_addresses()  # All readers pay for the reply.
+        is_near = is_local and not state.directory.is_repeater(server)
+        summaries = tuple(
+            self._summarize(each, MAX_NEAR_BUCKET_COUNTS if is_near else MAX_BUCKET_COUNTS)
+            for each in topics
         )
-        return Request(server, addresses, self._list_ranges(), summaries, is_mutual)
+        if is_near:  # Only a parent passes on what it learns.
+            is_mutual = state.router.parent is not None and state.router.parent.address == server
+        else:
+            is_mutual = state.schedule is None or self.attempt_count > 0 or self.is_mismatch_shared
+        return Request(
+            server,
+            tuple(sorted(candidates[:address_count])),
+            self._list_ranges(),
+            summaries,
+            is_mutual and bool(summaries),
+            tuple(intervals),
+        )
 
-    def build_near_request(self, server: int, now_us: int) -> Request:
-        """It names the times in which broadcasts were missed, at first in place of hashes."""
-        topics, matched_us = self._list_topics(), self.comparison.matched_us
+    def _list_intervals(self) -> list[Interval]:
+        """The ages hold for a request that is sent at any time in this round."""
+        now_us, matched_us = self._reviewed_us + self._grace_us // 2, self.comparison.matched_us
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if (
-            Topic.HEADS in topics
-            and self.comparison.mismatches[Topic.HEADS].request_count % 4 < INTERVAL_ATTEMPT_COUNT
+            Topic.HEADS in self._list_topics()
+            and self.comparison.mismatches[Topic.HEADS].request_count % (INTERVAL_ATTEMPT_COUNT + 1)
+            < INTERVAL_ATTEMPT_COUNT
             and matched_us is not None
         ):
-            topics.remove(Topic.HEADS)
             intervals.append(Interval(Topic.HEADS, now_us - matched_us))
-        summaries = tuple(self._summarize(each, MAX_NEAR_BUCKET_COUNTS) for each in topics)
-        addresses = tuple(sorted(self._list_addresses()[:MAX_ADDRESS_COUNT]))
-        parent = self._state.router.parent
-        is_mutual = bool(summaries) and parent is not None and parent.address == server
-        return Request(
-            server, addresses, self._list_ranges(), summaries, is_mutual, tuple(intervals)
-        )
+        return intervals
 
     def build_mutual_request(self) -> Request | None:
         request = self.mutual_request
@@ -235,7 +245,7 @@ class Requester:
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
             self.mutual_request = None
             return
-        is_prompt = is_near and self.attempt_count < PROMPT_ATTEMPT_COUNT
+        is_prompt = self._is_reader and self.attempt_count < PROMPT_ATTEMPT_COUNT
         for missing in self._list_missing_entries():
             missing.request_count += not is_prompt
             missing.requested_us = now_us
@@ -251,8 +261,10 @@ class Requester:
         is_backbone = state.schedule is None and state.router.is_relay
         max_factor = MAX_RELAY_BACKOFF_FACTOR if is_backbone else MAX_BACKOFF_FACTOR
         free_count = 0 if state.schedule is None else PROMPT_ATTEMPT_COUNT
-        factor = min(max(1, self.attempt_count - free_count), max_factor)
+        factor = min(max(1, (self.attempt_count - free_count) / (1 + self._is_reader)), max_factor)
         delay_us = int(interval_us * factor * (0.75 + self._jitter / 2))
+        if is_prompt:
+            delay_us = min(delay_us, self._grace_us)
         self._next_request_us, self._awaits_reply = now_us + delay_us, is_near
         self._backoff_us = 0 if is_prompt else delay_us
 

@@ -7,7 +7,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
 from cellmesh.protocol.replication.absence import Absence
-from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.backlog import Backlog, Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
@@ -55,14 +55,11 @@ class Server:
         for missing in request.ranges:
             items += self._list_range(missing, requester)
         for interval in request.intervals:
-            times_us = range(
-                now_us - interval.start_age_us - INTERVAL_MARGIN_US,
-                now_us - interval.end_age_us + INTERVAL_MARGIN_US,
-            )
+            since_us = now_us - interval.start_age_us - INTERVAL_MARGIN_US
             if interval.topic is Topic.HEADS:
-                items += self._list_recent_entries(times_us, requester)
-            elif not self._absence.times_us:  # With no other row, the own one ends the absence.
-                addresses += self._history.list_addresses(times_us) or [self._context.address]
+                items += self._list_recent_entries(since_us, requester)
+            elif not self._absence.overlaps(range(since_us, now_us - interval.end_age_us)):
+                self._queue_changed_texts(backlog, since_us, now_us)
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
                 addresses += self._list_differing_owners(summary, now_us)
@@ -105,9 +102,15 @@ class Server:
                         entries.append(self._prepare_entry(entry, requester))
         return entries
 
-    def _list_recent_entries(self, times_us: range, requester: int) -> list[Entry]:
+    def _queue_changed_texts(self, backlog: Backlog, since_us: int, now_us: int) -> None:
+        """This node's own row goes last, and tells the requester that the reply is complete."""
+        for address in self._history.list_addresses(since_us)[:MAX_LOCAL_ROW_COUNT]:
+            backlog.add_row(address, Form.COMPLETE, Priority.URGENT, now_us, now_us, 1)
+        backlog.add_row(self._context.address, Form.COMPLETE, Priority.NORMAL, now_us, now_us, 1)
+
+    def _list_recent_entries(self, since_us: int, requester: int) -> list[Entry]:
         entries = []
-        for message_id in self._history.list_entry_ids(times_us):
+        for message_id in self._history.list_entry_ids(since_us):
             stream = self._state.rings.get_stream(message_id)
             if stream is not None and (entry := stream.get_entry(message_id.number)) is not None:
                 entries.append(self._prepare_entry(entry, requester))
