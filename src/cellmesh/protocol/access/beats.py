@@ -7,6 +7,7 @@ their next frames. It needs no poll of its own, so it costs a quarter of a row.
 import math
 
 from cellmesh.protocol.access.reporters import Candidate
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.tune import T
 
@@ -15,7 +16,7 @@ BEAT_AGE_US = T("ba", 520) * SECOND_US  # Of the evidence of an owner that is as
 EARLY_BEAT_AGE_US = T("eb", 400) * SECOND_US
 EARLY_UPTIME_US = T("eu", 1000) * SECOND_US
 RETRY_US = T("bt", 130) * SECOND_US
-LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.95)
+LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.8)
 MIN_LATE_COUNT = T("bc", 35)  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 6
@@ -30,7 +31,8 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
         if each.evidence_age_us > age_us
         and each.reporter.beat_us + RETRY_US < now_us
         and each.reporter.invited_us is None
-        and not each.reporter.is_absent
+        and not each.needs_summons
+        and each.evidence_age_us < GONE_TIMEOUT_US
     ]
     if (
         sum(each.evidence_age_us > age_us for each in known if not each.needs_summons)

@@ -95,8 +95,8 @@ class Broadcasting:
         state, radio, conductor = self._state, self._context.radio, self._conductor
         schedule = conductor.plan_round(now_us)
         self._period_us = schedule.period_us
-        if (choice := conductor.choose_successor(now_us)) is not None:
-            score, successor = choice
+        if (successor := conductor.choose_successor(now_us)) is not None:
+            score = state.router.root_score
             state.router.follow_root(successor, score, now_us, now_us)
         route = state.router.describe_route(now_us)
         assert route is not None

@@ -8,6 +8,7 @@ import numpy as np
 from cellmesh.protocol.access.inviting import Inviting
 from cellmesh.protocol.access.relay_planning import RelayPlanner
 from cellmesh.protocol.access.reporters import get_point
+from cellmesh.protocol.access.succession import Succession
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
@@ -46,10 +47,6 @@ SENDERS_PER_ROOT_REPEATER_COUNT = T("wc", 0.42)
 BURST_DECAY = 0.7
 BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
-HANDOVER_MARGIN = 3
-STARTING_HANDOVER_MARGIN = 14
-
-SETTLED_US = 600 * SECOND_US  # A newer root doubles that margin.
 MIN_CORE_MARGIN_DB = 6
 CORE_HYSTERESIS_DB = 3
 MIN_RELAY_MARGIN_DB = 7
@@ -69,7 +66,7 @@ class Conductor:
 
         self._period_us = float(context.scale_delay_us(INITIAL_PERIOD_S))
         self._planned_us = 0
-        self._scores: dict[int, int] = {}  # Those heard in this round.
+        self._succession = Succession(state)
 
     def is_mesh_suitable(self, now_us: int) -> bool:
         """Rounds need a crowd, and a root that can poll most repeaters directly."""
@@ -106,33 +103,20 @@ class Conductor:
             MIN_STAR_SIZE * hysteresis, (1 - (1 - MIN_STAR_SHARE) / hysteresis) * owner_count
         )
 
-    def choose_successor(self, now_us: int) -> tuple[int, int] | None:
-        """Return the score and address of a clearly better root.
-
-        A handover loses the polls in progress, which costs most while the mesh starts.
-        """
-        state = self._state
-        margin = (
-            HANDOVER_MARGIN + (now_us - state.router.root_since_us < SETTLED_US) * HANDOVER_MARGIN
-        )
-        if self._inviting is not None and self._inviting.is_strained:
-            margin = STARTING_HANDOVER_MARGIN
-        audible = self._list_audible_repeaters(MIN_RELAY_MARGIN_DB)
-        best = max(
-            ((self._scores[each], each) for each in audible if each in self._scores), default=None
-        )
-        self._scores.clear()
-        return best if best and best[0] > state.neighbours.compute_score() + margin else None
+    def choose_successor(self, now_us: int) -> int | None:
+        is_strained = self._inviting is None or self._inviting.is_strained
+        return self._succession.choose_successor(is_strained, now_us)
 
     def note_frame(self, frame: Frame, now_us: int) -> None:
         if frame.header.backlog_count is not None:
-            self._scores[frame.sender] = frame.header.score
+            self._succession.note_score(frame.sender, frame.header.score, now_us)
         if self._inviting is not None and self._state.schedule is not None:
             self._inviting.note_frame(frame, now_us)
 
     def follow_schedule(self, schedule: Schedule) -> None:
         """Track another root's period, to continue it after a handover."""
         self._period_us, self._inviting = schedule.period_us, None
+        self._succession.has_followed = True
 
     def plan_round(self, now_us: int) -> Schedule:
         """Return the next round, without its start."""

@@ -5,6 +5,7 @@ from itertools import chain, pairwise
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.broadcasting import select_lasting_content
 from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.succession import compute_reach
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -25,6 +26,7 @@ from cellmesh.protocol.wire.header_codec import MAX_BACKLOG_COUNT
 
 FORWARD_SIZE_BYTES = 110
 
+POLL_ITEM_BYTES = 26  # Of other items than new messages, before the rows that the poll is for.
 ROW_RETRY_ROUNDS = 3
 EVIDENCE_TIMEOUT_US = int(T("et", 240)) * SECOND_US
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
@@ -104,7 +106,9 @@ class Gathering:
         return (
             state.backlog.get_due_us(Priority.URGENT) <= now_us
             or (publisher.is_urgent and publisher.get_due_us() <= now_us)
-            or any(task.forward_us <= now_us for task in state.backlog.list_tasks())
+            or any(
+                max(task.forward_us, task.due_us) <= now_us for task in state.backlog.list_tasks()
+            )
         )
 
     def send_forward(self, now_us: int) -> None:
@@ -117,8 +121,9 @@ class Gathering:
 
         packer.add_items(is_uninvited)
         packer.add_rows(is_uninvited)
-        self._add_evidence(packer, now_us)
-        self._send_frame(packer, now_us)
+        if not packer.is_empty:
+            self._add_evidence(packer, now_us)
+            self._send_frame(packer, now_us)
 
     def _send_poll(self, now_us: int) -> None:
         """The core takes over the content of a repeater that the root may not hear."""
@@ -136,8 +141,10 @@ class Gathering:
         ):
             packer.add_own_record()
         self._add_evidence(packer, now_us)
+        packer.max_size_bytes = min(self._poll_size_bytes, packer.size_bytes + POLL_ITEM_BYTES)
         packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
         self._add_request(packer, now_us)
+        packer.max_size_bytes = self._poll_size_bytes
         packer.add_rows(is_due)
         address = packer.refused_address
         if address is not None and packer.is_empty and self._poll_size_bytes >= LARGE_POLL_BYTES:
@@ -174,7 +181,7 @@ class Gathering:
             role,
             route=router.describe_route(now_us) if is_new_root else None,
             backlog_count=0,
-            score=0 if lacking_count > MAX_LACKING_COUNT else state.neighbours.compute_score(),
+            score=0 if lacking_count > MAX_LACKING_COUNT else compute_reach(state),
         )
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.can_overflow = can_overflow

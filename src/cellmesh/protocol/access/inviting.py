@@ -42,15 +42,15 @@ REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
-POLL_COST = T("pc", 6)
-SMALL_POLL_COST = 0.3
+MAX_POLL_COST = T("pc", 6)
+MEMBERS_PER_POLL_COST = 90  # A smaller mesh can better afford a poll for few reports.
 POWER_RATIO = 10 ** (T("sir", 8) / 10)  # Of a report to the others of its slot.
 SMALL_POWER_RATIO = 200
 ROOT_DISTANCE_FACTOR = 0.6
 SMALL_ROOT_DISTANCE_FACTOR = 0.1  # In a small mesh, a poll costs more than sharing slots gains.
 INAUDIBLE_DISTANCE_FACTOR = 2
 MIN_AUDIBLE_MARGIN_DB = 5
-SILENCE_PENALTY_DB = 2.5  # A margin is learnt from the frames that arrive, which overstates it.
+SILENCE_PENALTY_DB = 1.5  # A margin is learnt from the frames that arrive, which overstates it.
 CYCLE_SMOOTHING = 0.1
 MAX_CYCLE_US = 400 * SECOND_US
 
@@ -222,6 +222,7 @@ class Inviting:
         is_small = is_small_mesh(self._context.network)
         own_point = get_point(state, address) or (0, 0)
         factor = SMALL_ROOT_DISTANCE_FACTOR if is_small else ROOT_DISTANCE_FACTOR
+        poll_cost = min(MAX_POLL_COST, len(self._context.network.roster) / MEMBERS_PER_POLL_COST)
         sites = [Site(address, own_point, factor, 0)]
         for address, collector in self._polling.collectors.items():
             neighbour = state.neighbours.table.get(address)
@@ -229,9 +230,7 @@ class Inviting:
             if state.replica.is_alive(address) and collector.attempt_count < MAX_ATTEMPT_COUNT:
                 factor = 1 if is_audible else INAUDIBLE_DISTANCE_FACTOR
                 point = get_point(state, address) or own_point
-                sites.append(
-                    Site(address, point, factor, SMALL_POLL_COST if is_small else POLL_COST)
-                )
+                sites.append(Site(address, point, factor, poll_cost))
 
         return sites
 

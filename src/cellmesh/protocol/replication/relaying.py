@@ -44,7 +44,7 @@ MAX_CONTROL_SEND_COUNT = 3
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
 UNCOLLECTED_WAIT_ROUNDS = 20
-FORWARD_WAIT_ROUNDS = 3.5
+FORWARD_WAIT_ROUNDS = 4.5
 SURE_MARGIN_DB = T("sm", 14)
 MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
@@ -266,7 +266,7 @@ class Relaying:
         elif state.schedule is not None and not state.router.is_root:
             count = ENTRY_GATHER_COUNT if is_urgent else ROW_GATHER_COUNT
         elif state.schedule and not (record.is_ended or is_small_mesh(self._context.network)):
-            count = TEXT_SEND_COUNT if is_urgent else 1
+            count = TEXT_SEND_COUNT
         else:
             count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
         form = min(record.form, Form.BRIEF)
