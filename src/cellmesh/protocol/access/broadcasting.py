@@ -168,12 +168,18 @@ class Broadcasting:
             if _is_new_message(task) and item not in items
         }
         is_blocked = bool(waiting) and len(earlier) == 1 and not addresses  # By one very large row.
-        if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
+        repair = {
+            task
+            for item, task in state.backlog.items.items()
+            if task.priority is Priority.REPAIR and item not in items
+        }
+        if len(waiting) + len(repair) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
             return None
         header = earlier[0].header._replace(schedule=None, passes=passes)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
+        packer.add_items(repair.__contains__)
         self._drop_needless_pass(packer)
         return packer
 
@@ -200,6 +206,7 @@ class Broadcasting:
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.add_items(_is_new_message)
         packer.add_rows(_is_unsent)
+        packer.add_items(lambda task: task.priority is Priority.REPAIR)
         self._send_frame(packer, now_us)
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:

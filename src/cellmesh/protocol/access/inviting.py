@@ -38,6 +38,7 @@ MAX_QUEUED_BYTES = 260
 MAX_SLOT_COUNT = 15
 SHORT_SLOT_COUNT = T("ss", 7)
 MAX_SUMMONS_COUNT = 4
+MAX_VISIT_COUNT = 8
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -99,8 +100,9 @@ class Inviting:
             if (neighbour := self._state.neighbours.table.get(address)) is not None:
                 neighbour.margin_db -= SILENCE_PENALTY_DB
         for visit in filter(None, (*polling.close_polls(), self._own_visit)):
-            for reporter in visit.list_pending_reporters():
-                reporters.note_failure(reporter, visit.site.address)
+            reporters.note_failures(
+                visit.list_pending_reporters(), len(visit.invited), visit.site.address
+            )
         self._own_visit, self._own_size_bytes = None, 0
 
     def plan_round(self, room_share: float, period_us: int, now_us: int) -> UplinkPlan:
@@ -150,7 +152,7 @@ class Inviting:
                 if is_full or census.new_count > FULL_CENSUS_COUNT:
                     break
                 addresses = self._fill_slot(proposals, now_us)
-                if not (addresses or proposals):
+                if not (addresses or (proposals and len(self._visits) < MAX_VISIT_COUNT)):
                     break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
@@ -243,6 +245,8 @@ class Inviting:
         is_blocked = False
         for visit in (*self._visits, *proposals):
             is_new = visit not in self._visits
+            if is_new and len(self._visits) >= MAX_VISIT_COUNT:
+                break
             if is_new:
                 taken = {each.reporter for other in self._visits for each in other.waiting}
                 member_count = len(visit.waiting)
@@ -266,7 +270,7 @@ class Inviting:
                 # One visit at a time may start without a slot, so that neighbours cannot starve it.
                 if visit.waiting:
                     was_blocked, is_blocked = is_blocked, True
-                    if is_new and was_blocked:
+                    if is_new and (was_blocked):
                         continue
             if is_new:
                 proposals.remove(visit)

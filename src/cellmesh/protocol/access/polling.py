@@ -22,6 +22,7 @@ STEP_SIZE_BYTES = 5.5
 EMPTY_POLL_STEP_COUNT = int(T("es", 9))
 POLL_COST_BYTES = 12  # Beside its content, for the budget of a round.
 MAX_CREDIT_BYTES = 80
+MIN_FORWARDED_BACKLOG_COUNT = 20  # A forward that leaves so much behind earns a poll.
 MAX_ATTEMPT_COUNT = 3
 MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
 STRAY_LEAD_US = 30_000_000  # They go before a visit that has waited for less than this.
@@ -91,6 +92,8 @@ class Polling:
             )
             collector.stray_owners = owners if len(owners) > count > 0 else []
             collector.is_answered = True
+        elif collector and count and count >= MIN_FORWARDED_BACKLOG_COUNT:  # As after a heal.
+            collector.stray_bytes = count * COMPLETE_SIZE_BYTES
 
     def note_beats(self, count: int) -> None:
         for each in self.collectors.values():

@@ -17,12 +17,13 @@ MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so rec
 # Urgency has a pole shortly before an owner seems gone, so that even a lone one earns a poll.
 POLE_AGE_US = int(T("po", 740)) * SECOND_US
 MAX_RATED_AGE_US = POLE_AGE_US - 70 * SECOND_US
-MAX_AGE_US = 2000 * SECOND_US
+MAX_AGE_US = 1200 * SECOND_US
 VISIT_FAILURE_COUNT = int(
     T("vf", 3)
 )  # After this many failed visits, an owner is summoned instead.
 SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
+MIN_CUT_OFF_COUNT = 4
 SUMMONS_ROUNDS = (
     2,
     2,
@@ -38,8 +39,8 @@ SUMMONS_ROUNDS = (
     8,
     16,
 )  # Until the next, by the number of failures.
-RETURN_DISTANCE_M = 2000  # When an absent owner reports, those this near may have returned too.
-MAX_DRIFT_M = 3000
+RETURN_DISTANCE_M = 3000  # When an absent owner reports, those this near may have returned too.
+MAX_DRIFT_M = 2000
 DRIFT_SHARE = T("dr", 0.8)
 # The typical bytes that an owner takes in a poll.
 EVIDENCE_SIZE_BYTES, FIX_SIZE_BYTES, BRIEF_SIZE_BYTES, COMPLETE_SIZE_BYTES = 1.6, 3.8, 6.3, 12.5
@@ -51,6 +52,7 @@ class Reporter:
     reported_us: int = DISTANT_PAST_US
     invited_us: int | None = None  # Set until its report arrives or the invitation has failed.
     retry_us: int = 0
+    has_returned: bool = False  # Perhaps; a neighbour has.
     beat_us: int = DISTANT_PAST_US  # When it was last asked for a beat.
     failure_count: int = 0
     source: int | None = None  # The repeater that delivered its last report.
@@ -110,29 +112,37 @@ class Reporters:
                 return
             reported_us = reporter.invited_us
         elif not has_row:  # A beat.
-            if reporter.is_absent and reporter.point:
-                self._expect_returns(reporter.point)
             return
         elif reporter.source is not None and reported_us < reporter.reported_us + TICK_US:
             return
         point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
         if point and reporter.point:
             reporter.speed_m_per_us = math.dist(point, reporter.point) / max(interval_us, TICK_US)
-        if reporter.is_absent and reporter.point:
-            self._expect_returns(reporter.point)
+        if reporter.is_absent and point:
+            self._expect_returns(point)
         reporter.reported_us, reporter.point, reporter.source = reported_us, point, source
         reporter.invited_us = reporter.failed_source = None
         reporter.failure_count = reporter.retry_us = 0
 
     def _expect_returns(self, point: Point) -> None:
         for each in self._table.values():
-            if each.is_absent and each.point and math.dist(each.point, point) < RETURN_DISTANCE_M:
-                each.failure_count, each.retry_us = VISIT_FAILURE_COUNT - 1, 0
+            other = get_point(self._state, each.address) if each.is_absent else None
+            if other and math.dist(other, point) < RETURN_DISTANCE_M:
+                each.failure_count, each.retry_us, each.has_returned = (
+                    VISIT_FAILURE_COUNT - 2,
+                    0,
+                    True,
+                )
 
     @staticmethod
-    def note_failure(reporter: Reporter, source: int) -> None:
-        reporter.invited_us, reporter.failed_source = None, source
-        reporter.failure_count += 1
+    def note_failures(failed: list[Reporter], invited_count: int, source: int) -> None:
+        """If a whole visit fails, its part of the mesh is probably cut off."""
+        is_cut_off = len(failed) == invited_count >= MIN_CUT_OFF_COUNT
+        for reporter in failed:
+            reporter.invited_us, reporter.failed_source = None, source
+            reporter.failure_count += (
+                ABSENT_FAILURE_COUNT if is_cut_off and reporter.failure_count else 1
+            )
 
     @staticmethod
     def note_summons(reporter: Reporter, period_us: int, now_us: int) -> None:
@@ -173,6 +183,8 @@ class Reporters:
         evidence_age_us = now_us - self._state.replica.heard_us[reporter.address]
         rated_age_us = min(age_us, evidence_age_us, MAX_RATED_AGE_US)
         if evidence_age_us > GONE_TIMEOUT_US:
+            if reporter.source is None and not reporter.has_returned:  # It left under another root.
+                reporter.failure_count = max(reporter.failure_count, ABSENT_FAILURE_COUNT)
             rated_age_us = POLE_AGE_US // 2
         urgency_us = min(age_us, MAX_AGE_US) / (1 - rated_age_us / POLE_AGE_US)
         drift_m = min(DRIFT_SHARE * reporter.speed_m_per_us * age_us, MAX_DRIFT_M)

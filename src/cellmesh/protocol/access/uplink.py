@@ -12,7 +12,15 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.tune import T
-from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Header, Notice, NoticeKind, Role, Schedule
+from cellmesh.protocol.wire.frames import (
+    SUMMONS_SLOT,
+    Entry,
+    Header,
+    Notice,
+    NoticeKind,
+    Role,
+    Schedule,
+)
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 REPEATER_MEMORY_S = 300
@@ -24,6 +32,8 @@ MIN_LACKING_COUNT = 2
 LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
+SUPPLY_GROWTH = 3
+MAX_SUPPLY_ROUNDS = 7
 
 OFFER_SIZE_BYTES = 66
 REQUEST_ADDRESS_COUNT = 14
@@ -45,6 +55,7 @@ class Uplink:
         self._is_large = is_large_mesh(self._context.network)
         self._is_repair_round = self._is_volunteering = self._is_beat = False
         self._is_message = False
+        self._deferred_tasks: set[Task] = set()
         self._layout: Layout | None = None  # Set while a second send in the round is to follow.
         self._is_small = is_small_mesh(self._context.network)
         self.request_server: Neighbour | None = None  # Set to send a request in this round.
@@ -102,9 +113,27 @@ class Uplink:
         self._is_repair_round = (
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
+        self._deferred_tasks = {
+            task
+            for task in self._state.backlog.items.values()
+            if self._should_defer(task, schedule, now_us)
+        }
         slot = schedule.find_slot(self._context.address)
         self._is_volunteering = (
             self._should_volunteer(now_us) if slot is None else slot == SUMMONS_SLOT
+        )
+
+    def _should_defer(self, task: Task, schedule: Schedule, now_us: int) -> bool:
+        """Hundreds of radios may hold an entry that is searched for, so at first few supply it."""
+        item, state = task.item, self._state
+        if self._is_small or state.router.children or not isinstance(item, Entry):
+            return False
+        if not item.is_backfill or item.id.sender == self._context.address:
+            return False
+        round_count = min((now_us - task.since_us) // schedule.period_us, MAX_SUPPLY_ROUNDS)
+        return bool(
+            self._context.rng.random() * len(self._context.network.roster)
+            > SUPPLY_GROWTH**round_count
         )
 
     def _should_volunteer(self, now_us: int) -> bool:
@@ -137,6 +166,8 @@ class Uplink:
         """Return whether `task` may use this round. Unlimited retries collapse the uplink."""
         if self._context.is_repeater and self._state.get_root_margin_db() > -math.inf:
             return task.priority is Priority.URGENT and self._is_repair_round  # Or in its poll.
+        if task in self._deferred_tasks:
+            return False
         is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
         return bool(
             task.priority is Priority.URGENT
