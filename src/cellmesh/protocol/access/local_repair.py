@@ -18,7 +18,7 @@ from cellmesh.protocol.wire.frames import Header, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
-RETRY_PROBABILITY = 0.6  # In each round, so that requests that collided do not meet again.
+RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 CANDIDATE_COUNT = 4
 FAILURE_PENALTY_DB = 15
 SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
@@ -56,7 +56,7 @@ class LocalRepair:
         requester.begin_round(layout.uplink_us, now_us)
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
-        if requester.attempt_count and rng.random() >= RETRY_PROBABILITY:
+        if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             if requester.needs_comparison and self._plan_comparison(layout):
@@ -102,12 +102,16 @@ class LocalRepair:
             each for each in state.neighbours.table.values() if each.address != state.router.root
         ]
 
+        lacks_messages = self._requester.lacks_messages
+        # Only repeaters keep the body of every message.
+        prefers_repeater = lacks_messages and self._requester.attempt_count % 2 == 1
+        repeater_penalty_db = REPEATER_PENALTY_DB * (-2 if prefers_repeater else 1)
         last = self._plan and self._plan[0]
 
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
-            penalty_db += REPEATER_PENALTY_DB * server.is_repeater
+            penalty_db += repeater_penalty_db * server.is_repeater
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             return (
                 min(server.margin_db, MAX_RATED_MARGIN_DB)
@@ -120,7 +124,8 @@ class LocalRepair:
         message_us = layout.get_slot_start_us(layout.message_slot)
 
         def rate_window(window: Window) -> float:
-            penalty_db = EARLY_PENALTY_DB * ((window.start_us < message_us) != server.is_repeater)
+            should_be_early = server.is_repeater or lacks_messages
+            penalty_db = EARLY_PENALTY_DB * ((window.start_us < message_us) != should_be_early)
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
@@ -132,13 +137,15 @@ class LocalRepair:
             windows = [each for each in windows if each.end_us - each.start_us >= duration_us]
             if not windows:
                 continue
+            if self._requester.get_due_us() > now_us:  # The last request's reply is in the polls.
+                windows = [each for each in windows if each.start_us >= layout.uplink_us]
+                if not windows:
+                    return True
             window = max(
                 {each.start_us: each for each in reversed(windows)}.values(), key=rate_window
             )
-            # The reply to the last round's request comes in this round's polls.
-            if self._requester.get_due_us() <= now_us or window.start_us >= layout.uplink_us:
-                self._plan = (server, window, layout)
-                self._agenda.plan_action(window.start_us, self._send_request)
+            self._plan = (server, window, layout)
+            self._agenda.plan_action(window.start_us, self._send_request)
             return True
         return False
 

@@ -10,10 +10,12 @@ from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Entry, Header, Role, Schedule, Topic
 
+REACTION_S = 0.45
 WINDOW_SPREAD_DB = 6
 FIT_BONUS_DB = 10  # For a window that holds the whole reply.
 DELAY_PENALTY_DB = 5  # For each frame's time that a reply of several frames leaves unused.
@@ -42,6 +44,8 @@ class LocalReplies:
         self._transmitter = transmitter
         self._agenda = agenda
         self._round_us = 0
+        self._layout: Layout | None = None
+        replicator.reply_listener = self._hasten_reply
         self._window = Window(0, 0, 0)
         self._later_windows: list[Window] = []
         self._offer_count = 0  # The rounds, this one included, in which it sends the schedule.
@@ -77,7 +81,7 @@ class LocalReplies:
             state.replies.rows = {
                 key: each for key, each in rows.items() if each.since_us > self._round_us
             }
-        self._round_us = layout.start_us
+        self._round_us, self._layout = layout.start_us, layout
         has_reply = bool(state.replies or self._replicator.requester.mutual_request)
         if not (has_reply or self._offer_count) or state.duty.get_balance_us(now_us) < 0:
             return
@@ -91,12 +95,7 @@ class LocalReplies:
             ]
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
-            message_us = layout.get_slot_start_us(layout.message_slot)
-            windows = self._later_windows = channel.list_poll_windows(target) + [
-                each._replace(clearance_db=each.clearance_db - SLOT_PENALTY_DB)
-                for each in channel.list_slot_windows(target)
-                if each.end_us < message_us or target.is_repeater or state.can_collect
-            ]
+            windows = self._later_windows = self._list_reply_windows(channel, layout, target)
         if not (windows or self._offer_count or is_small_mesh(self._context.network)):
             # Only a message or a status is worth the reports that such a frame drowns.
             replies = state.replies
@@ -105,6 +104,30 @@ class LocalReplies:
                 return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
+
+    def _hasten_reply(self, now_us: int) -> None:
+        """Supply entries in the round of the request, if a window is left."""
+        state, layout, target = self._state, self._layout, self._replicator.reply_target
+        if not (layout and target and state.schedule) or self._offer_count or state.router.is_root:
+            return
+        from_us = max(self._transmitter.idle_us, now_us + self._context.scale_delay_us(REACTION_S))
+        if from_us < layout.forward_us and state.duty.has_reserve(now_us):
+            channel = SideChannel(state, layout, state.schedule)
+            windows = channel.list_poll_windows(target) + channel.list_slot_windows(target)
+            self._later_windows = [each for each in windows if each.start_us >= from_us]
+            if self._later_windows:
+                self._plan_frame(self._later_windows)
+
+    def _list_reply_windows(
+        self, channel: SideChannel, layout: Layout, target: Neighbour
+    ) -> list[Window]:
+        """The message slots are left for the next request, unless a repeater has no others."""
+        message_us = layout.get_slot_start_us(layout.message_slot)
+        return channel.list_poll_windows(target) + [
+            each._replace(clearance_db=each.clearance_db - SLOT_PENALTY_DB)
+            for each in channel.list_slot_windows(target)
+            if each.end_us < message_us or target.is_repeater or self._state.can_collect
+        ]
 
     def _drop_former_children(self) -> None:
         """Radios that resume together form a tree of their own until they hear the rounds."""

@@ -1,5 +1,7 @@
 """Routes the content of each accepted frame to the components that handle it."""
 
+from collections.abc import Callable
+
 from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.control import Control
@@ -32,6 +34,7 @@ class Replicator:
         self.requester = Requester(state, self.intake)
         self.server = Server(state, self.intake, self.history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
+        self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
         self._root_us: int | None = None  # The last time at which it became the root of rounds.
         self._merged_content: Content | None = None
 
@@ -65,9 +68,10 @@ class Replicator:
                 )
                 and content.request is not None
             )
+        has_entries = False
         for item in content.items:
             is_new = self.intake.merge_item(item, frame.sender, now_us)
-            has_progress |= is_new and (not isinstance(item, Entry) or item.is_backfill)
+            has_entries |= is_new and (not isinstance(item, Entry) or item.is_backfill)
             if (role.is_downlink or role is Role.REPLY) and isinstance(item, Entry):
                 self.history.note_entry(item.id, now_us)
                 if role.is_downlink:
@@ -77,9 +81,9 @@ class Replicator:
         if role is Role.REPLY and any(each.address == frame.sender for each in content.records):
             has_progress |= self.requester.absence.note_reply(frame.sender)
         has_progress |= role is Role.REPLY and bool(news) and frame.header.schedule is None
-        if has_progress:  # Under carrier sense it may be the reply to another node.
+        if has_progress or has_entries:  # Under carrier sense it may be the reply to another node.
             sender.failure_count = 0 if state.schedule else max(0, sender.failure_count - 1)
-            self.requester.note_progress(now_us)
+            self.requester.note_progress(has_entries, now_us)
         if self.intake.is_own_data_confirmed:
             self.intake.is_own_data_confirmed = False
             sender.failure_count = 0
@@ -131,7 +135,7 @@ class Replicator:
         if frame.header.role is Role.PASS and frame.header.route is not None:
             sender = state.neighbours.table.get(frame.header.route.root, sender)
         if frame.header.role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
-            self.requester.note_near_request(request, now_us)
+            self.requester.note_near_request(request, sender.address, now_us)
         if len(request.addresses) >= NEEDY_ADDRESS_COUNT and state.schedule is not None:
             sender.failure_count = max(sender.failure_count, NEEDY_FAILURE_COUNT)
         elif request.server == state.context.address:
@@ -145,5 +149,7 @@ class Replicator:
         if target is None or not state.replies or sender.margin_db < target.margin_db:
             self.reply_target = sender
         self.server.answer_request(request, sender.address, frame.header.role, now_us)
+        if self.reply_listener is not None and state.replies.items:
+            self.reply_listener(now_us)
         if request.is_mutual:
             self.requester.mutual_request = request._replace(server=sender.address)

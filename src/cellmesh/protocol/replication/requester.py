@@ -55,6 +55,7 @@ class Requester:
         self._next_request_us = 0
         self._awaits_reply = False
         self._backoff_us = 0  # After the wait for the reply.
+        self._near_requests_us: dict[int, int] = {}  # By sender.
         self._bulk_end_us = 0  # Until then, the root is merging the messages of two partitions.
         self._progress_us = 0  # What repair has shown to be missing will not come by a repeat.
         self._reviewed_us = 0  # The last broadcast, digest or start of a round.
@@ -107,8 +108,10 @@ class Requester:
             self._awaits_reply = False
             self._next_request_us = polls_end_us + self._backoff_us
 
-    def note_progress(self, now_us: int) -> None:
+    def note_progress(self, has_entries: bool, now_us: int) -> None:
         """Take repair that brought something; more of it may follow."""
+        if self._is_reader and self.lacks_messages and not has_entries:
+            return
         self.attempt_count, self._progress_us = 0, now_us
         if self._state.schedule is None:
             self._next_request_us = now_us + self._grace_us // 2
@@ -120,12 +123,15 @@ class Requester:
         """Take a neighbour's request, whose broadcast reply may serve this node too."""
         self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
 
-    def note_near_request(self, request: Request, now_us: int) -> None:
+    def note_near_request(self, request: Request, sender: int, now_us: int) -> None:
         """Wait for the reply to a near neighbour that lacks the same."""
+        self._near_requests_us[sender] = now_us
         own_ranges = {each[:3] for each in self._list_ranges()}
         own_addresses = self._list_addresses()[:MAX_ADDRESS_COUNT]
         is_same = any(each[:3] in own_ranges for each in request.ranges)
-        is_same |= 2 * len(set(own_addresses) & set(request.addresses)) > len(own_addresses)
+        is_same |= not self.lacks_messages and 2 * len(
+            set(own_addresses) & set(request.addresses)
+        ) > len(own_addresses)
         for interval in request.intervals:
             start_us = now_us - interval.start_age_us - self._grace_us // 2
             if interval.topic is Topic.HEADS:
@@ -150,7 +156,13 @@ class Requester:
         state = self._state
         if self.absence.times_us or self._list_missing_entries():
             return 1
-        urgency = self._row_needs.get_urgency()
+        # A whole crew may be weak. It shares the same few windows.
+        crowd_size = 1 + sum(
+            us > self._reviewed_us - 4 * self._grace_us for us in self._near_requests_us.values()
+        )
+        urgency = (
+            min(1, self._row_needs.get_urgency()) / crowd_size / (1 + min(self.attempt_count, 3))
+        )
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
             if topic is Topic.ROWS:
@@ -200,6 +212,8 @@ class Requester:
             topics.remove(Topic.HEADS)
         if self._is_reader and not is_local:
             candidates = self._row_needs.list_shared_addresses()  # All readers pay for the reply.
+        elif is_local and self.lacks_messages:
+            candidates = []  # A short reply has more windows.
         is_near = is_local and not state.directory.is_repeater(server)
         summaries = tuple(
             self._summarize(each, MAX_NEAR_BUCKET_COUNTS if is_near else MAX_BUCKET_COUNTS)

@@ -65,6 +65,8 @@ class Server:
                 addresses += self._list_differing_owners(summary, now_us)
             else:
                 items += self._list_differing_heads(summary, requester, now_us)
+        if is_local:  # A requester that needs a body must ask another node.
+            items = [each for each in items if not self._is_useless_stub(each, request, requester)]
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             backlog.add_item(item, Priority.REPAIR, due_us, now_us, 1)
         if role.is_downlink and items and (task := backlog.items.get(items[0])):
@@ -76,6 +78,14 @@ class Server:
         ]
         for address in addresses[: MAX_LOCAL_ROW_COUNT if is_local else None]:
             backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, due_us, now_us, 1)
+
+    def _is_useless_stub(self, item: Item, request: Request, requester: int) -> bool:
+        return (
+            isinstance(item, Entry)
+            and item.body is None
+            and bool(request.ranges)
+            and self._state.directory.is_addressed_to(item.recipient, requester)
+        )
 
     def _prepare_entry(self, entry: Entry, requester: int) -> Entry:
         """In rounds, a radio gets only a stub of a message that is addressed to others."""
