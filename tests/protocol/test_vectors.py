@@ -37,7 +37,7 @@ def create_fix(address, tick, point, age_us=0):
 REPORT = (
     Header(Role.OFFER),
     Content(own_record=create_fix(ADDRESS, 33, (2, -1))),
-    "0100 1 0 0 0  1 0 1 1 1 1000000100 1000000001  0 0 1",
+    "0100 1 0 0 0  1 01 1 1 1000000100 1000000001  0 0 1",
 )
 BROADCAST = (
     Header(
@@ -46,11 +46,15 @@ BROADCAST = (
         schedule=frames.Schedule(
             start_offset_us=700 * HALF_SYMBOL_US,
             period_us=26 * 96 * HALF_SYMBOL_US,
-            first_turn=77,
-            turn_count=3,
+            cycle_round_count=13,
             repair_level=1,
-            polls=(frames.Poll(3, 12),),
-            tiers=((4,), (), (2,)),
+            window_count=2,
+            beat_slot_count=3,
+            polls=(frames.Poll(3, 12, is_repeat=True, margin_level=2),),
+            invitations=tuple(
+                frames.Invitation(*each) for each in ((0, 0), (1, 1), (8, 0), (16, 15))
+            ),
+            tiers=((4,), (), (), (), (), (), (2,)),
         ),
         passes=((2, 3),),
     ),
@@ -75,10 +79,13 @@ BROADCAST = (
         liveness=frames.Liveness(450 * SECOND_US, (range(0, 2), range(3, 40))),
     ),
     "0100 011 0  1 0000000100 10000010 1000 100 0 1"  # Epoch, role, power, route.
-    f"1 {700:014b} 011010 0011 {77:013b} 001 101 01 00010 11 00 01  010 11 00 01 |"
+    f"1 {700:014b} 011010 001101 001 010 00100  101 01 00010 1 10"  # The schedule, with one poll.
+    "1100  1 1 1  1 1 1  1 00111 0 0000  0 100111 1111"  # Its invitations.
+    "1 111 000 001  010 11 00 01 |"  # Its tiers, and the passes.
     "1 101 1101000 0000 1010"  # Two records near tick 40, at most 32 s old.
-    "1 0 1  1 1 1000000100 1000000001"  # The fix.
-    "010 10 011  1 0  1 010 1 1110 1001  1 110 1010000 10001  1 1000 0 1"  # The brief record.
+    "0 1 10  01 1  1 1000000100 1000000001"  # The fix.
+    "1  0000 1 0 0111 1 0  011"  # The brief record.
+    "010 1 1110 1001  110 1010000 10001  1000 0 1"  # Its cells.
     f"1 1 {0xABCD:016b} 0  1 010111 011 0 1 10001 010 0110100  0"  # Digest, liveness.
     f"01 0 0000000110 {SESSION_BITS} 11 0 1 100 1 10100 {TEXT_BITS}  1",  # The entry.
 )
@@ -112,8 +119,8 @@ REPLY = (
         ),
     ),
     "0100 00101 1 0010 0 0  0"  # Epoch, role, power, no route, schedule or own record.
-    f"1 100 1000011 0000 1000  001011 11 1 0100 {1:032b} 1010"  # One complete record.
-    f"0 1  0 0 0 1 1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
+    f"1 100 1000011 0000 1000  0 0 01101  0000 1 1 0001 0 1  1 0100 {1:032b} 1010"  # One record.
+    f"1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
     f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
     "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010 00100"  # The request.
     "010 1 1001 1001 00010010 00110100 1  010 0 010010 1010  1",
@@ -134,7 +141,31 @@ GATHER = (
     f"0001 0000000110 011 {SESSION_BITS} 000110"
     f"00001 0000000110 10 010 {SESSION_BITS} 10000 010 1010000 10001 000111  1",
 )
-VECTORS = {"report": REPORT, "broadcast": BROADCAST, "reply": REPLY, "gather": GATHER}
+POSITION_CELL, TELEMETRY_CELL = create_cell(0, (2, -1)), create_cell(0, pack_telemetry(80, 21))
+TELEMETRY_BITS = "100 1010000 10001"
+SHAPES = (
+    Header(Role.GATHER, region=2),
+    Content(
+        records=(
+            Record(1, Form.BRIEF, 0, (None, POSITION_CELL, TELEMETRY_CELL, None)),
+            Record(2, Form.COMPLETE, 0, (None, POSITION_CELL, TELEMETRY_CELL, None), 0, (2, 1)),
+            Record(7, Form.BRIEF, 0, (None, None, TELEMETRY_CELL, None)),
+            Record(13, Form.FIX, 0, (None, create_cell(0, (2, -1), subtick=1), None, None)),
+        )
+    ),
+    "0100 010 0 0 0 10  0  1 111 1000000 0000 1000"
+    f"1  1 1  1 1000000100 1000000001 {TELEMETRY_BITS} 1"
+    f"1  001 1 0100 {1:032b} 1000  1 1 1000 1000 {TELEMETRY_BITS} 0"
+    f"0 1 0111  0001 1  {TELEMETRY_BITS} 1"
+    "0 0 001000  0000 0 1  1 010 0 1 1000 1000  0 1",
+)
+VECTORS = {
+    "report": REPORT,
+    "broadcast": BROADCAST,
+    "reply": REPLY,
+    "gather": GATHER,
+    "shapes": SHAPES,
+}
 
 
 def pack_bits(text):

@@ -191,12 +191,24 @@ class WireGenerator:
         return frames.Schedule(
             start_offset_us=self.draw_bits(header_codec.OFFSET_BITS) * (symbol_us // 2),
             period_us=max(1, self.draw_bits(header_codec.PERIOD_BITS)) * period_unit_us,
-            first_turn=self.draw_bits(header_codec.TURN_BITS),
-            turn_count=max(1, self.draw_bits(header_codec.TURN_COUNT_BITS)),
+            cycle_round_count=self.draw_bits(header_codec.CYCLE_BITS),
             repair_level=self.draw_integer(frames.MAX_REPAIR_LEVEL),
+            window_count=self.draw_integer(frames.MAX_WINDOW_COUNT - 1) + 1,
+            beat_slot_count=self.draw_integer(frames.SUMMONS_SLOT),
             polls=self.draw_list(self.draw_poll, self.draw_integer(header_codec.MAX_LIST_SIZE)),
-            tiers=self.draw_tiers(),
+            invitations=self.draw_invitations(),
+            tiers=self.draw_tiers() if self.draw_flag(0.7) else (),
         )
+
+    def draw_invitations(self):
+        """Runs of near addresses in successive slots have shorter codes."""
+        slots = {}
+        for address in self.draw_addresses(self._rng.choice((0, 3, 12))):
+            slot, gap = self.draw_bits(header_codec.SLOT_BITS), self._rng.randint(1, 9)
+            for member in range(address, MAX_NODE_COUNT, gap)[: self._rng.randint(1, 4)]:
+                slots[member] = slot
+                slot = (slot + self.draw_flag(0.8)) % (1 << header_codec.SLOT_BITS)
+        return tuple(frames.Invitation(*each) for each in sorted(slots.items()))
 
     def draw_tiers(self):
         indexes = {each: self._rng.randint(0, frames.TIER_COUNT) for each in self._repeaters}
@@ -207,7 +219,8 @@ class WireGenerator:
 
     def draw_poll(self):
         step_count = header_codec.MIN_POLL_STEP_COUNT + self.draw_bits(header_codec.POLL_STEP_BITS)
-        return frames.Poll(self.draw_repeater(), step_count)
+        margin_level = self.draw_integer(len(frames.POLL_MARGINS_DB))
+        return frames.Poll(self.draw_repeater(), step_count, self.draw_flag(), margin_level)
 
     def draw_relays(self):
         return (self.draw_repeater(), *self.draw_list(self.draw_repeater, 4))
@@ -222,7 +235,8 @@ class WireGenerator:
                 passes=self.draw_list(self.draw_relays, pass_count),
             )
         if self.draw_flag():
-            return header
+            region = self.draw_integer(frames.MAX_REGION_COUNT - 1)
+            return header._replace(region=region * (role is Role.GATHER))
         return header._replace(
             backlog_count=self.draw_integer(header_codec.MAX_BACKLOG_COUNT),
             score=self.draw_integer(frames.MAX_SCORE),
