@@ -89,6 +89,7 @@ class CellNode:
         self._access.note_frame(frame, sender, start_us, arrival_us)
         self._replicator.receive_content(frame, sender, built_us, now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
+        self._access.note_content(frame, sender, now_us)
         earliest_us = min(self.next_deadline_us, arrival_us + self.reaction_delay_us)
         self._update_deadline()
         self.next_deadline_us = max(self.next_deadline_us, earliest_us)

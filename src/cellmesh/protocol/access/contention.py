@@ -4,13 +4,16 @@ from functools import partial
 from operator import is_
 
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
-from cellmesh.protocol.replication.liveness import MAX_SPAN_COUNT
+from cellmesh.protocol.replication.load import BUSY_LOAD
+from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
-from cellmesh.protocol.replication.repeats import drop_redundant_tasks
+from cellmesh.protocol.replication.reconciliation import Reconciler
+from cellmesh.protocol.replication.repeats import drop_redundant_tasks, is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     EpochFloor,
@@ -23,24 +26,29 @@ from cellmesh.protocol.wire.frames import (
 
 SENSE_COUNT = 3  # One carrier sense can miss a frame.
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
-REPEAT_SIZE_BYTES = 100  # Repeats of rows fill a frame only up to this size.
-CHANNEL_SHARE = 0.75  # What a relay and the relays within two hops of it use together, at most.
-LEAF_CHANNEL_SHARE = 0.4  # What all leaves use together, at most.
-REPEAT_CHANNEL_LOAD = 0.3  # Rows are repeated only while the load that a relay hears is lower.
-LOAD_WINDOW_S = 2
+# A node that serves others may use (CHANNEL_SHARE - the load that it hears) / OWN_LOAD_WEIGHT.
+CHANNEL_SHARE = 0.75
+OWN_LOAD_WEIGHT = 2.2
+MIN_RELAY_SHARE = 0.04
+MIN_ROOT_SHARE = 0.12
+LEAF_CHANNEL_SHARE = 0.4  # What all other nodes use together, at most.
 RELAY_BURST_S = 1.6
 LEAF_BURST_S = 2.5
 RELAY_BEACON_INTERVAL_S = 12
-REQUEST_INTERVAL_S = 5
-# While rows keep changing, differing digests mostly mean that an update is on its way.
-STABLE_ROWS_S = 3
-STABLE_ROWS_PER_MEMBER_S = 0.2
+FOLLOW_UP_S = 6  # After a frame with data, a relay's digest soon shows who missed it.
+REQUEST_HOLD_OFF_S = 2.2
+MAX_HOLD_OFF_S = 5
+RECEIPT_DELAY_S = 30
+RELAY_WINDOW_S = 1
+HOLD_OFF_S = 1.3  # A leaf waits for the relays that pass on a frame; they may be hidden from it.
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 1.2
-BATCH_SHARE = 0.08  # A relay's interval between frames of rows, as a share of the report delay.
-# A range has the age of its oldest evidence, so the next relay passes it on under a higher limit.
-LIVENESS_AGES_S = (250, 400, 550, 700, 800)
-LIVENESS_INTERVAL_US = 10 * SECOND_US
+STABLE_VALUE_S = 33  # A value that has not changed for this long is unlikely to be replaced soon.
+# A relay's interval between frames of rows.
+BATCH_INTERVAL_S = 5
+BATCH_INTERVAL_PER_RELAY_S = 1
+BATCH_SHARE = 0.03  # Of the report delay.
+RADIO_BATCH_FACTOR = 1.3
 MAX_REPORT_DELAY_US = 360 * SECOND_US
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
 BOOT_SILENCE_PER_MEMBER_S = 0.15
@@ -50,12 +58,7 @@ STARVATION_TIMEOUT_S = 20
 PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
 DIGESTS_SIZE_BYTES = 5
-SERVING_SHARE_FACTOR = 3  # Multiplies the ration of a leaf with queued items in a small mesh.
 
-
-def is_receipt(task: Task) -> bool:
-    item = task.item
-    return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
 
 
 def unblocks_neighbour(task: Task) -> bool:
@@ -75,12 +78,12 @@ class ContentionAccess:
         self._idle_count = 0
         self._backoff_us = 0
         self._ration = AirtimeBudget(LEAF_CHANNEL_SHARE, self._context.scale_delay_us(LEAF_BURST_S))
-        # It is charged for every frame that this node sends or accepts.
-        self._spare_airtime = AirtimeBudget(
-            REPEAT_CHANNEL_LOAD, self._context.scale_delay_us(LOAD_WINDOW_S)
-        )
+        self._reconciler = Reconciler(self._state, replicator.intake)
         self._silence_us = 0
-        self._liveness_us = LIVENESS_AGES_S[0] * SECOND_US
+        self._hold_off_us = 0
+        self._reply_us = NEVER_US
+        self._written_us = DISTANT_PAST_US
+        self._batch_interval_us = 0
         self._batch_us = 0  # Until then, rows only go along with other data.
         self._starvation_us = NEVER_US
         self._are_rows_starved = False  # Items filled the last frame, so rows go first in the next.
@@ -108,20 +111,27 @@ class ContentionAccess:
             crowd_size = sum(record.is_shown for record in state.replica.known_records)
         crowd_size = max(crowd_size, len(neighbours)) + 1
         delay_s = REPORT_DELAY_PER_NODE_S * max(0, crowd_size - PROMPT_CROWD_SIZE)
-        state.publisher.report_delay_us = min(context.scale_delay_us(delay_s), MAX_REPORT_DELAY_US)
+        delay_us = min(context.scale_delay_us(delay_s), MAX_REPORT_DELAY_US)
+        batch_s = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_RELAY_S * self._count_relays(now_us)
+        batch_s *= 1 if context.is_repeater else RADIO_BATCH_FACTOR
+        self._batch_interval_us = context.scale_delay_us(batch_s) + int(BATCH_SHARE * delay_us)
+        if now_us - self._written_us > STABLE_VALUE_S * SECOND_US:
+            delay_us //= 2
+        state.publisher.report_delay_us = delay_us
         share, burst_s = LEAF_CHANNEL_SHARE / crowd_size, LEAF_BURST_S
-        if state.router.is_relay or context.is_repeater:
-            share, burst_s = CHANNEL_SHARE / (2.5 + 1.5 * self._count_relays(now_us)), RELAY_BURST_S
+        is_serving = any(task.priority is Priority.REPAIR for task in state.backlog.list_tasks())
+        if state.router.is_relay or (is_serving and state.load.get_load(now_us) < BUSY_LOAD):
+            spare_share = (CHANNEL_SHARE - state.load.get_load(now_us)) / OWN_LOAD_WEIGHT
+            share, burst_s = max(MIN_ROOT_SHARE if state.router.is_root else MIN_RELAY_SHARE, spare_share), RELAY_BURST_S
         elif crowd_size > PROMPT_CROWD_SIZE:
             burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
-        elif any(not task.awaits_acknowledgement for task in state.backlog.items.values()):
-            share = min(SERVING_SHARE_FACTOR * share, LEAF_CHANNEL_SHARE / 2)
         has_reserve = state.duty.has_reserve(now_us)
         if not has_reserve:
             share = min(share, state.duty.share)
         is_recovered = state.duty.get_balance_us(now_us) > state.duty.burst_us // 2
         if not context.is_repeater and (is_recovered or not has_reserve):
             state.router.is_exhausted = not has_reserve
+        self._reconciler.supplier.expire_history(now_us)
         self._ration.charge_airtime(0, now_us)
         self._ration.share, self._ration.burst_us = share, context.scale_delay_us(burst_s)
 
@@ -130,16 +140,6 @@ class ContentionAccess:
         """Return the time until which frames wait unless they are urgent."""
         return max(self._ration.get_refill_us(), self._silence_us)
 
-    @property
-    def _repeat_rest_us(self) -> int:
-        return max(
-            self._ration.get_refill_us(self._ration.burst_us), self._spare_airtime.get_refill_us()
-        )
-
-    @property
-    def _batch_interval_us(self) -> int:
-        return int(BATCH_SHARE * self._state.publisher.report_delay_us)
-
     def _count_relays(self, now_us: int) -> int:
         since_us = now_us - self._context.scale_delay_us(5 * RELAY_BEACON_INTERVAL_S)
         return sum(
@@ -147,8 +147,27 @@ class ContentionAccess:
             for each in self._state.neighbours.table.values()
         )
 
-    def note_airtime(self, airtime_us: int, now_us: int) -> None:
-        self._spare_airtime.charge_airtime(airtime_us, now_us)
+    def note_write(self, now_us: int) -> None:
+        self._written_us = now_us
+
+    def note_content(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
+        state, content = self._state, frame.content
+        self._reconciler.note_frame(frame, sender, now_us)
+        request, is_relay = content.request, state.router.is_relay
+        hold_off_s = 0.0
+        if request is not None and request.server == frame.sender:
+            self._reply_us = min(self._reply_us, self._reconciler.supplier.reply_us)
+            if request.ranges or request.addresses or Topic.HEADS in (s.topic for s in request.summaries):
+                hold_off_s = REQUEST_HOLD_OFF_S
+        if not is_relay and sender.route is not None and sender.route.is_relay and content.items:
+            hold_off_s = max(hold_off_s, HOLD_OFF_S)
+        if hold_off_s:
+            end_us = now_us + self._context.draw_delay_us(hold_off_s, hold_off_s + HOLD_OFF_S)
+            limit_us = self._get_background_us() + self._context.scale_delay_us(MAX_HOLD_OFF_S)
+            self._hold_off_us = max(self._hold_off_us, min(end_us, limit_us))
+        if not is_relay:
+            for record in content.records:  # As a relay, this node would continue from these.
+                state.announcements.note_record(record, now_us)
 
     def note_route(self, is_lesser: bool, now_us: int) -> None:
         """Take a neighbour's route, after the router has."""
@@ -180,9 +199,11 @@ class ContentionAccess:
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
         self.is_sensing = False
+        if not self._idle_count:
+            self._state.load.note_carrier_sense(is_busy, now_us)
         if is_busy:
             is_urgent = self._get_urgent_due_us() <= now_us
-            window_s = 0.5 if is_urgent or self._state.router.is_relay else 2.5
+            window_s = 0.5 if is_urgent else RELAY_WINDOW_S if self._state.router.is_relay else 2.5
             self._backoff_us = now_us + self._context.draw_delay_us(0.1, window_s)
         elif self._idle_count + 1 < SENSE_COUNT:
             self._idle_count += 1
@@ -203,29 +224,46 @@ class ContentionAccess:
         return min(due_us, state.publisher.get_due_us()) if state.publisher.is_urgent else due_us
 
     def _get_due_us(self) -> int:
-        state, requester = self._state, self._replicator.requester
-        due_us = self._get_urgent_due_us()
-        due_us = max(due_us, state.duty.get_refill_us())
+        state = self._state
+        due_us = max(self._get_urgent_due_us(), state.duty.get_refill_us())
         if state.router.root is None:
             return due_us
-        background_us = min(self._beacon_us, self._answer_us, state.publisher.get_due_us())
-        if state.router.parent is not None:
-            background_us = min(background_us, requester.get_due_us())
-        if requester.mutual_request is not None:
-            background_us = 0
-        for task in state.backlog.items.values():
-            background_us = min(background_us, task.due_us)
-        repeat_us = max(self._repeat_rest_us, self._batch_us)
-        for task in state.backlog.rows.values():
-            if task.send_count:
-                due_us = min(due_us, max(task.due_us, repeat_us))
+        return min(due_us, self._reply_us, max(self._get_background_us(), self._hold_off_us))
+
+    def _get_background_us(self) -> int:
+        state = self._state
+        batch_us = self._batch_us if state.router.is_relay else 0
+        due_us = min(
+            self._beacon_us,
+            self._answer_us,
+            max(state.publisher.get_due_us(), batch_us),
+            max(self._reconciler.get_due_us(), batch_us - self._batch_interval_us // 3),
+        )
+        for task in state.backlog.list_tasks():
+            if task.priority is Priority.REPAIR:
+                due_us = min(due_us, task.due_us)
+            elif is_receipt(task):
+                due_us = min(due_us, max(self._get_receipt_due_us(task), batch_us))
             else:
-                background_us = min(background_us, max(task.due_us, self._batch_us))
-        return min(due_us, max(background_us, self._rest_us))
+                is_batched = task.item is None or task.send_count > 0
+                due_us = min(due_us, max(task.due_us, batch_us * is_batched))
+        return max(due_us, self._rest_us)
+
+    def _get_receipt_due_us(self, task: Task) -> int:
+        """Receipts and their queries wait for a pause in the repair of messages."""
+        delay_us = self._context.scale_delay_us(RECEIPT_DELAY_S)
+        calm_us = self._replicator.intake.backfill_heard_us + delay_us // 3
+        return max(task.due_us, min(calm_us, task.since_us + delay_us))
 
     def _send_frame(self, now_us: int) -> None:
         state, router, publisher = self._state, self._state.router, self._state.publisher
         is_rested = now_us >= min(self._rest_us, self._starvation_us)
+        if now_us >= self._reply_us:
+            self._reply_us = NEVER_US
+            is_rested |= self._ration.get_balance_us(now_us) > -self._ration.burst_us // 2
+            has_reply = state.backlog.get_due_us() <= now_us
+            if not (is_rested and has_reply) and self._get_due_us() > now_us:
+                return
         has_own_data = publisher.get_due_us() <= now_us and (is_rested or publisher.is_urgent)
         own_tasks = state.backlog.list_unacknowledged_tasks()
         if all(task.due_us > now_us for task in own_tasks):
@@ -237,12 +275,13 @@ class ContentionAccess:
             router.parent.failure_count += 1
         router.choose_parent(now_us)
         router.has_news = False
-        header = Header(Role.OFFER, route=router.describe_route(now_us))
+        header = Header(Role.OFFER, route=router.describe_route(now_us, is_score_steady=True))
         packer = Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
         soon_us = now_us + self._context.scale_delay_us(1.5) * router.is_relay
 
         def is_due(task: Task) -> bool:
-            return task.due_us <= soon_us and not task.awaits_acknowledgement
+            due_us = self._get_receipt_due_us(task) if is_receipt(task) else task.due_us
+            return due_us <= soon_us and not task.awaits_acknowledgement
 
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
@@ -257,8 +296,9 @@ class ContentionAccess:
             self._add_background(packer, is_due, now_us)
             self._starvation_us = now_us + self._get_starvation_timeout_us()
         if router.is_relay:
-            self._add_liveness(packer, now_us)
-            self._add_digests(packer, now_us)
+            limit_bytes = max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
+            packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, limit_bytes)
+            packer.add_digests([Topic.HEADS])
         self._transmit_frame(packer, now_us)
         for task in own_tasks[1:]:
             task.due_us = own_tasks[0].due_us
@@ -286,7 +326,10 @@ class ContentionAccess:
         def is_unsent(task: Task) -> bool:
             return is_due(task) and not task.send_count
 
-        self._add_request(packer, now_us)
+        if (request := self._reconciler.build_request(self._batch_interval_us, now_us)) is not None:
+            size_bytes = packer.size_bytes
+            packer.add_fields(can_overflow=True, request=request)
+            packer.max_size_bytes += min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
         if self._are_rows_starved:
             packer.add_rows(is_unsent)
         packer.add_items(
@@ -303,77 +346,30 @@ class ContentionAccess:
         self._are_rows_starved = bool(packer.content.items) and not (
             self._are_rows_starved or packer.content.records
         )
-        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, REPEAT_SIZE_BYTES
-        if now_us >= self._repeat_rest_us or not packer.content.items:
-            packer.add_rows(is_due)
-        packer.max_size_bytes = limit_bytes
-
-    def _add_liveness(self, packer: Packer, now_us: int) -> None:
-        """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
-        state, rng = self._state, self._context.rng
-        if now_us < self._liveness_us or not state.publisher.report_delay_us:
-            return
-        since_us = now_us - rng.choice(LIVENESS_AGES_S) * SECOND_US
-        addresses = [
-            record.row.address
-            for record in state.replica.known_records
-            if state.replica.heard_us[record.row.address] > since_us
-        ]
-        if not addresses:
-            return
-        liveness = self._replicator.liveness.describe_evidence(addresses, now_us)
-        first = rng.randint(0, max(0, len(liveness.spans) - MAX_SPAN_COUNT))
-        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
-        if packer.add_fields(
-            liveness=liveness._replace(spans=liveness.spans[first : first + MAX_SPAN_COUNT])
-        ):
-            self._liveness_us = now_us + LIVENESS_INTERVAL_US
-        packer.max_size_bytes = limit_bytes
-
-    def _add_digests(self, packer: Packer, now_us: int) -> None:
-        state = self._state
-        packer.max_size_bytes = min(
-            MAX_FRAME_SIZE_BYTES, max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
-        )
-        stable_s = STABLE_ROWS_S + STABLE_ROWS_PER_MEMBER_S * len(state.replica.known_records)
-        changed_us = self._replicator.intake.row_changed_us
-        is_stable = now_us - changed_us > self._context.scale_delay_us(stable_s)
-        packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
+        packer.add_rows(is_due)
 
     def _transmit_frame(self, packer: Packer, now_us: int) -> None:
-        state, requester = self._state, self._replicator.requester
+        state = self._state
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         if (record := packer.content.own_record) is not None:
             state.publisher.note_sent(record, now_us + airtime_us + self._draw_row_timeout_us())
-        if packer.content.records:
+        if packer.content.records or now_us >= self._batch_us:
             interval_us = self._batch_interval_us * self._context.rng.uniform(0.6, 1.4)
-            self._batch_us = now_us + int(interval_us)
+            self._batch_us = now_us + airtime_us + int(interval_us)
         if (request := packer.content.request) is not None:
-            interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
-            requester.note_request_sent(request, interval_us + airtime_us, now_us)
-            if request.is_mutual and request.server in state.neighbours.table:
-                state.neighbours.table[request.server].failure_count += 1
+            self._reconciler.note_request_sent(request, now_us)
+        self._reconciler.supplier.note_sent(packer.content, now_us)
         self._transmitter.transmit(
             packer.seal_frame(lambda task: airtime_us + self._draw_repeat_delay_us(task)), now_us
         )
         self._rest_after_frame(airtime_us, now_us)
-
-    def _add_request(self, packer: Packer, now_us: int) -> None:
-        state, requester = self._state, self._replicator.requester
-        request, parent = requester.build_mutual_request(), state.router.parent
-        if request is None and parent is not None and requester.get_due_us() <= now_us:
-            source = requester.get_entry_source()
-            is_known = source is not None and source in state.neighbours.table
-            request = requester.build_request(
-                source if source is not None and is_known else parent.address
-            )
-        if request is not None:
-            packer.add_fields(can_overflow=True, request=request)
+        if state.router.is_relay and (packer.content.items or packer.content.records):
+            follow_up_us = self._context.draw_delay_us(FOLLOW_UP_S, 1.5 * FOLLOW_UP_S)
+            self._beacon_us = min(self._beacon_us, now_us + follow_up_us + self._batch_interval_us // 2)
 
     def _rest_after_frame(self, airtime_us: int, now_us: int) -> None:
         context, router = self._context, self._state.router
         end_us = now_us + airtime_us
-        self.note_airtime(airtime_us, now_us)
         self.review_load(now_us)
         self._ration.charge_airtime(int(airtime_us * context.rng.uniform(0.8, 1.2)), now_us)
         # The next hop forwards now, and its receivers may be hidden from this node.
@@ -391,13 +387,13 @@ class ContentionAccess:
         backoff = min(1 + publisher.attempt_count / 4, 4)
         timeout_us = self._context.draw_delay_us(4 * backoff, 7 * backoff)
         timeout_us += int(backoff * publisher.report_delay_us / 4 * self._context.rng.random())
-        timeout_us += 2 * self._batch_interval_us
+        timeout_us += self._batch_interval_us
         return timeout_us // 2 if self._state.owner.row.is_ended else timeout_us
 
     def _draw_repeat_delay_us(self, task: Task) -> int:
         if task.priority is not Priority.URGENT:
             # The next relay's batch is the acknowledgement of a row.
-            batch_us = 2 * self._batch_interval_us if task.item is None else 0
+            batch_us = self._batch_interval_us // 2 if task.item is None else 0
             return self._context.draw_delay_us(3, 6) + batch_us
         backoff = min(max(1, task.send_count - 2), 12)
         return self._context.draw_delay_us(1.2 * backoff, 2.4 * backoff)

@@ -81,6 +81,7 @@ class Access:
     def note_write(self, now_us: int) -> None:
         if self._state.schedule is not None:
             self._rounds.note_write(now_us)
+        self._contention.note_write(now_us)
 
     def note_frame(self, frame: Frame, sender: Neighbour, start_us: int, arrival_us: int) -> None:
         """`start_us` is the time of the frame's first symbol."""
@@ -92,7 +93,7 @@ class Access:
             state.router.has_news = state.router.is_root
             self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
-            self._contention.note_airtime(arrival_us - start_us, arrival_us)
+            state.load.note_airtime(arrival_us - start_us, arrival_us)
         if route is not None:
             schedule, router = state.schedule, state.router
             stale_us = NEVER_US
@@ -106,6 +107,11 @@ class Access:
             elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
                 self._rounds.note_lesser_root(arrival_us)
         self._rounds.note_frame(frame, start_us, arrival_us)
+
+    def note_content(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
+        """Take a frame again, after its content has been merged."""
+        if self._state.schedule is None:
+            self._contention.note_content(frame, sender, now_us)
 
     def _should_suspend_rounds(self, frame: Frame, now_us: int) -> bool:
         state, context, header = self._state, self._state.context, frame.header

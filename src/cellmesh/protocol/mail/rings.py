@@ -54,6 +54,17 @@ class Stream:
             return Entry(self.get_id(1), EVICTED_RECIPIENT, None)
         return entry
 
+    def list_entries(self, first_number: int, entry_count: int) -> list[Entry]:
+        """Return what a reader can use of a range. An `entry_count` of 0 has no limit."""
+        end = first_number + (entry_count or self.entry_count)
+        numbers = sorted(number for number in {1, *self.entries} if first_number <= number < end)
+        return [
+            entry
+            for entry in map(self.get_entry_or_stub, numbers)
+            if entry is not None
+            and (entry.body is not None or (entry.recipient < 0 < self.last_evictable_number))
+        ]
+
 
 def _get_entry_key(message_id: MessageId) -> str:
     return ENTRY_KEY_PREFIX + "/".join(map(str, message_id))

@@ -8,7 +8,7 @@ from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.cells.rows import TICK_US, Row
 from cellmesh.protocol.context import SECOND_US, NodeContext
 
-MAX_COMPLETE_ROSTER_SIZE = 20  # In a mesh this small, short records save too little.
+MAX_COMPLETE_ROSTER_SIZE = 0  # In a mesh this small, short records save too little.
 MAX_SHORT_AGE_US = 700 * SECOND_US
 # The age of a short record, plus this, must be within the uptime that a reader has evidence of.
 PROOF_MARGIN_US = 30 * SECOND_US

@@ -5,6 +5,7 @@ from dataclasses import replace
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.duty import AirtimeBudget
@@ -20,6 +21,10 @@ MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
 BACKFILL_STALL_S = 8  # No search starts while repair of the ring has progressed within this time.
 SEARCH_COST_PER_MEMBER_S = 0.2  # The mean interval between searches, under carrier sense.
 SEARCH_BURST_S = 30
+SEARCH_DELAY_S = 15
+QUERY_INTERVAL_PER_MEMBER_S = 0.4
+QUERY_CALM_S = 30
+MAX_QUERY_DEFERRAL_S = 180
 MAX_QUERY_COUNT = 4  # In one query interval.
 QUERY_INTERVAL_S = 30
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
@@ -57,6 +62,7 @@ class Control:
             for missing in state.inbox.missing_entries.values()
             if missing.is_announcement_due(now_us, state.router.is_root)
             and self._intake.backfilled_us.get(missing.id.sender, DISTANT_PAST_US) < stalled_us
+            and (state.schedule is not None or self._needs_search(missing, now_us))
         ]
         overdue.sort(key=lambda missing: (not missing.is_blocking, missing.announced_us))
         for missing in overdue[:MAX_ANNOUNCEMENT_COUNT]:
@@ -78,6 +84,10 @@ class Control:
         state = self._state
         if notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
+            if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
+                interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
+                delay_us = self._context.draw_delay_us(interval_s, 2 * interval_s)
+                self._query_us = max(self._query_us, now_us + delay_us)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             if source is not None:
                 self._search_budget.charge_airtime(self._search_cost_us, now_us)
@@ -110,6 +120,11 @@ class Control:
         """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
         return self._state.schedule is None or is_small_mesh(self._context.network)
 
+    def _needs_search(self, missing: MissingEntry, now_us: int) -> bool:
+        """Under carrier sense, open requests find held entries, so a search is the last resort."""
+        since_us = now_us - self._context.scale_delay_us(SEARCH_DELAY_S)
+        return missing.is_blocking and max(missing.since_us, self._intake.repaired_us) < since_us
+
     def _reserve_search(self, is_blocking: bool, now_us: int) -> bool:
         """Every search floods the mesh, so all nodes' searches draw on one budget."""
         budget = self._search_budget
@@ -125,6 +140,12 @@ class Control:
         entries = state.outbox.list_unconfirmed_entries(now_us)
         if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
             return
+        scale_delay_us = self._context.scale_delay_us
+        is_repairing = now_us - self._intake.backfill_heard_us < scale_delay_us(QUERY_CALM_S)
+        if state.schedule is None and is_repairing and now_us < self._query_us + scale_delay_us(MAX_QUERY_DEFERRAL_S):
+            return
+        if not entries:
+            self._query_us = now_us
         entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
         for entry in entries[:MAX_QUERY_COUNT]:
             state.outbox.note_query(entry.id, now_us)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.records import Form, Record, apply_fix, is_record_outdated, restore_row
 from cellmesh.protocol.cells.rows import MAX_TICK_US, MIN_TICK_US, TICK_US
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
@@ -31,6 +31,8 @@ class Intake:
         self.head_sources: dict[int, int] = {}  # The neighbour that last extended each ring.
         self.ring_changed_us: dict[int, int] = {}
         self.backfilled_us: dict[int, int] = {}  # When repair last extended each ring.
+        self.repaired_us = DISTANT_PAST_US  # When repair last brought an entry or a session.
+        self.backfill_heard_us = DISTANT_PAST_US  # New to this node or not.
         self.row_changed_us = 0
         self.is_own_data_confirmed = False  # Set by an acknowledgement; the caller clears it.
 
@@ -69,11 +71,13 @@ class Intake:
         is_new = False
         if isinstance(item, Entry):
             is_new = state.rings.add_entry(item)
+            if item.is_backfill:
+                self.backfill_heard_us = now_us
             if is_new and item.is_backfill:
-                self.backfilled_us[item.id.sender] = now_us
+                self.backfilled_us[item.id.sender] = self.repaired_us = now_us
             if item.body is not None:  # A node syncs an entry before it sends it.
                 self._acknowledge_entry(item)
-            if self._context.is_repeater:
+            if self._context.is_repeater or state.schedule is None:
                 state.rings.sync_entry(item.id)
         elif isinstance(item, Notice):
             if item.kind is NoticeKind.HEAD:
@@ -131,6 +135,8 @@ class Intake:
                 if state.replica.merge_row(row, evidence_us, now_us):
                     is_urgent = row.is_ended if base is None else row.has_urgent_change(base)
                     news.append(RowNews(record, is_urgent))
+                    if base is None:
+                        self.repaired_us = now_us
                     if base is None or base.order[1:] != row.order[1:]:
                         self.row_changed_us = now_us
                     if row.member is not None:

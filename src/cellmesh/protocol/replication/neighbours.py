@@ -11,6 +11,11 @@ CROWD_SIZE = 40  # In a larger mesh, a repeater is polled seldom and so is remem
 RECENT_S = 40
 RECENT_SMOOTHING = 0.35
 STALE_SMOOTHING = 0.8
+SAMPLE_COUNT = 5
+MOVEMENT_DEVIATION_DB = 7  # Fading rarely explains a larger change.
+SINGLE_SAMPLE_PENALTY_DB = 3
+SILENCE_PER_PENALTY_DB_S = 20
+MAX_SILENCE_PENALTY_DB = 3
 REPEATER_POWER_ADVANTAGE_DB = 5
 MAX_RADIO_SCORE = 31
 REPEATER_BASE_SCORE = 64
@@ -25,7 +30,8 @@ class Neighbour:
     heard_us: int
     route: Route | None = None
     route_us: int = DISTANT_PAST_US
-
+    mean_margin_db: float = 0  # Over the last `sample_count` frames; it varies less.
+    sample_count: int = 0
     failure_count: int = 0  # Frames to it that went unanswered since its last answer.
 
 
@@ -34,6 +40,7 @@ class Neighbours:
         self._context = context
         self._directory = directory
         self._recent_us = context.scale_delay_us(RECENT_S)
+        self._silence_unit_us = context.scale_delay_us(SILENCE_PER_PENALTY_DB_S)
         self.table: dict[int, Neighbour] = {}
 
     def note_frame(self, sender: int, full_power_rssi_dbm: int, now_us: int) -> Neighbour:
@@ -48,6 +55,10 @@ class Neighbours:
             weight = RECENT_SMOOTHING if is_recent else STALE_SMOOTHING
             neighbour.margin_db += weight * (margin_db - neighbour.margin_db)
             neighbour.heard_us = now_us
+        deviation_db = margin_db - neighbour.mean_margin_db
+        has_moved = abs(deviation_db) > MOVEMENT_DEVIATION_DB
+        neighbour.sample_count = min(neighbour.sample_count + 1, 2 if has_moved else SAMPLE_COUNT)
+        neighbour.mean_margin_db += deviation_db / neighbour.sample_count
         return neighbour
 
     def expire_neighbours(self, now_us: int) -> None:
@@ -65,6 +76,17 @@ class Neighbours:
         if neighbour.is_repeater and not self._context.is_repeater:
             return neighbour.margin_db - REPEATER_POWER_ADVANTAGE_DB
         return neighbour.margin_db
+
+    def estimate_link_margin_db(self, neighbour: Neighbour, now_us: int) -> float:
+        """Return a cautious two-way margin. Only a weak link's strongest frames are measured."""
+        silence_db = (now_us - neighbour.heard_us) / self._silence_unit_us
+        is_stronger = neighbour.is_repeater and not self._context.is_repeater
+        return (
+            neighbour.mean_margin_db
+            - REPEATER_POWER_ADVANTAGE_DB * is_stronger
+            - SINGLE_SAMPLE_PENALTY_DB / neighbour.sample_count
+            - min(silence_db, MAX_SILENCE_PENALTY_DB)
+        )
 
     def get_power_reduction_db(self, neighbour: Neighbour, target_margin_db: float) -> int:
         """Return the reduction with which a frame reaches `neighbour` at `target_margin_db`."""

@@ -5,53 +5,76 @@ answer, so they get a fixed number of copies. See journal/deep-meshes.md.
 """
 
 from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.load import BUSY_LOAD
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frames import Notice, NoticeKind
 
 # Copies for leaves, from a relay that has no other relay nearby. Each other holder replaces one.
-LEAF_COPY_COUNT = 3
-CROWDED_LEAF_COPY_COUNT = 2
-CROWDED_REPORT_DELAY_S = 8
+LEAF_ROW_COPY_COUNT = 2
 LEAF_ENTRY_COPY_COUNT = 3
-LEAF_CONTROL_COPY_COUNT = 2
+LEAF_CONTROL_COPY_COUNT = 1
+MAX_ROUTINE_SEND_COUNT = 2  # Of a row or a receipt.
+# Relays that are received this strongly reach about the same nodes as this one.
+NEAR_MARGIN_DB = 15
+NEAR_HOLDER_COUNT = 2
+DROP_BUSY = True
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
-DENSE_NEIGHBOUR_COUNT = 12  # With more neighbours, one relay's repair serves those of another.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
 
 
+def is_receipt(task: Task) -> bool:
+    item = task.item
+    return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
+
+
 def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
-    backlog, router = state.backlog, state.router
+    backlog, router, table = state.backlog, state.router, state.neighbours.table
     relays = router.list_adjacent_relays()
     has_leaves = not relays.issuperset(router.children)
     report_delay_us = state.publisher.report_delay_us
     expired_us = now_us - max(state.context.scale_delay_us(TASK_TIMEOUT_S), report_delay_us)
-    is_crowded = report_delay_us > state.context.scale_delay_us(CROWDED_REPORT_DELAY_S)
-    row_copy_count = CROWDED_LEAF_COPY_COUNT if is_crowded else LEAF_COPY_COUNT
+    is_busy = state.load.get_load(now_us) > BUSY_LOAD or not state.duty.has_reserve(now_us)
+
+    def is_near(address: int) -> bool:
+        return address in table and table[address].mean_margin_db >= NEAR_MARGIN_DB
+
+    def is_covered(task: Task) -> bool:
+        """Return whether near relays have served all that this one would."""
+        if len(task.holders) < NEAR_HOLDER_COUNT or not all(map(is_near, relays - task.holders)):
+            return False
+        routes = (table[address].route for address in task.holders if is_near(address))
+        return sum(route is not None and route.is_relay for route in routes) >= NEAR_HOLDER_COUNT
 
     def is_delivered(task: Task, copy_count: int) -> bool:
         copy_count = (copy_count + 1 - max(1, len(task.holders))) * has_leaves
         return task.send_count >= max(1, copy_count) and relays <= task.holders
 
+    def is_routine_done(task: Task, copy_count: int) -> bool:
+        if not task.send_count:
+            return is_covered(task) and task.holders.isdisjoint(leaves)
+        return (
+            (is_busy and DROP_BUSY)
+            or task.send_count >= MAX_ROUTINE_SEND_COUNT
+            or task.since_us < expired_us
+            or is_delivered(task, copy_count)
+            or is_covered(task)
+        )
+
+    leaves = router.children.keys() - relays
     for address, task in list(backlog.rows.items()):
-        is_repeat = task.send_count and task.priority is not Priority.URGENT
-        if is_repeat and (task.since_us < expired_us or is_delivered(task, row_copy_count)):
+        if task.priority is not Priority.URGENT and is_routine_done(task, LEAF_ROW_COPY_COUNT):
             del backlog.rows[address]
 
     tasks = {item: task for item, task in backlog.items.items() if not task.awaits_acknowledgement}
     urgent_count = sum(task.priority is Priority.URGENT for task in tasks.values())
-    is_exhausted = not state.duty.has_reserve(now_us)
-    is_dense = len(state.neighbours.table) > DENSE_NEIGHBOUR_COUNT
     for item, task in tasks.items():
         if task.priority is Priority.URGENT:
-            is_loaded = (
-                is_exhausted and task.send_count > 1
-            ) or urgent_count > MAX_REPEATED_ITEM_COUNT
-            is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT)
+            is_loaded = (is_busy and task.send_count > 1) or urgent_count > MAX_REPEATED_ITEM_COUNT
+            is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT) or (task.send_count and is_covered(task))
         else:
-            is_loaded = is_exhausted or len(tasks) > MAX_REPEATED_ITEM_COUNT
-            is_redundant = (
-                task.since_us < expired_us
-                or is_delivered(task, LEAF_CONTROL_COPY_COUNT)
-                or (is_dense and task.priority is Priority.REPAIR and len(task.holders) > 1)
+            is_loaded = len(tasks) > MAX_REPEATED_ITEM_COUNT
+            is_redundant = task.since_us < expired_us or is_routine_done(
+                task, LEAF_CONTROL_COPY_COUNT
             )
         if is_redundant or (is_loaded and task.send_count):
             del backlog.items[item]

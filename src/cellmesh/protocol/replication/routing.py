@@ -4,19 +4,25 @@ Each node names a parent on its cheapest path to an elected root, and a node wit
 The root's liveness travels as an age, so a lost root expires everywhere at about the same time.
 """
 
+from collections import Counter
+
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.replication.neighbours import Neighbour, Neighbours
 from cellmesh.protocol.wire.frames import MAX_COST, MAX_SCORE, Route
 
 # (least two-way margin in dB, cost of the link): about twice the expected transmission count.
-LINK_COSTS = ((11, 2), (7, 3), (4, 6), (2.5, 12), (0, 24), (-2, 36))
-WEAK_LINK_COST = 50
-FAILURE_COST = 3
+LINK_COSTS = ((10, 2), (6, 3), (4, 5), (2.5, 9), (1, 18), (-0.5, 36), (-2.5, 60))
+WEAK_LINK_COST = 90
+# On a strong link a failure mostly means a collision, which another parent would not avoid.
+STRONG_MARGIN_DB = 7
+STRONG_FAILURE_COST = 1
+FAILURE_COST = 4
 RADIO_FORWARDING_COST = 2
 EXHAUSTED_COST = 8
 # These bias the choice of a parent, but are not advertised.
 IDLE_NEIGHBOUR_COST = 3
 IDLE_COST_PER_NEIGHBOUR = 0.25  # In a crowd, each further relay loads many nodes.
+SHARING_WEIGHT = 2
 SILENT_RELAY_COST = 10
 PARENT_ADVANTAGE = 2.5
 
@@ -24,7 +30,8 @@ ROOT_TIMEOUT_S = 80
 ROOT_TIMEOUT_PER_MEMBER_S = 1
 MAX_ROOT_TIMEOUT_S = 200
 ADOPTION_MARGIN_S = 15  # A root that is this close to its timeout is not adopted.
-RELAY_SILENCE_S = 45
+CHILD_BEACON_COUNT = 4
+RELAY_SILENCE_S = 35
 CHALLENGE_SCORE_MARGIN = 16
 EXHAUSTED_SCORE = 0  # It asks another radio to take over as root.
 MIN_BEACON_INTERVAL_S = 14
@@ -87,11 +94,15 @@ class Router:
             return self._first_election_us
         return None if self.is_root else self.root_heard_us + self._timeout_us
 
-    def describe_route(self, now_us: int) -> Route | None:
+    def describe_route(self, now_us: int, is_score_steady: bool = False) -> Route | None:
+        """A steady score ignores a small fall, which far nodes would hear of late."""
         if self.root is None:
             return None
         if self.is_root:
-            self.root_score, self.root_heard_us = self._compute_score(), now_us
+            score, self.root_heard_us = self._compute_score(), now_us
+            is_small_fall = score and 0 < self.root_score - score < CHALLENGE_SCORE_MARGIN
+            if not (is_score_steady and is_small_fall):
+                self.root_score = score
         parent = None if self.parent is None else self.parent.address
         age_us = now_us - self.root_heard_us
         return Route(self.root, self.root_score, age_us, self.cost, parent, self.is_relay)
@@ -158,7 +169,7 @@ class Router:
             self.become_root(now_us)
 
     def expire_children(self, now_us: int) -> None:
-        since_us = now_us - 4 * self.get_beacon_interval_us()
+        since_us = now_us - int(CHILD_BEACON_COUNT * self.get_beacon_interval_us())
         self.children = {key: at_us for key, at_us in self.children.items() if at_us > since_us}
 
     def choose_parent(self, now_us: int) -> None:
@@ -167,23 +178,30 @@ class Router:
         silent_us = now_us - context.scale_delay_us(RELAY_SILENCE_S)
         expired_us = now_us - 4 * self.get_beacon_interval_us() - self._timeout_us // 2
         idle_cost = IDLE_NEIGHBOUR_COST + IDLE_COST_PER_NEIGHBOUR * len(self._neighbours.table)
+        child_counts = Counter(
+            each.route.parent
+            for each in self._neighbours.table.values()
+            if each.route is not None and each.route.cost and each.route_us >= expired_us
+        )
         best_key, self.parent, self.cost = float("inf"), None, MAX_COST
         for each in self._neighbours.table.values():
             route = each.route
             if route is None or each.route_us < expired_us:
                 continue
-            margin_db = self._neighbours.get_two_way_margin_db(each)
+            margin_db = self._neighbours.estimate_link_margin_db(each, now_us)
             cost = next((cost for least, cost in LINK_COSTS if margin_db >= least), WEAK_LINK_COST)
-            cost += FAILURE_COST * each.failure_count
+            is_strong = margin_db >= STRONG_MARGIN_DB
+            cost += each.failure_count * (STRONG_FAILURE_COST if is_strong else FAILURE_COST)
             if not self.is_root:
                 if route.root != self.root or (route.cost and route.parent == context.address):
                     continue
                 cost += route.cost
                 cost += RADIO_FORWARDING_COST * (route.cost > 0 and not each.is_repeater)
             key = cost - PARENT_ADVANTAGE * (each is previous)
-            if not route.is_relay:
-                key += idle_cost
-            elif each.heard_us < silent_us:
+            if route.cost:  # The fewer other children it has, the likelier it could be a leaf.
+                is_shared = route.is_relay and (each is not previous or child_counts[each.address])
+                key += idle_cost / (1 + SHARING_WEIGHT * max(is_shared, child_counts[each.address]))
+            if route.is_relay and each.heard_us < silent_us:
                 key += SILENT_RELAY_COST * (now_us - each.heard_us) / (now_us - silent_us)
             if key < best_key:
                 best_key, self.parent, self.cost = key, each, min(cost, MAX_COST)

@@ -13,6 +13,7 @@ from cellmesh.protocol.replication.announcements import Announcements
 from cellmesh.protocol.replication.backlog import Backlog
 from cellmesh.protocol.replication.digests import Digests
 from cellmesh.protocol.replication.duty import create_duty_budget
+from cellmesh.protocol.replication.load import LoadMeter
 from cellmesh.protocol.replication.neighbours import Neighbours
 from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.replication.routing import Router
@@ -35,6 +36,7 @@ class NodeState:
         self.publisher = Publisher(context, self.owner)
         self.announcements = Announcements(context, self.owner, self.replica)
         self.duty = create_duty_budget(context.is_repeater)
+        self.load = LoadMeter(context)
         self.envelope = Envelope(context, self.owner, self.replica)
         self.schedule: Schedule | None = None  # Set while the node follows rounds.
         # In rounds, `backlog` goes toward the root, or from it, and `replies` to near neighbours.

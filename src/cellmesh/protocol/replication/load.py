@@ -1,0 +1,39 @@
+"""An estimate of how busy the channel is around this node."""
+
+import math
+
+from cellmesh.protocol.context import NodeContext
+
+BUSY_LOAD = 0.45  # Above it, a further frame mostly causes collisions.
+WINDOW_S = 10
+SENSE_WEIGHT = 0.12
+SENSE_MEMORY_S = 30
+
+
+class LoadMeter:
+    """Accepted frames omit the collisions, and carrier senses are few, so it uses both."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._window_us = context.scale_delay_us(WINDOW_S)
+        self._memory_us = context.scale_delay_us(SENSE_MEMORY_S)
+        self._heard_share = self._busy_share = 0.0
+        self._updated_us = 0
+
+    def get_load(self, now_us: int) -> float:
+        """Return the share of time in which other nodes transmit."""
+        self._decay_shares(now_us)
+        return max(self._heard_share, self._busy_share)
+
+    def note_airtime(self, airtime_us: int, now_us: int) -> None:
+        self._decay_shares(now_us)
+        self._heard_share += airtime_us / self._window_us
+
+    def note_carrier_sense(self, is_busy: bool, now_us: int) -> None:
+        self._decay_shares(now_us)
+        self._busy_share += SENSE_WEIGHT * (is_busy - self._busy_share)
+
+    def _decay_shares(self, now_us: int) -> None:
+        if now_us > self._updated_us:
+            elapsed_us, self._updated_us = now_us - self._updated_us, now_us
+            self._heard_share *= math.exp(-elapsed_us / self._window_us)
+            self._busy_share *= math.exp(-elapsed_us / self._memory_us)

@@ -1,0 +1,288 @@
+"""Under carrier sense, finds what this node lacks and says so in open requests.
+
+An open request names its own sender as the server, so any neighbour may answer (`supplier.py`).
+A relay's version vectors of rows speak for its leaves, which ask only for what they lack. Vectors
+of rings follow a difference between digests. See journal/deep-meshes.md.
+"""
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.replication.intake import Intake
+from cellmesh.protocol.replication.inventory import PAGE_SIZE, Difference, Inventory
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.replication.supplier import FRESH_EVIDENCE_US, Supplier
+from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import (
+    SESSION_TAG_BITS,
+    MissingRange,
+    Request,
+    Summary,
+    Topic,
+)
+
+MAX_ADDRESS_COUNT = 24
+MAX_RANGE_COUNT = 10
+MAX_SUMMARY_COUNT = 2
+MIN_VECTOR_INTERVAL_S = 5
+VECTOR_INTERVAL_PER_OWNER_S = 0.25
+VECTOR_BATCH_COUNT = 1.2
+RELAY_GRACE_S = 1.5
+LEAF_GRACE_S = 3
+LEAF_GRACE_PER_NEIGHBOUR_S = 0.25
+REQUEST_INTERVAL_S = 4
+BACKOFF_FACTOR = 1.4
+MAX_RELAY_INTERVAL_S = 20
+MAX_LEAF_INTERVAL_S = 40
+BACKFILL_PAUSE_S = 2.5  # More of a reply may follow within this time.
+SOLICITATION_S = 15  # After its own vector, a leaf answers its parent's at once.
+MAX_UNRESOLVED_REQUEST_COUNT = 3
+PEER_MARGIN_DB = 5  # Relays with such a link compare digests even if the tree does not join them.
+
+Page = tuple[Topic, int]
+
+
+def describe_range(missing: MissingEntry) -> MissingRange:
+    sender, session_id, number = missing.id
+    return MissingRange(sender, session_id % (1 << SESSION_TAG_BITS), number, missing.entry_count)
+
+
+class Reconciler:
+    def __init__(self, state: NodeState, intake: Intake) -> None:
+        self._state = state
+        self._context = state.context
+        self._intake = intake
+        self._inventory = Inventory(state)
+        self.supplier = Supplier(state, self._inventory)
+        self._lagging_rows: dict[int, tuple[int, int]] = {}  # By address: (held tick, due time).
+        self._due_pages_us: dict[Page, int] = {}
+        self._sent_pages_us: dict[Page, int] = {}
+        self._differing_digests: dict[int, int | None] = {}  # By neighbour.
+        self._unresolved_counts: dict[int, int] = {}
+        self._attempt_count = 0  # Requests for rows and heads since the last progress.
+        self._backoff_us = 0
+        self._progress_us = DISTANT_PAST_US
+        self._jitter = self._context.rng.random()
+
+    @property
+    def _is_speaker(self) -> bool:
+        router = self._state.router
+        return router.is_relay or router.parent is None
+
+    @property
+    def are_heads_reconciled(self) -> bool:
+        return not self._differing_digests
+
+    def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
+        """Take a frame whose content has been merged."""
+        state, content = self._state, frame.content
+        self.supplier.note_content(content, frame.sender)
+        is_adjacent = sender is state.router.parent or frame.sender in state.router.children
+        self._note_progress(now_us)
+        digest = content.digests[Topic.HEADS]
+        if digest is not None and (is_adjacent or self._is_peer(sender, now_us)):
+            self._differing_digests[frame.sender] = digest
+        if content.request is not None and content.request.server == frame.sender:
+            self._note_request(content.request, sender, is_adjacent, now_us)
+        self._review_digests(now_us)
+
+    def get_due_us(self) -> int:
+        due_us = min(self._due_pages_us.values(), default=NEVER_US)
+        for _, row_due_us in self._lagging_rows.values():
+            due_us = min(due_us, row_due_us)
+        if self._intake.unresolved_us:
+            since_us = next(iter(self._intake.unresolved_us.values()))
+            due_us = min(due_us, since_us + self._get_grace_us())
+        due_us = max(due_us, self._backoff_us)
+        for missing in self._state.inbox.missing_entries.values():
+            due_us = min(due_us, self._get_range_due_us(missing))
+        return due_us
+
+    def build_request(self, batch_interval_us: int, now_us: int) -> Request | None:
+        """Return what is due, and a relay's periodic vector."""
+        inventory, unresolved = self._inventory, set(self._intake.unresolved_us)
+        pages: list[Page] = []
+        addresses: list[int] = []
+        if now_us >= self._backoff_us:
+            pages += (page for page, due_us in self._due_pages_us.items() if due_us <= now_us)
+            since_us = now_us - self._get_grace_us()
+            pages += (
+                (Topic.ROWS, address // PAGE_SIZE)
+                for address, unresolved_us in self._intake.unresolved_us.items()
+                if unresolved_us <= since_us
+            )
+            if any(due_us <= now_us for _, due_us in self._lagging_rows.values()):
+                addresses = sorted(list(self._lagging_rows)[:MAX_ADDRESS_COUNT])
+        if self._is_speaker and (page := self._find_periodic_page(batch_interval_us, now_us)) is not None:
+            pages.append(page)
+        summaries = tuple(
+            inventory.describe_page(topic, page, unresolved if topic else set(), now_us)
+            for topic, page in list(dict.fromkeys(pages))[:MAX_SUMMARY_COUNT]
+        )
+        soon_us = now_us + self._context.scale_delay_us(REQUEST_INTERVAL_S / 3)
+        due_entries = [
+            each
+            for each in self._state.inbox.missing_entries.values()
+            if self._get_range_due_us(each) <= soon_us
+        ]
+        due_entries.sort(key=lambda each: (each.requested_us, not each.is_blocking))
+        ranges = tuple(map(describe_range, due_entries[:MAX_RANGE_COUNT]))
+        if not (addresses or ranges or summaries):
+            return None
+        return Request(self._context.address, tuple(addresses), ranges, summaries)
+
+    def note_request_sent(self, request: Request, now_us: int) -> None:
+        is_attempt = bool(request.addresses)
+        for address in request.addresses:
+            del self._lagging_rows[address]
+        for summary in request.summaries:
+            page = (summary.topic, summary.hashes[0])
+            self._sent_pages_us[page] = now_us
+            is_attempt |= self._due_pages_us.pop(page, None) is not None
+            if summary.topic is Topic.ROWS:
+                is_attempt |= self._note_unresolved_request(summary.hashes[0], now_us)
+            elif all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
+                self._differing_digests.clear()
+        self._postpone_ranges(request.ranges, 0, now_us)
+        self._jitter = self._context.rng.random()
+        if is_attempt:
+            self._backoff_us = now_us + self._get_interval_us(self._attempt_count)
+            self._attempt_count += 1
+
+    def _is_peer(self, sender: Neighbour, now_us: int) -> bool:
+        margin_db = self._state.neighbours.estimate_link_margin_db(sender, now_us)
+        return self._is_speaker and margin_db >= PEER_MARGIN_DB
+
+    def _get_grace_us(self) -> int:
+        """Return how long a need waits for data that is on its way, or for another's request."""
+        if self._is_speaker:
+            return self._context.scale_delay_us(RELAY_GRACE_S * (0.5 + self._jitter))
+        crowd_s = LEAF_GRACE_PER_NEIGHBOUR_S * len(self._state.neighbours.table)
+        return self._context.scale_delay_us(LEAF_GRACE_S + self._jitter * (2 + crowd_s))
+
+    def _get_interval_us(self, attempt_count: int) -> int:
+        limit_s = MAX_RELAY_INTERVAL_S if self._is_speaker else MAX_LEAF_INTERVAL_S
+        interval_s = min(REQUEST_INTERVAL_S * BACKOFF_FACTOR ** min(attempt_count, 10), limit_s)
+        return self._context.scale_delay_us(interval_s * (0.75 + self._jitter / 2))
+
+    def _get_range_due_us(self, missing: MissingEntry) -> int:
+        grace_us = self._get_grace_us()
+        backfilled_us = self._intake.backfilled_us.get(missing.id.sender, DISTANT_PAST_US)
+        return max(
+            missing.since_us + grace_us,
+            backfilled_us + grace_us + self._context.scale_delay_us(BACKFILL_PAUSE_S),
+            missing.requested_us + grace_us + self._get_interval_us(missing.request_count),
+        )
+
+    def _find_periodic_page(self, batch_interval_us: int, now_us: int) -> Page | None:
+        pages = [(Topic.ROWS, page) for page in self._inventory.list_pages(Topic.ROWS)]
+        times_us = [self._sent_pages_us.get(page, DISTANT_PAST_US) for page in pages]
+        owner_count = min(len(self._state.replica.known_records), PAGE_SIZE)
+        interval_s = max(MIN_VECTOR_INTERVAL_S, VECTOR_INTERVAL_PER_OWNER_S * owner_count)
+        if now_us < max(times_us) + max(self._context.scale_delay_us(interval_s), int(VECTOR_BATCH_COUNT * batch_interval_us)):
+            return None
+        return pages[times_us.index(min(times_us))]
+
+    def _note_progress(self, now_us: int) -> None:
+        records = self._state.replica.records
+        repaired = [
+            address
+            for address, (tick, _) in self._lagging_rows.items()
+            if (record := records[address]) is None or record.whole_row.tick != tick
+        ]
+        for address in repaired:
+            del self._lagging_rows[address]
+        if self._intake.repaired_us > self._progress_us:
+            self._progress_us, self._attempt_count = self._intake.repaired_us, 0
+            self._backoff_us = min(self._backoff_us, now_us + self._get_interval_us(0))
+
+    def _review_digests(self, now_us: int) -> None:
+        if not self._differing_digests:
+            return
+        digest = self._state.digests.compute_digest(Topic.HEADS)
+        self._differing_digests = {
+            address: other for address, other in self._differing_digests.items() if other != digest
+        }
+        if not self._differing_digests:
+            self._attempt_count = min(self._attempt_count, 1)
+            self._due_pages_us = {
+                page: due_us for page, due_us in self._due_pages_us.items() if page[0] is Topic.ROWS
+            }
+        elif all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
+            for page in self._inventory.list_pages(Topic.HEADS):
+                self._due_pages_us[Topic.HEADS, page] = now_us + self._get_grace_us()
+
+    def _note_request(
+        self, request: Request, sender: Neighbour, is_adjacent: bool, now_us: int
+    ) -> None:
+        state, supplier = self._state, self.supplier
+        is_parent = sender is state.router.parent
+        solicited_us = now_us - self._context.scale_delay_us(SOLICITATION_S)
+        is_solicited = any(
+            self._sent_pages_us.get((each.topic, each.hashes[0]), DISTANT_PAST_US) > solicited_us
+            for each in request.summaries
+            if each.topic is Topic.HEADS
+        )
+        is_responsible = is_adjacent and (self._is_speaker or is_solicited)
+        supplier.begin_answer(sender, is_responsible, now_us)
+        for address in request.addresses:
+            supplier.supply_row(address)
+        for missing in request.ranges:
+            supplier.supply_range(missing)
+        for summary in request.summaries:
+            for difference in self._inventory.compare_page(summary, now_us):
+                supplier.supply_difference(summary.topic, difference)
+                if is_parent or (self._is_speaker and is_adjacent):
+                    self._note_difference(summary, difference, sender, now_us)
+        route, parent = sender.route, state.router.parent
+        is_sibling = route is not None and parent is not None and route.parent == parent.address
+        if not self._is_speaker and (is_parent or is_sibling):
+            self._postpone_ranges(request.ranges, self._get_grace_us(), now_us)
+            if not is_parent:  # The reply may serve this node too.
+                self._backoff_us = max(self._backoff_us, now_us + self._get_grace_us())
+
+    def _note_difference(
+        self, summary: Summary, difference: Difference, sender: Neighbour, now_us: int
+    ) -> None:
+        state, address, lead = self._state, difference.address, difference.lead
+        if lead > 0 or difference.other_counter is None:
+            return
+        due_us = now_us + self._get_grace_us()
+        if summary.topic is Topic.HEADS:
+            self._differing_digests[sender.address] = None
+            self._due_pages_us.setdefault((Topic.HEADS, summary.hashes[0]), due_us)
+            return
+        record = state.replica.records[address]
+        if address == self._context.address:
+            return
+        if record is None or not lead:
+            self._due_pages_us.setdefault((Topic.ROWS, summary.hashes[0]), due_us)
+        elif (
+            not (difference.is_hash_equal and record.is_shown)
+            or self._inventory.get_row_age_us(address, now_us) > FRESH_EVIDENCE_US
+        ):
+            self._lagging_rows.setdefault(address, (record.whole_row.tick, due_us))
+
+    def _note_unresolved_request(self, page: int, now_us: int) -> bool:
+        """Return whether `page` has such rows. The owner's next record renews a dropped need."""
+        unresolved_us = self._intake.unresolved_us
+        counts = {address: self._unresolved_counts.get(address, 0) for address in unresolved_us}
+        addresses = [address for address in counts if address // PAGE_SIZE == page]
+        for address in addresses:
+            counts[address] += 1
+            del unresolved_us[address]
+            if counts[address] < MAX_UNRESOLVED_REQUEST_COUNT:
+                unresolved_us[address] = now_us
+        self._unresolved_counts = counts
+        return bool(addresses)
+
+    def _postpone_ranges(
+        self, ranges: tuple[MissingRange, ...], delay_us: int, now_us: int
+    ) -> None:
+        if not ranges:
+            return
+        starts = {each[:3] for each in ranges}
+        for missing in self._state.inbox.missing_entries.values():
+            if describe_range(missing)[:3] in starts:
+                missing.request_count += 1
+                missing.requested_us = now_us + delay_us
