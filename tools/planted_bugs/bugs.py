@@ -113,7 +113,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "do not link a session's messages to the previous session's",
         "mail/outbox.py",
-        "Preface(self._rings.list_heads(context.address)[-MAX_HEAD_COUNT:],",
+        "Preface(self._rings.list_links(context.address, MAX_HEAD_COUNT),",
         "Preface((),",
     ),
     PlantedBug(

@@ -1,5 +1,7 @@
 """The cells protocol behind the node interface."""
 
+from dataclasses import replace
+
 from cellmesh.protocol.access.switch import Access
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.cells.replica import get_cell_views
@@ -7,6 +9,7 @@ from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
 from cellmesh.protocol.interface import BootContext, OwnerState, OwnerView, WriteState
+from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.replication.state import NodeState
@@ -23,6 +26,7 @@ from cellmesh.protocol.values import (
     validate_text,
 )
 from cellmesh.protocol.wire.bits import MalformedFrameError
+from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Role
 
 # An upper bound of the time from building a frame to its first symbol: syncs and turnaround.
@@ -87,6 +91,8 @@ class CellNode:
             frame.sender, rssi_dbm + frame.header.power_reduction_db, now_us
         )
         self._access.note_frame(frame, sender, start_us, arrival_us)
+        if not frame.is_on_time:
+            frame = self._remove_evidence(frame)
         self._replicator.receive_content(frame, sender, built_us, now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
         self._access.note_content(frame, sender, now_us)
@@ -141,6 +147,19 @@ class CellNode:
 
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
         return self._state.outbox.states.get(message_id)
+
+    def _remove_evidence(self, frame: Frame) -> Frame:
+        """A frame that is not on time may be a replay, whose ages are false.
+
+        Rounds keep what would cost a slot to send again.
+        """
+        if self._state.schedule is None:
+            content = replace(frame.content, own_record=None, records=(), liveness=None)
+        elif is_small_mesh(self._context.network):
+            content = replace(frame.content, records=(), liveness=None)
+        else:
+            return frame
+        return frame._replace(content=content)
 
     def _view_owner(self, now_us: int, member: Member) -> OwnerView:
         owner, replica, address = self._state.owner, self._state.replica, member.address

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cellmesh.analysis.details import NamedViolation
 from cellmesh.analysis.history.reading import Event, History
@@ -20,15 +21,24 @@ REPLAY_EFFECT_KINDS = (
 REPLAY_EFFECT_US = 930_000_000
 
 
+class Replay(NamedTuple):
+    """An accepted replay that its receiver could not detect."""
+
+    time_us: int
+    sender_name: str
+    follows_replay: bool  # So it may have been on time, and its rows of other owners used.
+
+
 @dataclass(slots=True)
 class InjectionResult:
     findings: list[Finding] = field(default_factory=list)
-    undetectable_replay_times_us: list[int] = field(default_factory=list)  # Accepted ones.
+    replays: list[Replay] = field(default_factory=list)
 
     def is_replay_effect(self, violation: NamedViolation) -> bool:
         return violation.kind in REPLAY_EFFECT_KINDS and any(
-            0 <= violation.time_us - time_us <= REPLAY_EFFECT_US
-            for time_us in self.undetectable_replay_times_us
+            0 <= violation.time_us - replay.time_us <= REPLAY_EFFECT_US
+            and (replay.follows_replay or violation.owner == replay.sender_name)
+            for replay in self.replays
         )
 
 
@@ -58,6 +68,7 @@ def check_injected_frames(history: History) -> InjectionResult:
     sessions = EventIndex(history, EventType.SESSION_STARTED)
     # (receiver, its boot time, sender) -> epoch -> the newest accepted frame id.
     accepted_ids: defaultdict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)
+    replayed_links: set[tuple[int, int]] = set()
     receptions = history.receptions
     accepted = (receptions[name][receptions["is_accepted"]] for name in ("frame_id", "receiver"))
     for frame_id, receiver in zip(*(column.tolist() for column in accepted), strict=True):
@@ -77,6 +88,8 @@ def check_injected_frames(history: History) -> InjectionResult:
             description = f"{prefix} frame_id={original_id} of {sender=} again"
             result.findings.append(Finding("replay_accepted", description))
         elif original_id < frame_id:
-            result.undetectable_replay_times_us.append(time_us)
+            sender_name = history.scenario.nodes[sender].name
+            result.replays.append(Replay(time_us, sender_name, (receiver, sender) in replayed_links))
+            replayed_links.add((receiver, sender))
         newest_ids[epoch] = max(newest_ids.get(epoch, -1), original_id)
     return result

@@ -70,31 +70,12 @@ def _is_unknown_to_sender(run: Run, message: Message, later_messages: list[Messa
     )
 
 
-def _is_behind_lost_gap(
-    run: Run, message: Message, reader: int, later_messages: list[Message], overtaken_us: int
-) -> bool:
-    """Return whether a gap notice hid the session of `message`, which its sender had lost.
-
-    The missed entries may have been all that named that session.
-    """
-    sender = message.sender
-    return (
-        sender in message.lost_disks
-        and not message.is_held(sender, overtaken_us)
-        and all(later.session_id != message.session_id for later in later_messages)
-        and run.ledger.has_gap_notice(reader, sender, message.holdings[sender][0][1], overtaken_us)
-    )
-
-
 def _check_inbox_order(run: Run, log: ViolationLog) -> None:
     for event, message in run.ledger.duplicates:
         kind = ViolationKind.MESSAGE_DUPLICATED
         log.add(event.time_us, kind, event.node, message.sender, message.describe())
     for event, message, later_messages, overtaken_us in run.ledger.overtakings:
-        if not (
-            _is_unknown_to_sender(run, message, later_messages)
-            or _is_behind_lost_gap(run, message, event.node, later_messages, overtaken_us)
-        ):
+        if not _is_unknown_to_sender(run, message, later_messages):
             kind = ViolationKind.MESSAGE_REORDERED
         elif message.is_held(event.node, overtaken_us):
             kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS  # See branches.py.
@@ -160,7 +141,6 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
             skipped_us = later_messages[-1].get_resolved_us(reader)
             may_arrive_late = not message.is_held(reader, run.history.end_us) and (
                 _is_unknown_to_sender(run, message, later_messages)
-                or _is_behind_lost_gap(run, message, reader, later_messages, skipped_us)
             )
             if _is_noticed_without_id(run, message, reader) or (
                 may_arrive_late and not _is_finally_connected_to_holder(run, message, reader)

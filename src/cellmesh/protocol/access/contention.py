@@ -7,6 +7,7 @@ from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
+from cellmesh.protocol.replication.liveness import MAX_SPAN_COUNT
 from cellmesh.protocol.replication.load import BUSY_LOAD
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer, TaskFilter
@@ -16,6 +17,7 @@ from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    Entry,
     EpochFloor,
     Header,
     Notice,
@@ -28,27 +30,30 @@ SENSE_COUNT = 3  # One carrier sense can miss a frame.
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
 # A node that serves others may use (CHANNEL_SHARE - the load that it hears) / OWN_LOAD_WEIGHT.
 CHANNEL_SHARE = 0.75
-OWN_LOAD_WEIGHT = 2.2
-MIN_RELAY_SHARE = 0.04
-MIN_ROOT_SHARE = 0.12
-LEAF_CHANNEL_SHARE = 0.4  # What all other nodes use together, at most.
+OWN_LOAD_WEIGHT = 1.4
+MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
+MAX_LEAF_LOAD = 0.85
+MIN_LEAF_FACTOR = 0.3
+LEAF_CHANNEL_SHARE = 0.7  # What all other nodes use together, at most.
 RELAY_BURST_S = 1.6
 LEAF_BURST_S = 2.5
 RELAY_BEACON_INTERVAL_S = 12
 FOLLOW_UP_S = 6  # After a frame with data, a relay's digest soon shows who missed it.
-REQUEST_HOLD_OFF_S = 2.2
 MAX_HOLD_OFF_S = 5
 RECEIPT_DELAY_S = 30
 RELAY_WINDOW_S = 1
 HOLD_OFF_S = 1.3  # A leaf waits for the relays that pass on a frame; they may be hidden from it.
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
-REPORT_DELAY_PER_NODE_S = 1.2
+REPORT_DELAY_PER_NODE_S = 0.8
 STABLE_VALUE_S = 33  # A value that has not changed for this long is unlikely to be replaced soon.
 # A relay's interval between frames of rows.
 BATCH_INTERVAL_S = 5
 BATCH_INTERVAL_PER_RELAY_S = 1
 BATCH_SHARE = 0.03  # Of the report delay.
 RADIO_BATCH_FACTOR = 1.3
+# A range has the age of its oldest evidence, so the next relay passes it on under a higher limit.
+LIVENESS_AGES_S = (250, 400, 550, 700, 800)
+LIVENESS_INTERVAL_US = 10 * SECOND_US
 MAX_REPORT_DELAY_US = 360 * SECOND_US
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
 BOOT_SILENCE_PER_MEMBER_S = 0.15
@@ -59,6 +64,10 @@ PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
 DIGESTS_SIZE_BYTES = 5
 
+
+
+def is_backfill(task: Task) -> bool:
+    return isinstance(task.item, Entry) and task.item.is_backfill
 
 
 def unblocks_neighbour(task: Task) -> bool:
@@ -81,6 +90,8 @@ class ContentionAccess:
         self._reconciler = Reconciler(self._state, replicator.intake)
         self._silence_us = 0
         self._hold_off_us = 0
+        self._liveness_us = LIVENESS_AGES_S[0] * SECOND_US
+        self._sample_us = NEVER_US  # When to sense the carrier only to measure the load.
         self._reply_us = NEVER_US
         self._written_us = DISTANT_PAST_US
         self._batch_interval_us = 0
@@ -118,13 +129,18 @@ class ContentionAccess:
         if now_us - self._written_us > STABLE_VALUE_S * SECOND_US:
             delay_us //= 2
         state.publisher.report_delay_us = delay_us
+        load = state.load.get_load(now_us)
+        spare_share = (CHANNEL_SHARE - load) / OWN_LOAD_WEIGHT
         share, burst_s = LEAF_CHANNEL_SHARE / crowd_size, LEAF_BURST_S
-        is_serving = any(task.priority is Priority.REPAIR for task in state.backlog.list_tasks())
-        if state.router.is_relay or (is_serving and state.load.get_load(now_us) < BUSY_LOAD):
-            spare_share = (CHANNEL_SHARE - state.load.get_load(now_us)) / OWN_LOAD_WEIGHT
-            share, burst_s = max(MIN_ROOT_SHARE if state.router.is_root else MIN_RELAY_SHARE, spare_share), RELAY_BURST_S
+        if state.router.is_relay:
+            share = max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
+            burst_s = RELAY_BURST_S
+        elif load < BUSY_LOAD and any(map(is_backfill, state.backlog.items.values())):
+            share = max(share, spare_share)
         elif crowd_size > PROMPT_CROWD_SIZE:
             burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
+            factor = (MAX_LEAF_LOAD - load) / (MAX_LEAF_LOAD - BUSY_LOAD)
+            share *= min(max(MIN_LEAF_FACTOR, factor), 1)
         has_reserve = state.duty.has_reserve(now_us)
         if not has_reserve:
             share = min(share, state.duty.share)
@@ -147,27 +163,27 @@ class ContentionAccess:
             for each in self._state.neighbours.table.values()
         )
 
+    def sample_load(self, now_us: int) -> None:
+        """In a crowd, a leaf sends too seldom to notice congestion from its own attempts."""
+        if self._state.publisher.report_delay_us:
+            self._sample_us = now_us
+
     def note_write(self, now_us: int) -> None:
         self._written_us = now_us
 
     def note_content(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
         state, content = self._state, frame.content
         self._reconciler.note_frame(frame, sender, now_us)
-        request, is_relay = content.request, state.router.is_relay
-        hold_off_s = 0.0
-        if request is not None and request.server == frame.sender:
+        if content.request is not None and content.request.server == frame.sender:
             self._reply_us = min(self._reply_us, self._reconciler.supplier.reply_us)
-            if request.ranges or request.addresses or Topic.HEADS in (s.topic for s in request.summaries):
-                hold_off_s = REQUEST_HOLD_OFF_S
-        if not is_relay and sender.route is not None and sender.route.is_relay and content.items:
-            hold_off_s = max(hold_off_s, HOLD_OFF_S)
-        if hold_off_s:
-            end_us = now_us + self._context.draw_delay_us(hold_off_s, hold_off_s + HOLD_OFF_S)
+        if state.router.is_relay:
+            return
+        for record in content.records:  # As a relay, this node would continue from these.
+            state.announcements.note_record(record, now_us)
+        if HOLD_OFF_S and sender.route is not None and sender.route.is_relay and content.items:
+            end_us = now_us + self._context.draw_delay_us(HOLD_OFF_S, 2 * HOLD_OFF_S)
             limit_us = self._get_background_us() + self._context.scale_delay_us(MAX_HOLD_OFF_S)
-            self._hold_off_us = max(self._hold_off_us, min(end_us, limit_us))
-        if not is_relay:
-            for record in content.records:  # As a relay, this node would continue from these.
-                state.announcements.note_record(record, now_us)
+            self._hold_off_us = min(end_us, limit_us)
 
     def note_route(self, is_lesser: bool, now_us: int) -> None:
         """Take a neighbour's route, after the router has."""
@@ -190,7 +206,8 @@ class ContentionAccess:
             )
 
     def get_deadline_us(self) -> int:
-        return max(self._get_due_us(), self._backoff_us, self._transmitter.idle_us)
+        due_us = min(max(self._get_due_us(), self._backoff_us), self._sample_us)
+        return max(due_us, self._transmitter.idle_us)
 
     def handle_timer(self, now_us: int) -> None:
         if now_us >= self.get_deadline_us():
@@ -201,6 +218,9 @@ class ContentionAccess:
         self.is_sensing = False
         if not self._idle_count:
             self._state.load.note_carrier_sense(is_busy, now_us)
+            self._sample_us = NEVER_US
+            if now_us < self.get_deadline_us():
+                return
         if is_busy:
             is_urgent = self._get_urgent_due_us() <= now_us
             window_s = 0.5 if is_urgent else RELAY_WINDOW_S if self._state.router.is_relay else 2.5
@@ -296,6 +316,7 @@ class ContentionAccess:
             self._add_background(packer, is_due, now_us)
             self._starvation_us = now_us + self._get_starvation_timeout_us()
         if router.is_relay:
+            self._add_liveness(packer, now_us)
             limit_bytes = max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
             packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, limit_bytes)
             packer.add_digests([Topic.HEADS])
@@ -347,6 +368,28 @@ class ContentionAccess:
             self._are_rows_starved or packer.content.records
         )
         packer.add_rows(is_due)
+
+    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+        """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
+        state, rng = self._state, self._context.rng
+        if now_us < self._liveness_us or not state.publisher.report_delay_us:
+            return
+        since_us = now_us - rng.choice(LIVENESS_AGES_S) * SECOND_US
+        addresses = [
+            record.row.address
+            for record in state.replica.known_records
+            if state.replica.heard_us[record.row.address] > since_us
+        ]
+        if not addresses:
+            return
+        liveness = self._replicator.liveness.describe_evidence(addresses, now_us)
+        first = rng.randint(0, max(0, len(liveness.spans) - MAX_SPAN_COUNT))
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        if packer.add_fields(
+            liveness=liveness._replace(spans=liveness.spans[first : first + MAX_SPAN_COUNT])
+        ):
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US
+        packer.max_size_bytes = limit_bytes
 
     def _transmit_frame(self, packer: Packer, now_us: int) -> None:
         state = self._state

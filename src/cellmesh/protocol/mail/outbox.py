@@ -44,7 +44,7 @@ class Outbox:
         stream = self._rings.get_stream(MessageId(context.address, row.session_id, 1))
         entries = []
         if stream is None:
-            preface = Preface(self._rings.list_heads(context.address)[-MAX_HEAD_COUNT:], row.member)
+            preface = Preface(self._rings.list_links(context.address, MAX_HEAD_COUNT), row.member)
             if preface != Preface():
                 preface_id = MessageId(context.address, row.session_id, 1)
                 body = encode_preface(context.network, preface)

@@ -34,6 +34,7 @@ class Stream:
     later_count: int = 0  # A lower bound of the number of messages in later streams.
     entries: dict[int, Entry] = field(default_factory=dict)
     synced_numbers: set[int] = field(default_factory=set)
+    early_entries: list[Entry] = field(default_factory=list)  # They wait for the preface.
 
     @property
     def last_evictable_number(self) -> int:
@@ -106,6 +107,42 @@ class Rings:
         if is_new:
             self._order_streams(sender)
         return is_new
+
+    def defer_entry(self, entry: Entry) -> bool:
+        """Set `entry` aside if it precedes its stream's preface; return whether it does.
+
+        Whoever holds an entry then also knows which streams come before it.
+        """
+        stream = self.get_stream(entry.id)
+        if entry.id.number == 1 or (stream is not None and stream.preface is not None):
+            return False
+        self.note_head(entry.id.sender, StreamHead(entry.id.session_id, entry.id.number))
+        early_entries = self.streams[entry.id.sender][entry.id.session_id].early_entries
+        if entry not in early_entries:
+            early_entries[:] = (*early_entries[1 - RING_SIZE :], entry)
+        return True
+
+    def take_early_entries(self, message_id: MessageId) -> list[Entry]:
+        stream = self.get_stream(message_id)
+        if stream is None or stream.preface is None:
+            return []
+        entries, stream.early_entries = stream.early_entries, []
+        return entries
+
+    def list_links(self, sender: int, max_count: int) -> Heads:
+        """Return what a new preface names: the heads, then the newest other streams, in order.
+
+        The others keep the order if a whole stream is lost, its preface included.
+        """
+        heads = self.list_heads(sender)
+        links = [
+            link
+            for stream in self.list_streams(sender)
+            if (link := StreamHead(stream.session_id, stream.entry_count)) in heads
+            or stream.last_evictable_number < stream.entry_count
+        ]
+        chosen = sorted(links, key=heads.__contains__)[-max_count:]
+        return tuple(link for link in links if link in chosen)
 
     def add_entry(self, entry: Entry) -> bool:
         """Return whether `entry` told anything new."""

@@ -70,15 +70,15 @@ class Intake:
         state, address = self._state, self._context.address
         is_new = False
         if isinstance(item, Entry):
-            is_new = state.rings.add_entry(item)
             if item.is_backfill:
                 self.backfill_heard_us = now_us
-            if is_new and item.is_backfill:
-                self.backfilled_us[item.id.sender] = self.repaired_us = now_us
-            if item.body is not None:  # A node syncs an entry before it sends it.
-                self._acknowledge_entry(item)
-            if self._context.is_repeater or state.schedule is None:
-                state.rings.sync_entry(item.id)
+            if state.schedule is None and state.rings.defer_entry(item):
+                self.head_sources[item.id.sender] = source
+                self.settle_ring(item.id.sender, now_us)
+                return False
+            is_new = self._merge_entry(item, now_us)
+            for entry in state.rings.take_early_entries(item.id):
+                self._merge_entry(entry, now_us)
         elif isinstance(item, Notice):
             if item.kind is NoticeKind.HEAD:
                 head = StreamHead(item.id.session_id, item.id.number)
@@ -108,6 +108,18 @@ class Intake:
             state.rings.evict_entries(sender)
         state.digests.update_heads(sender)
         self.ring_changed_us[sender] = now_us
+
+    def _merge_entry(self, entry: Entry, now_us: int) -> bool:
+        state = self._state
+        is_new = state.rings.add_entry(entry)
+        if is_new and entry.is_backfill:
+            self.backfilled_us[entry.id.sender] = self.repaired_us = now_us
+        if entry.body is not None:  # A node syncs an entry before it sends it.
+            self._acknowledge_entry(entry)
+        # Under carrier sense any node may be the only link to a reader, after a restart too.
+        if self._context.is_repeater or state.schedule is None:
+            state.rings.sync_entry(entry.id)
+        return is_new
 
     def _acknowledge_entry(self, item: Entry | Notice) -> None:
         if self._state.outbox.is_pending(item.id):

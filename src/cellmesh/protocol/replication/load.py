@@ -7,7 +7,7 @@ from cellmesh.protocol.context import NodeContext
 BUSY_LOAD = 0.45  # Above it, a further frame mostly causes collisions.
 WINDOW_S = 10
 SENSE_WEIGHT = 0.12
-SENSE_MEMORY_S = 30
+SENSE_MEMORY_S = 90
 
 
 class LoadMeter:

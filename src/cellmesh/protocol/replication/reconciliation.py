@@ -5,6 +5,7 @@ A relay's version vectors of rows speak for its leaves, which ask only for what 
 of rings follow a difference between digests. See journal/deep-meshes.md.
 """
 
+from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.replication.intake import Intake
@@ -32,8 +33,8 @@ LEAF_GRACE_S = 3
 LEAF_GRACE_PER_NEIGHBOUR_S = 0.25
 REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
-MAX_RELAY_INTERVAL_S = 20
-MAX_LEAF_INTERVAL_S = 40
+MAX_RELAY_INTERVAL_S = 12
+MAX_LEAF_INTERVAL_S = 25
 BACKFILL_PAUSE_S = 2.5  # More of a reply may follow within this time.
 SOLICITATION_S = 15  # After its own vector, a leaf answers its parent's at once.
 MAX_UNRESOLVED_REQUEST_COUNT = 3
@@ -87,12 +88,8 @@ class Reconciler:
         self._review_digests(now_us)
 
     def get_due_us(self) -> int:
-        due_us = min(self._due_pages_us.values(), default=NEVER_US)
-        for _, row_due_us in self._lagging_rows.values():
-            due_us = min(due_us, row_due_us)
-        if self._intake.unresolved_us:
-            since_us = next(iter(self._intake.unresolved_us.values()))
-            due_us = min(due_us, since_us + self._get_grace_us())
+        due_us = min((each[1] for each in self._lagging_rows.values()), default=NEVER_US)
+        due_us = min(due_us, self._get_unresolved_due_us(), *self._due_pages_us.values())
         due_us = max(due_us, self._backoff_us)
         for missing in self._state.inbox.missing_entries.values():
             due_us = min(due_us, self._get_range_due_us(missing))
@@ -103,15 +100,13 @@ class Reconciler:
         inventory, unresolved = self._inventory, set(self._intake.unresolved_us)
         pages: list[Page] = []
         addresses: list[int] = []
+        is_complete = False
         if now_us >= self._backoff_us:
             pages += (page for page, due_us in self._due_pages_us.items() if due_us <= now_us)
-            since_us = now_us - self._get_grace_us()
-            pages += (
-                (Topic.ROWS, address // PAGE_SIZE)
-                for address, unresolved_us in self._intake.unresolved_us.items()
-                if unresolved_us <= since_us
-            )
-            if any(due_us <= now_us for _, due_us in self._lagging_rows.values()):
+            is_complete = now_us >= self._get_unresolved_due_us()
+            if is_complete:
+                addresses = sorted(list(self._intake.unresolved_us)[:MAX_ADDRESS_COUNT])
+            elif any(due_us <= now_us for _, due_us in self._lagging_rows.values()):
                 addresses = sorted(list(self._lagging_rows)[:MAX_ADDRESS_COUNT])
         if self._is_speaker and (page := self._find_periodic_page(batch_interval_us, now_us)) is not None:
             pages.append(page)
@@ -129,19 +124,19 @@ class Reconciler:
         ranges = tuple(map(describe_range, due_entries[:MAX_RANGE_COUNT]))
         if not (addresses or ranges or summaries):
             return None
-        return Request(self._context.address, tuple(addresses), ranges, summaries)
+        return Request(self._context.address, tuple(addresses), ranges, summaries, is_complete)
 
     def note_request_sent(self, request: Request, now_us: int) -> None:
         is_attempt = bool(request.addresses)
         for address in request.addresses:
-            del self._lagging_rows[address]
+            self._lagging_rows.pop(address, None)
+        if request.is_mutual:
+            self._note_unresolved_request(request.addresses, now_us)
         for summary in request.summaries:
             page = (summary.topic, summary.hashes[0])
             self._sent_pages_us[page] = now_us
             is_attempt |= self._due_pages_us.pop(page, None) is not None
-            if summary.topic is Topic.ROWS:
-                is_attempt |= self._note_unresolved_request(summary.hashes[0], now_us)
-            elif all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
+            if summary.topic is Topic.HEADS and all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
                 self._differing_digests.clear()
         self._postpone_ranges(request.ranges, 0, now_us)
         self._jitter = self._context.rng.random()
@@ -226,7 +221,7 @@ class Reconciler:
         is_responsible = is_adjacent and (self._is_speaker or is_solicited)
         supplier.begin_answer(sender, is_responsible, now_us)
         for address in request.addresses:
-            supplier.supply_row(address)
+            supplier.supply_row(address, Form.COMPLETE if request.is_mutual else Form.BRIEF)
         for missing in request.ranges:
             supplier.supply_range(missing)
         for summary in request.summaries:
@@ -256,25 +251,26 @@ class Reconciler:
         if address == self._context.address:
             return
         if record is None or not lead:
-            self._due_pages_us.setdefault((Topic.ROWS, summary.hashes[0]), due_us)
+            self._intake.unresolved_us.setdefault(address, now_us)
         elif (
             not (difference.is_hash_equal and record.is_shown)
             or self._inventory.get_row_age_us(address, now_us) > FRESH_EVIDENCE_US
         ):
             self._lagging_rows.setdefault(address, (record.whole_row.tick, due_us))
 
-    def _note_unresolved_request(self, page: int, now_us: int) -> bool:
-        """Return whether `page` has such rows. The owner's next record renews a dropped need."""
+    def _get_unresolved_due_us(self) -> int:
+        return next(iter(self._intake.unresolved_us.values()), NEVER_US) + self._get_grace_us()
+
+    def _note_unresolved_request(self, addresses: tuple[int, ...], now_us: int) -> None:
+        """The owner's next record, or a neighbour's vector, renews a need that is dropped."""
         unresolved_us = self._intake.unresolved_us
         counts = {address: self._unresolved_counts.get(address, 0) for address in unresolved_us}
-        addresses = [address for address in counts if address // PAGE_SIZE == page]
         for address in addresses:
             counts[address] += 1
             del unresolved_us[address]
             if counts[address] < MAX_UNRESOLVED_REQUEST_COUNT:
                 unresolved_us[address] = now_us
         self._unresolved_counts = counts
-        return bool(addresses)
 
     def _postpone_ranges(
         self, ranges: tuple[MissingRange, ...], delay_us: int, now_us: int

@@ -17,7 +17,6 @@ MAX_ROUTINE_SEND_COUNT = 2  # Of a row or a receipt.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
-DROP_BUSY = True
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
 
@@ -53,7 +52,7 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
         if not task.send_count:
             return is_covered(task) and task.holders.isdisjoint(leaves)
         return (
-            (is_busy and DROP_BUSY)
+            (is_busy and relays <= task.holders)
             or task.send_count >= MAX_ROUTINE_SEND_COUNT
             or task.since_us < expired_us
             or is_delivered(task, copy_count)

@@ -21,7 +21,7 @@ RADIO_FORWARDING_COST = 2
 EXHAUSTED_COST = 8
 # These bias the choice of a parent, but are not advertised.
 IDLE_NEIGHBOUR_COST = 3
-IDLE_COST_PER_NEIGHBOUR = 0.25  # In a crowd, each further relay loads many nodes.
+IDLE_COST_PER_NEIGHBOUR = 0.5  # In a crowd, each further relay loads many nodes.
 SHARING_WEIGHT = 2
 SILENT_RELAY_COST = 10
 PARENT_ADVANTAGE = 2.5
@@ -35,7 +35,7 @@ RELAY_SILENCE_S = 35
 CHALLENGE_SCORE_MARGIN = 16
 EXHAUSTED_SCORE = 0  # It asks another radio to take over as root.
 MIN_BEACON_INTERVAL_S = 14
-BEACON_INTERVAL_PER_NEIGHBOUR_S = 3
+BEACON_INTERVAL_PER_NEIGHBOUR_S = 4
 MAX_BEACON_INTERVAL_S = 400
 
 

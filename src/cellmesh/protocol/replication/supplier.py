@@ -26,13 +26,13 @@ from cellmesh.protocol.wire.frames import (
 )
 
 REPLY_S = 1.5  # The airtime of a full reply.
-CHILD_S = 1.5
+CHILD_S = 0.3
 NEED_MEMORY_S = 100
 # A need is answered each time up to this count, and then less often: the answer may be useless.
 PROMPT_ANSWER_COUNT = 5
 LATE_ANSWER_INTERVAL = 3
 VOLUNTEER_NEED_COUNT = 2
-VOLUNTEER_CROWD_SIZE = 4
+VOLUNTEER_CROWD_SIZE = 2.5
 BUSY_NEED_COUNT = 4
 VOLUNTEER_MARGIN_DB = 2
 WEAK_VOLUNTEER_NEED_COUNT = 4
@@ -77,10 +77,10 @@ class Supplier:
             delay_us = context.draw_delay_us(CHILD_S, CHILD_S + 0.3)
         self._due_us, self.reply_us = now_us + delay_us, NEVER_US
 
-    def supply_row(self, address: int) -> None:
-        record = self._state.replica.records[address]
-        if record is not None and (count := self._admit_need(address, record.whole_row.tick)):
-            self._offer_row(address, Form.BRIEF if count < 3 else Form.COMPLETE)
+    def supply_row(self, address: int, form: Form) -> None:
+        is_held = address == self._context.address or self._state.replica.records[address]
+        if is_held and self._admit_need(address, form):
+            self._offer_row(address, form)
 
     def supply_range(self, missing: MissingRange) -> None:
         for stream in self._state.rings.list_streams(missing.sender):
@@ -102,9 +102,12 @@ class Supplier:
             is_heartbeat and age_us + lead * TICK_US < FRESH_EVIDENCE_US
         ):
             return
+        task = self._state.backlog.rows.get(address)
+        if lead and task is not None and not task.send_count:
+            return
         count = self._admit_need(topic, address, difference.other_counter, lead < 0)
         # A lead that neither side removes is between two sessions.
-        if count > 2 or (count and not lead):
+        if (count > 3 and lead < 0) or (count and not lead):
             self._offer_row(address, Form.COMPLETE)
         elif count and lead > 0:
             self._offer_row(address, Form.BRIEF)
