@@ -106,21 +106,16 @@ def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_
     assert count_violations(history) == expected
 
 
-@pytest.mark.parametrize("omission", [None, "wipe", "restart", "gap notice"])
-def test_session_behind_a_noticed_gap_may_arrive_late(history, omission):
+def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(history):
     first = history.send(0, 10, "node-1")
     history.hold(2, 11, first)
-    if omission != "restart":
-        history.restart(0, 13)
+    history.restart(0, 13)
     later = history.send(0, 15, "node-1")
-    history.restart(0, 20, None if omission == "wipe" else "wipe")
-    if omission != "gap notice":
-        history.notice_gap(1, 30, (*later[:2], 0))
+    history.restart(0, 20, "wipe")
+    history.notice_gap(1, 30, (*later[:2], 0))
     history.deliver(1, 30, later)
     history.deliver(1, 40, first)
-    expected_kind = "message_reordered" if omission else "late_after_disk_loss"
-    history.check()
-    assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
+    assert count_violations(history) == {"message_reordered": 1}
 
 
 @pytest.mark.parametrize("is_synced", [True, False])

@@ -53,7 +53,6 @@ class Link:
         self.shown_counts = Counter()  # By the form of the record that was sent last.
         self.restart_reader()
         self.restart_owner()
-        self.send_content(Content())  # The carrier's later frames are on time.
 
     @property
     def _owner_us(self):
@@ -69,6 +68,7 @@ class Link:
     def restart_reader(self):
         self._reader = CellNode(BootContext(self._provisionings[READER], {}, self._rng, 0, {}))
         self._reader_boot_us = self.now_us
+        self.send_content(Content())  # The carrier's later frames are on time.
 
     def restart_owner(self, is_wiped=False):
         if is_wiped:
@@ -113,6 +113,10 @@ class Link:
         sender = Sender(self._network, OWNER, row.session_id, row.epoch)
         content = Content(own_record=describe_row(row, form, 0, has_texts))
         return self._seal_frame(sender, self._owner_us, content)
+
+    def send_own_record(self, form, has_texts=True):
+        for _ in range(2):  # The second frame is on time.
+            self.receive_frame(self.seal_own_record(form, has_texts))
 
     def receive_frame(self, payload):
         """Return how many copies the frame made readable."""
@@ -178,7 +182,7 @@ def play_random_history(link, rng):
         ):
             form = Form.BRIEF
         if rng.random() < 0.15:
-            link.receive_frame(link.seal_own_record(form, has_texts))
+            link.send_own_record(form, has_texts)
         elif rng.random() < 0.7:
             link.send_record(snapshot, form, has_texts, rng.choice((0, 0, 0, 20, 300)))
 
@@ -237,7 +241,7 @@ class TestSessionProof:
         link.restart_owner()
         link.advance(150)
         current = link.write_cell(POSITION)
-        link.receive_frame(link.seal_own_record(Form.COMPLETE))
+        link.send_own_record(Form.COMPLETE)
         link.advance(replay_uptime_s - 150)
         for payload in payloads:
             link.receive_frame(payload)
@@ -245,14 +249,27 @@ class TestSessionProof:
 
     def test_record_is_not_used_for_a_replayed_session(self, link, form):
         """`Link` fails if the reader shows the new position under the old session's id."""
-        payload = link.seal_own_record(Form.COMPLETE)
+        payloads = [link.seal_own_record(Form.COMPLETE) for _ in range(2)]
         link.restart_owner()
         link.advance(3000)
         link.restart_reader()
         link.advance(60)
-        link.receive_frame(payload)
+        for payload in payloads:
+            link.receive_frame(payload)
         for _ in range(2):
             link.send_record(link.write_cell(POSITION), form)
+
+    def test_record_is_not_used_for_a_session_whose_replay_matches_its_uptime(self, link, form):
+        """One replayed frame would make the old session seem to start with the new one."""
+        payload = link.seal_own_record(Form.COMPLETE)
+        link.restart_owner()
+        link.advance(240)
+        link.restart_reader()
+        link.advance(60)
+        link.receive_frame(payload)
+        link.advance(5)
+        link.send_record(link.write_cell(POSITION), form)
+        assert link.read_cell(POSITION) is None
 
 
 @pytest.mark.parametrize("tick_count", [31, 32, 33, 34, 63, 64, 65, 66, 128, 129])
@@ -312,7 +329,7 @@ def test_restarted_reader_shows_nothing_until_it_has_a_whole_row_from_after_its_
     latest = link.write_cell(POSITION)
     link.send_record(latest, Form.FIX)
     link.send_record(latest, Form.BRIEF, has_texts=False)
-    link.receive_frame(link.seal_own_record(Form.FIX))
+    link.send_own_record(Form.FIX)
     link.send_content(Content(liveness=Liveness(0, (range(OWNER, OWNER + 1),))))
     assert (link.get_owner().state, link.get_owner().cells) == (OwnerState.CATCHING_UP, {})
     link.send_record(latest, Form.BRIEF)

@@ -20,6 +20,12 @@ def send_until_acknowledged(mesh, sender, recipient, text):
     return message_id
 
 
+def open_stream(mesh):
+    """A node holds a stream's entries only after its first, so only a later one can be a hole."""
+    send_until_acknowledged(mesh, "ana", "cho", "first")
+    mesh.advance(30)
+
+
 def send_through_lost_holder(mesh, text):
     """Send from "ana" to "ben" so that only "cho" gets the message; then stop "cho"."""
     mesh.apply_action("partition", ["ana", "cho"])
@@ -30,6 +36,7 @@ def send_through_lost_holder(mesh, text):
 
 def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mesh):
     mesh = start_mesh(duration_s=1800)
+    open_stream(mesh)
     lost_id = send_through_lost_holder(mesh, "lost")
     mesh.apply_action("heal")
     send_until_acknowledged(mesh, "ana", "ben", "later")
@@ -41,6 +48,7 @@ def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mes
 
 def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh):
     mesh = start_mesh()
+    open_stream(mesh)
     lost_id = send_through_lost_holder(mesh, "lost")
     mesh.apply_action("heal")
     send_until_acknowledged(mesh, "ana", "ben", "later")
@@ -48,6 +56,32 @@ def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh)
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 120)
     gap = mesh.read_inbox("ben")[0].event
     assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+
+
+def test_no_message_is_acknowledged_without_the_first_entry_of_its_stream(start_mesh):
+    mesh = start_mesh()
+    send_through_lost_holder(mesh, "first")
+    mesh.apply_action("heal")
+    send_until_acknowledged(mesh, "ana", "ben", "later")
+    mesh.apply_action("crash", ["ana"])
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["first", "later"], 60)
+
+
+def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
+    """Only "cho" holds the first stream, and only "dee" the second, whose preface names it."""
+    mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=2400)
+    for holder in ("cho", "dee"):
+        mesh.apply_action("partition", ["ana", holder])
+        send_until_acknowledged(mesh, "ana", "ben", f"through {holder}")
+        mesh.apply_action("crash", [holder])
+        restart_node(mesh, "ana")
+    mesh.apply_action("heal")
+    send_until_acknowledged(mesh, "ana", "ben", "last")
+    mesh.apply_action("crash", ["ana"])
+    mesh.wait_until(lambda: "last" in read_texts(mesh, "ben"), 900 + 180)
+    mesh.apply_action("start", ["cho"])
+    assert mesh.finish().violations == []
+    assert read_texts(mesh, "ben")[-1] == "last"
 
 
 def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):

@@ -89,7 +89,9 @@ def check_injected_frames(history: History) -> InjectionResult:
             result.findings.append(Finding("replay_accepted", description))
         elif original_id < frame_id:
             sender_name = history.scenario.nodes[sender].name
-            result.replays.append(Replay(time_us, sender_name, (receiver, sender) in replayed_links))
+            result.replays.append(
+                Replay(time_us, sender_name, (receiver, sender) in replayed_links)
+            )
             replayed_links.add((receiver, sender))
         newest_ids[epoch] = max(newest_ids.get(epoch, -1), original_id)
     return result

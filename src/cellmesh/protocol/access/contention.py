@@ -34,7 +34,7 @@ OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
 MAX_LEAF_LOAD = 0.85
 MIN_LEAF_FACTOR = 0.3
-LEAF_CHANNEL_SHARE = 0.7  # What all other nodes use together, at most.
+LEAF_CHANNEL_SHARE = 0.6  # What all other nodes use together, at most.
 RELAY_BURST_S = 1.6
 LEAF_BURST_S = 2.5
 RELAY_BEACON_INTERVAL_S = 12
@@ -63,7 +63,6 @@ STARVATION_TIMEOUT_S = 20
 PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
 DIGESTS_SIZE_BYTES = 5
-
 
 
 def is_backfill(task: Task) -> bool:
@@ -123,7 +122,7 @@ class ContentionAccess:
         crowd_size = max(crowd_size, len(neighbours)) + 1
         delay_s = REPORT_DELAY_PER_NODE_S * max(0, crowd_size - PROMPT_CROWD_SIZE)
         delay_us = min(context.scale_delay_us(delay_s), MAX_REPORT_DELAY_US)
-        batch_s = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_RELAY_S * self._count_relays(now_us)
+        batch_s: float = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_RELAY_S * self._count_relays(now_us)
         batch_s *= 1 if context.is_repeater else RADIO_BATCH_FACTOR
         self._batch_interval_us = context.scale_delay_us(batch_s) + int(BATCH_SHARE * delay_us)
         if now_us - self._written_us > STABLE_VALUE_S * SECOND_US:
@@ -180,7 +179,7 @@ class ContentionAccess:
             return
         for record in content.records:  # As a relay, this node would continue from these.
             state.announcements.note_record(record, now_us)
-        if HOLD_OFF_S and sender.route is not None and sender.route.is_relay and content.items:
+        if sender.route is not None and sender.route.is_relay and content.items:
             end_us = now_us + self._context.draw_delay_us(HOLD_OFF_S, 2 * HOLD_OFF_S)
             limit_us = self._get_background_us() + self._context.scale_delay_us(MAX_HOLD_OFF_S)
             self._hold_off_us = min(end_us, limit_us)
@@ -408,7 +407,9 @@ class ContentionAccess:
         self._rest_after_frame(airtime_us, now_us)
         if state.router.is_relay and (packer.content.items or packer.content.records):
             follow_up_us = self._context.draw_delay_us(FOLLOW_UP_S, 1.5 * FOLLOW_UP_S)
-            self._beacon_us = min(self._beacon_us, now_us + follow_up_us + self._batch_interval_us // 2)
+            self._beacon_us = min(
+                self._beacon_us, now_us + follow_up_us + self._batch_interval_us // 2
+            )
 
     def _rest_after_frame(self, airtime_us: int, now_us: int) -> None:
         context, router = self._context, self._state.router

@@ -142,7 +142,11 @@ class Control:
             return
         scale_delay_us = self._context.scale_delay_us
         is_repairing = now_us - self._intake.backfill_heard_us < scale_delay_us(QUERY_CALM_S)
-        if state.schedule is None and is_repairing and now_us < self._query_us + scale_delay_us(MAX_QUERY_DEFERRAL_S):
+        if (
+            state.schedule is None
+            and is_repairing
+            and now_us < self._query_us + scale_delay_us(MAX_QUERY_DEFERRAL_S)
+        ):
             return
         if not entries:
             self._query_us = now_us

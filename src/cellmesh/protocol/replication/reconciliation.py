@@ -108,7 +108,10 @@ class Reconciler:
                 addresses = sorted(list(self._intake.unresolved_us)[:MAX_ADDRESS_COUNT])
             elif any(due_us <= now_us for _, due_us in self._lagging_rows.values()):
                 addresses = sorted(list(self._lagging_rows)[:MAX_ADDRESS_COUNT])
-        if self._is_speaker and (page := self._find_periodic_page(batch_interval_us, now_us)) is not None:
+        if (
+            self._is_speaker
+            and (page := self._find_periodic_page(batch_interval_us, now_us)) is not None
+        ):
             pages.append(page)
         summaries = tuple(
             inventory.describe_page(topic, page, unresolved if topic else set(), now_us)
@@ -136,7 +139,9 @@ class Reconciler:
             page = (summary.topic, summary.hashes[0])
             self._sent_pages_us[page] = now_us
             is_attempt |= self._due_pages_us.pop(page, None) is not None
-            if summary.topic is Topic.HEADS and all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
+            if summary.topic is Topic.HEADS and all(
+                topic is Topic.ROWS for topic, _ in self._due_pages_us
+            ):
                 self._differing_digests.clear()
         self._postpone_ranges(request.ranges, 0, now_us)
         self._jitter = self._context.rng.random()
@@ -174,7 +179,9 @@ class Reconciler:
         times_us = [self._sent_pages_us.get(page, DISTANT_PAST_US) for page in pages]
         owner_count = min(len(self._state.replica.known_records), PAGE_SIZE)
         interval_s = max(MIN_VECTOR_INTERVAL_S, VECTOR_INTERVAL_PER_OWNER_S * owner_count)
-        if now_us < max(times_us) + max(self._context.scale_delay_us(interval_s), int(VECTOR_BATCH_COUNT * batch_interval_us)):
+        if now_us < max(times_us) + max(
+            self._context.scale_delay_us(interval_s), int(VECTOR_BATCH_COUNT * batch_interval_us)
+        ):
             return None
         return pages[times_us.index(min(times_us))]
 

@@ -69,7 +69,9 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
     for item, task in tasks.items():
         if task.priority is Priority.URGENT:
             is_loaded = (is_busy and task.send_count > 1) or urgent_count > MAX_REPEATED_ITEM_COUNT
-            is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT) or (task.send_count and is_covered(task))
+            is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT) or (
+                task.send_count and is_covered(task)
+            )
         else:
             is_loaded = len(tasks) > MAX_REPEATED_ITEM_COUNT
             is_redundant = task.since_us < expired_us or is_routine_done(

@@ -63,7 +63,9 @@ class Supplier:
         context = self._context
         served_us = self._served_us.get(requester.address, DISTANT_PAST_US)
         self._requester, self._now_us = requester, now_us
-        self._is_responsible = is_responsible or now_us < served_us + context.scale_delay_us(SERVICE_S)
+        self._is_responsible = is_responsible or now_us < served_us + context.scale_delay_us(
+            SERVICE_S
+        )
         # In a crowd, and on a busy channel, few nodes answer a need that is not yet old.
         crowd_share = len(self._state.neighbours.table) / VOLUNTEER_CROWD_SIZE
         self._volunteer_count = VOLUNTEER_NEED_COUNT + int(context.rng.random() * crowd_share)
