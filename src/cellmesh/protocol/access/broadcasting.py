@@ -9,28 +9,40 @@ from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.conductor import Conductor
 from cellmesh.protocol.access.layout import GUARD_US, PASS_PITCH_US
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.cells.records import TEXT_KINDS, Form
-from cellmesh.protocol.context import SYNC_DURATION_US
+from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record
+from cellmesh.protocol.cells.rows import SUBTICK_BITS
+from cellmesh.protocol.context import SECOND_US, SYNC_DURATION_US
+from cellmesh.protocol.mail.recipients import list_recipients
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     Content,
+    Entry,
     Header,
+    Notice,
+    NoticeKind,
     Role,
     Schedule,
     Topic,
 )
 
-LIVENESS_MEMBER_COUNT = 100  # In a smaller mesh, the rows alone keep their owners alive.
+FIRST_LIVENESS_US = 60 * SECOND_US
+LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
-REPEAT_SIZE_BYTES = 105
+REPEAT_SIZE_BYTES = int(T("rs", 80))
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
+MAX_HELD_COUNT = 8
+NEW_TEXT_TICK_COUNT = 8
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
-MIN_ROW_FRAME_COUNT = 22  # Fewer rows wait for the next round rather than get a second frame.
-MAX_OFFSET_FRAME_COUNT = 7  # The schedule's offset holds this many of the longest frames.
+MAX_FRAME_COUNT = 3
+MIN_ROW_FRAME_COUNT = 12  # Fewer rows wait for the next round rather than get a second frame.
+MAX_OFFSET_FRAME_COUNT = 10  # The schedule's offset holds this many of the longest frames.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
 OWN_RETRY_ROUNDS = 3
@@ -38,15 +50,22 @@ FINAL_REPEAT_ROUNDS = {2: 3, 1: 9}  # By the number of sends that remain.
 STABLE_ROUNDS = 2  # Until the rows have been unchanged for this long, their digest says little.
 
 
-def select_lasting_content(content: Content) -> Content:
+def select_lasting_content(network: Network, content: Content) -> Content:
     """Return what the second pass carries: all that no later update would replace."""
-    records = tuple(
-        record
-        for record in content.records
-        if record.form is Form.COMPLETE
-        or any((cell := record.cells[kind]) and cell.value is not None for kind in TEXT_KINDS)
-    )
-    return replace(content, records=records)
+
+    def is_lasting(record: Record) -> bool:
+        return (
+            record.is_ended
+            or (record.form is Form.COMPLETE and not is_large_mesh(network))
+            or any(
+                (cell := record.cells[kind])
+                and cell.value is not None
+                and record.tick - (cell.sequence >> SUBTICK_BITS) < NEW_TEXT_TICK_COUNT
+                for kind in TEXT_KINDS
+            )
+        )
+
+    return replace(content, records=tuple(filter(is_lasting, content.records)))
 
 
 def _is_unsent(task: Task) -> bool:
@@ -68,7 +87,8 @@ class Broadcasting:
         self._agenda = agenda
         self._conductor = conductor
         self._period_us = 0
-        self._row_frame = (Header(Role.BROADCAST), 0)  # The header and size that were planned.
+        self._liveness_us = FIRST_LIVENESS_US
+        self._row_frames: list[tuple[int, Header, int]] = []  # The planned time, header and size.
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
@@ -82,13 +102,20 @@ class Broadcasting:
         route = state.router.describe_route(now_us)
         assert route is not None
         route = route._replace(cost=0, parent=None)
-        header = Header(Role.BROADCAST, 0, route, schedule, passes=conductor.choose_relays())
-        packer = self._fill_frame(header, now_us)
+        passes = conductor.choose_relays(self._list_narrow_recipients())
+        packer = self._fill_frame(Header(Role.BROADCAST, 0, route, schedule, passes), now_us)
+        self._drop_needless_pass(packer)
+        header = packer.header
         start_us = now_us + self._measure_frames_us(packer)
         airtime_us = radio.airtime_us[packer.size_bytes]
-        if (row_packer := self._plan_row_frame(packer, start_us)) is not None:
-            start_us += self._measure_frames_us(row_packer)
-            airtime_us += radio.airtime_us[row_packer.size_bytes]
+        packers, self._row_frames = [packer], []
+        while len(packers) < MAX_FRAME_COUNT and (
+            later := self._plan_row_frame(packers, passes, start_us)
+        ):
+            packers.append(later)
+            self._row_frames.append((start_us, later.header, later.size_bytes))
+            start_us += self._measure_frames_us(later)
+            airtime_us += radio.airtime_us[later.size_bytes]
         if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
             start_us += max(0, int(airtime_us / state.duty.share) - schedule.period_us)
         start_us = min(start_us + GUARD_US, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
@@ -99,48 +126,87 @@ class Broadcasting:
         self._send_frame(packer, now_us)
         return schedule, start_us
 
+    def send_restart(self, now_us: int) -> int:
+        """Restart the forward sequence, and list the messages that it has brought so far."""
+        state, radio = self._state, self._context.radio
+        ids = [
+            item.id
+            for item, task in state.backlog.items.items()
+            if isinstance(item, Entry) and _is_new_message(task) and state.rings.sync_entry(item.id)
+        ]
+        notices = tuple(Notice(NoticeKind.HELD, each) for each in ids[-MAX_HELD_COUNT:])
+        transmission = state.envelope.seal_frame(
+            now_us, Header(Role.GATHER), Content(items=notices)
+        )
+        self._transmitter.transmit(transmission, now_us)
+        return self._transmitter.idle_us - radio.turnaround_us
+
     def _measure_frames_us(self, packer: Packer) -> int:
         """Return the duration of a frame and its passes."""
         sizes_bytes = [packer.size_bytes] * min(1 + len(packer.header.passes), 2)
         if len(packer.header.passes) > 1:
-            sizes_bytes.append(packer.measure_content(select_lasting_content(packer.content)))
+            sizes_bytes.append(
+                packer.measure_content(
+                    select_lasting_content(self._context.network, packer.content)
+                )
+            )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
-    def _plan_row_frame(self, first: Packer, time_us: int) -> Packer | None:
+    def _plan_row_frame(
+        self, earlier: list[Packer], passes: tuple[tuple[int, ...], ...], time_us: int
+    ) -> Packer | None:
         state = self._state
+        addresses = {address for packer in earlier for address in packer.addresses}
+        items = {item for packer in earlier for item in packer.content.items}
         waiting = {
             task
             for address, task in state.backlog.rows.items()
-            if _is_unsent(task) and address not in first.addresses
+            if _is_unsent(task) and address not in addresses
         }
         overflow = {
             task
             for item, task in state.backlog.items.items()
-            if _is_new_message(task) and item not in first.content.items
+            if _is_new_message(task) and item not in items
         }
-        is_blocked = bool(waiting) and not first.addresses  # Perhaps by one very large row.
+        is_blocked = bool(waiting) and len(earlier) == 1 and not addresses  # By one very large row.
         if len(waiting) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
             return None
-        header = first.header._replace(schedule=None)
+        header = earlier[0].header._replace(schedule=None, passes=passes)
         packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
         packer.add_items(overflow.__contains__)
         packer.add_rows(waiting.__contains__)
-        lasting = select_lasting_content(packer.content)
-        if not lasting.items and len(lasting.records) < MIN_SECOND_PASS_COUNT:
-            packer.header = header._replace(passes=header.passes[:1])
-        self._row_frame = (packer.header, packer.size_bytes)
-        self._agenda.plan_action(time_us, self._send_row_frame)
+        self._drop_needless_pass(packer)
         return packer
+
+    def _drop_needless_pass(self, packer: Packer) -> None:
+        lasting = select_lasting_content(self._context.network, packer.content)
+        min_count = 1 if packer.header.schedule else MIN_SECOND_PASS_COUNT
+        if len(lasting.records) < min_count and not any(
+            isinstance(each, Entry) for each in lasting.items
+        ):
+            packer.header = packer.header._replace(passes=packer.header.passes[:1])
+
+    def _list_narrow_recipients(self) -> list[int]:
+        state = self._state
+        return [
+            address
+            for item, task in state.backlog.items.items()
+            if isinstance(item, Entry) and _is_new_message(task) and task.ends_with_stub
+            for address in list_recipients(self._context.network, item.recipient)
+        ]
 
     def _send_row_frame(self, now_us: int) -> None:
         state = self._state
-        packer = Packer(state, state.backlog, *self._row_frame, now_us)
+        _, header, size_bytes = self._row_frames.pop(0)
+        packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.add_items(_is_new_message)
         packer.add_rows(_is_unsent)
         self._send_frame(packer, now_us)
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         self._transmitter.transmit(packer.seal_frame(self._get_repeat_delay_us), now_us)
+        if self._row_frames:
+            self._agenda.plan_action(self._row_frames[0][0], self._send_row_frame)
 
     def _get_repeat_delay_us(self, task: Task) -> int:
         """The last repeats of a status are late, for the readers that were briefly away."""
@@ -162,7 +228,8 @@ class Broadcasting:
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
-        if member_count >= LIVENESS_MEMBER_COUNT:
+        if not is_small_mesh(self._context.network) and now_us >= self._liveness_us:
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)

@@ -7,13 +7,14 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
-from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
-RETRY_SLOT_COUNT = 2  # A large mesh has one more.
-MESSAGE_WINDOW_SLOT_COUNT = 2  # Most messages fit one window. Only a small mesh has no second.
+OPEN_SLOT_COUNT = int(T("os", 1))  # For any frame that no invitation covers.
+OPEN_SIZE_BYTES = 32
+MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.
@@ -31,6 +32,7 @@ class Layout:
     polls_us: tuple[int, ...]  # The start of each poll.
     uplink_us: int
     slot_us: int
+    open_extension_us: int  # The open slot is longer than the others by this.
     message_slot: int
     slot_count: int
     period_us: int
@@ -40,12 +42,13 @@ class Layout:
         return self.get_slot_start_us(self.slot_count)
 
     def get_slot_start_us(self, index: int) -> int:
-        return self.uplink_us + index * self.slot_us
+        is_later = index >= self.message_slot
+        return self.uplink_us + index * self.slot_us + is_later * self.open_extension_us
 
 
 def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> Layout:
-    message_slot = schedule.turn_count + RETRY_SLOT_COUNT + is_large_mesh(context.network)
-    slot_count = message_slot + MESSAGE_WINDOW_SLOT_COUNT * (2 - is_small_mesh(context.network))
+    message_slot = schedule.turn_count + OPEN_SLOT_COUNT
+    slot_count = message_slot + MESSAGE_SLOT_COUNT * schedule.window_count
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
     *polls_us, uplink_us = accumulate(
@@ -56,6 +59,7 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
         tuple(polls_us),
         uplink_us,
         get_slot_us(context),
+        airtime_us[OPEN_SIZE_BYTES] - airtime_us[REPORT_SIZE_BYTES],
         message_slot,
         slot_count,
         schedule.period_us,

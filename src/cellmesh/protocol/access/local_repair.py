@@ -13,6 +13,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import Header, Role, Schedule
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
@@ -52,7 +53,7 @@ class LocalRepair:
         if is_child and self._context.rng.random() * ABSENT_INTERVAL_ROUNDS < 1:
             requester.add_absent_owners(now_us)
         requester.begin_round(layout.uplink_us)
-        if requester.get_due_us() > layout.uplink_us:
+        if requester.get_due_us() > layout.uplink_us or T("norep", 0):
             return False
         if not requester.is_urgent and self._context.rng.random() * 2**schedule.repair_level >= 1:
             return False

@@ -1,114 +1,147 @@
-"""The root's choice of the repeaters to poll, from an estimate of the rows that each one holds."""
+"""The root's choice of the repeaters to poll, from an estimate of what each one holds."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from cellmesh.protocol.access.turns import find_turn_slot, get_cycle_us
-from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.access.reporters import BRIEF_SIZE_BYTES, COMPLETE_SIZE_BYTES, Reporter
+from cellmesh.protocol.access.visits import Visit
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Poll, Schedule
-from cellmesh.protocol.wire.header_codec import MAX_POLL_STEP_COUNT, MIN_POLL_STEP_COUNT
+from cellmesh.protocol.wire.frames import Poll
+from cellmesh.protocol.wire.header_codec import (
+    MAX_LIST_SIZE,
+    MAX_POLL_STEP_COUNT,
+    MIN_POLL_STEP_COUNT,
+)
 
 STEP_SIZE_BYTES = 5.5
-EMPTY_POLL_STEP_COUNT = 8
-MAX_TOTAL_STEP_COUNT = 90
-RECORD_SIZES_BYTES = (5, 7, 14)  # Typical, by form.
-SIZE_SMOOTHING = 0.02
-BACKLOG_SMOOTHING = 0.1
-MIN_POLLED_COUNT = 3.5  # Rows that make a poll after the first worth its header.
-REPEATERS_PER_POLLED_ROW = 12  # With more repeaters, a poll must bring more rows.
-MIN_RATE = 0.2  # Rows that any repeater is assumed to collect in one round.
-PLACED_SHARE = 0.7  # Of the reports, reach the repeater that delivered the owner's last one.
-MOVING_TICK_COUNT = 4
-STATIC_INTERVAL_US = 350 * SECOND_US  # Between the records of an owner that does not move.
-FAILURE_DISCOUNT = 0.6
-MAX_FAILURE_COUNT = 4
+EMPTY_POLL_STEP_COUNT = int(T("es", 9))
+POLL_COST_BYTES = 12  # Beside its content, for the budget of a round.
+MAX_CREDIT_BYTES = 80
+MAX_ATTEMPT_COUNT = 3
+MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
+STRAY_LEAD_US = 30_000_000  # They go before a visit that has waited for less than this.
+MAX_BLIND_BYTES = T("bb", 110)  # For rows that a repeater has not confirmed.
+HEARING_COUNT = T("hc", 3.5)  # The repeaters that capture one report.
+
+
+def _count_unknown(reporters: list[Reporter]) -> float:
+    """An owner that has been invited before in vain is probably absent."""
+    return sum(2 * 0.5**each.failure_count for each in reporters if each.source is None)
 
 
 @dataclass(slots=True, eq=False)
 class Collector:
-    expected_count: float = 1
-    failure_count: int = 0
+    address: int
+    unknown_share: float  # Of the reports of unknown owners, it captures this share.
+    visit: Visit | None = None  # One whose invitations are all sent.
+    unknown: list[Reporter] = field(default_factory=list)  # Invited since its last poll.
+    stray_bytes: float = 0  # What its last poll left behind.
+    stray_owners: list[Reporter] = field(default_factory=list)  # The unknown ones it may have.
+    due_us: int | None = None  # Since when a poll is needed.
+    attempt_count: int = 0  # Unanswered polls.
+    is_answered: bool = False
 
-    @property
-    def merit(self) -> float:
-        return self.expected_count * FAILURE_DISCOUNT ** max(0, self.failure_count - 1)
+    def list_pending_reporters(self) -> list[Reporter]:
+        return self.visit.list_pending_reporters() if self.visit else []
+
+    def estimate_size_bytes(self) -> float:
+        """Other repeaters' polls deliver part of what this one holds."""
+        size_bytes = self.stray_bytes
+        if self.stray_owners:
+            size_bytes *= sum(each.source is None for each in self.stray_owners)
+            size_bytes /= len(self.stray_owners)
+        blind_bytes = self.unknown_share * _count_unknown(self.unknown) * COMPLETE_SIZE_BYTES
+        return (
+            size_bytes
+            + min(blind_bytes, MAX_BLIND_BYTES)
+            + sum(each.size_bytes for each in self.list_pending_reporters())
+        )
 
 
 class Polling:
-    def __init__(self, state: NodeState, repeaters: list[int]) -> None:
-        self._state = state
-        self._collectors = {address: Collector() for address in repeaters}
-        self._unanswered: set[int] = set()
-        self._sources: dict[int, Collector] = {}  # By owner.
-        self._awaited: dict[int, tuple[Collector, float]] = {}  # With its share of the count.
-        self._row_size_bytes = float(RECORD_SIZES_BYTES[-1])
-        self.backlog_count = 0.0  # The recent mean of the rows that a poll leaves behind.
+    def __init__(self, repeaters: list[int]) -> None:
+        share = min(0.7, HEARING_COUNT / max(1, len(repeaters)))
+        self.collectors = {address: Collector(address, share) for address in repeaters}
+        self._polled: list[Collector] = []
+        self._credit_bytes = 0.0
 
     def note_frame(self, frame: Frame) -> None:
-        collector, backlog_count = self._collectors.get(frame.sender), frame.header.backlog_count
-        if collector is None:
-            return
-        for record in frame.content.records:
-            size_bytes = RECORD_SIZES_BYTES[record.form]
-            self._row_size_bytes += SIZE_SMOOTHING * (size_bytes - self._row_size_bytes)
-            self._sources[record.address] = collector
-            if (awaited := self._awaited.pop(record.address, None)) is not None:
-                awaited[0].expected_count = max(0, awaited[0].expected_count - awaited[1])
-        if backlog_count is None:
-            return
-        if frame.sender in self._unanswered:
-            self._unanswered.remove(frame.sender)
-            self.backlog_count += BACKLOG_SMOOTHING * (backlog_count - self.backlog_count)
-        collector.expected_count, collector.failure_count = backlog_count, 0
-        self._awaited = {
-            key: each for key, each in self._awaited.items() if each[0] is not collector
-        }
+        for address in (frame.sender, *(record.address for record in frame.content.records)):
+            if (known := self.collectors.get(address)) and known.attempt_count >= MAX_ATTEMPT_COUNT:
+                known.attempt_count = MAX_ATTEMPT_COUNT - 1  # It runs, so it gets another poll.
+        collector, count = self.collectors.get(frame.sender), frame.header.backlog_count
+        if (
+            collector in self._polled
+            and collector
+            and count is not None
+            and not collector.is_answered
+        ):
+            owners = [each for each in collector.stray_owners if each.source is None]
+            collector.stray_bytes = count * (
+                COMPLETE_SIZE_BYTES if len(owners) > count else BRIEF_SIZE_BYTES
+            )
+            collector.stray_owners = owners if len(owners) > count > 0 else []
+            collector.is_answered = True
 
-    def choose_polls(self, room_bytes: int) -> tuple[Poll, ...]:
+    def list_silent_addresses(self) -> list[int]:
+        return [each.address for each in self._polled if not each.is_answered]
+
+    def close_polls(self) -> list[Visit]:
+        """Return the visits that the last round's polls have ended."""
+        visits = []
+        for collector in self._polled:
+            collector.attempt_count = 0 if collector.is_answered else collector.attempt_count + 1
+            if collector.is_answered:
+                pending_bytes = sum(each.size_bytes for each in collector.list_pending_reporters())
+                left_bytes = min(collector.stray_bytes, pending_bytes)
+                if left_bytes > 1.5 * BRIEF_SIZE_BYTES:  # The poll was too short.
+                    collector.stray_bytes -= left_bytes
+                    continue
+            elif collector.attempt_count < MAX_ATTEMPT_COUNT:
+                continue
+            else:
+                collector.stray_bytes = 0
+            visits += [collector.visit] if collector.visit else []
+            collector.visit = collector.due_us = None
+        self._polled = []
+        return visits
+
+    def choose_polls(
+        self, room_bytes: float, min_stray_bytes: float, now_us: int
+    ) -> tuple[Poll, ...]:
         """Return polls that bring about `room_bytes` of rows."""
-        for address in self._unanswered:
-            collector = self._collectors[address]
-            collector.failure_count = min(collector.failure_count + 1, MAX_FAILURE_COUNT)
-            if collector.failure_count > 1:
-                collector.expected_count = 0
-        if self._state.schedule is not None and self._collectors:
-            self._await_reports(self._state.schedule)
-        min_count = MIN_POLLED_COUNT + len(self._collectors) / REPEATERS_PER_POLLED_ROW
         polls: list[Poll] = []
-        free_count = MAX_TOTAL_STEP_COUNT
-        for address, collector in sorted(self._collectors.items(), key=lambda each: -each[1].merit):
-            if polls and (room_bytes <= 0 or collector.merit < min_count):
+        room_bytes += self._credit_bytes
+        sizes_bytes = {each: each.estimate_size_bytes() for each in self.collectors.values()}
+        due = [each for each, size in sizes_bytes.items() if each.due_us or size >= min_stray_bytes]
+        due.sort(key=lambda each: (each.due_us or now_us - STRAY_LEAD_US, -sizes_bytes[each]))
+        for collector in due[:MAX_LIST_SIZE]:
+            step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
+            step_count = min(max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
+            cost_bytes = (
+                step_count - 1 - EMPTY_POLL_STEP_COUNT
+            ) * STEP_SIZE_BYTES + POLL_COST_BYTES
+            if room_bytes < (cost_bytes / 2 if polls else 0):
                 break
-            size_bytes = collector.expected_count * self._row_size_bytes
-            step_count = EMPTY_POLL_STEP_COUNT + round(size_bytes / STEP_SIZE_BYTES)
-            step_count = min(max(step_count, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
-            if step_count > free_count + EMPTY_POLL_STEP_COUNT:
-                break
-            polls.append(Poll(address, step_count))
-            free_count -= step_count
-            room_bytes -= int((step_count - EMPTY_POLL_STEP_COUNT) * STEP_SIZE_BYTES)
-        self._unanswered = {poll.address for poll in polls}
+            polls.append(Poll(collector.address, step_count, collector.attempt_count > 0))
+            room_bytes -= cost_bytes
+            self._begin_poll(collector, sizes_bytes[collector], now_us)
+        self._credit_bytes = min(max(room_bytes, -MAX_CREDIT_BYTES), MAX_CREDIT_BYTES)
         return tuple(polls)
 
-    def _await_reports(self, schedule: Schedule) -> None:
-        """Expect each owner whose turn has passed at the repeater that last delivered its row."""
-        network, records = self._state.context.network, self._state.replica.records
-        static_count = min(1, get_cycle_us(network, schedule) / STATIC_INTERVAL_US)
-        unplaced_count = 0.0
-        for address in network.roster:
-            if find_turn_slot(network, schedule, address) is None:
-                continue
-            record, collector = records[address], self._sources.get(address)
-            if record is None or collector is None:
-                unplaced_count += 1
-                continue
-            cell = record.row.cells[POSITION]
-            fix_tick = 0 if cell is None else cell.sequence >> SUBTICK_BITS
-            count = 1 if record.row.tick - fix_tick < MOVING_TICK_COUNT else static_count
-            collector.expected_count += PLACED_SHARE * count
-            unplaced_count += (1 - PLACED_SHARE) * count
-            self._awaited[address] = (collector, PLACED_SHARE * count)
-        for collector in self._collectors.values():
-            collector.expected_count += MIN_RATE + unplaced_count / len(self._collectors)
+    def _begin_poll(self, collector: Collector, size_bytes: float, now_us: int) -> None:
+        if collector.unknown:
+            owners = dict.fromkeys((*collector.stray_owners, *collector.unknown))
+            collector.stray_owners = [each for each in owners if each.source is None]
+            collector.stray_bytes = 0 if collector.visit else size_bytes
+        collector.unknown, collector.is_answered = [], False
+        collector.due_us = collector.due_us or now_us
+        self._polled.append(collector)
+
+    def measure_backlog_bytes(self) -> float:
+        """Return the size of the visits that wait for the polls of later rounds."""
+        return sum(
+            each.estimate_size_bytes() + POLL_COST_BYTES
+            for each in self.collectors.values()
+            if each.due_us and each not in self._polled
+        )

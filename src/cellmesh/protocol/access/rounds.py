@@ -15,9 +15,8 @@ from cellmesh.protocol.access.layout import (
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
-from cellmesh.protocol.access.sequence import ForwardSequence
+from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.access.turns import get_cycle_us
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mesh_size import is_large_mesh
@@ -31,7 +30,7 @@ SCHEDULE_TIMEOUT_ROUNDS = 16
 UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
 
-TAKEOVER_ROUNDS = 2.5
+TAKEOVER_ROUNDS = 2
 TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
 PERIPHERAL_TAKEOVER_ROUNDS = 3
 MAX_TAKEOVER_ROUNDS = 12
@@ -50,8 +49,13 @@ class RoundAccess:
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
-        self._sequence = ForwardSequence(self._state, self._agenda)
+        self._member = SequenceMember(
+            self._context, self._agenda, self._gathering.has_forward, self._gathering.send_forward
+        )
         self._broadcasting = Broadcasting(replicator, transmitter, self._agenda, self.conductor)
+        self._monitor = SequenceMonitor(
+            self._context, self._agenda, self._broadcasting.send_restart, self._send_broadcast
+        )
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
@@ -59,7 +63,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._sequence.is_sensing
+        return self._member.is_sensing or self._monitor.is_sensing
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -71,14 +75,19 @@ class RoundAccess:
         """`start_us` is the time of the frame's first symbol."""
         state, header, address = self._state, frame.header, self._context.address
         if state.router.is_root:
-            if header.backlog_count is not None:
-                self.conductor.note_score(header.score, frame.sender, arrival_us)
-            self.conductor.polling.note_frame(frame)
-        if header.role.is_downlink:
-            if not state.router.is_root:
-                self._sequence.leave_sequence()
+            self.conductor.note_frame(frame, arrival_us)
+            self._monitor.note_frame(frame.sender, start_us, arrival_us)
+        elif header.role.is_downlink:
+            self._member.leave_sequence()
+            self._monitor.leave_sequence()
         elif header.role is Role.GATHER and self._layout and arrival_us > self._layout.forward_us:
-            self._sequence.note_frame(frame.sender, arrival_us)
+            if frame.sender == state.router.root and state.is_core:
+                self._gathering.note_restart(frame, arrival_us)
+                self._member.restart_sequence(arrival_us)
+            else:
+                self._member.note_frame(frame.sender, arrival_us)
+        if state.can_collect and state.schedule and not state.router.is_root:
+            self._gathering.note_frame(frame, state.schedule, arrival_us)
         schedule, route = header.schedule, header.route
         if route is None and header.role is Role.OFFER and state.router.parent is not None:
             self._repair.replies.note_direct_radio(frame.sender, arrival_us)
@@ -118,24 +127,31 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        self._sequence.handle_carrier_sense(now_us, is_busy)
+        (self._member if self._member.is_sensing else self._monitor).handle_carrier_sense(
+            now_us, is_busy
+        )
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
         if state.schedule is None and not state.router.is_root:
             state.backlog.rows.clear()  # What it queued as a relay would now go to the root.
             state.router.children.clear()
+        if state.schedule is not None and not schedule.tiers:
+            schedule = schedule._replace(tiers=state.schedule.tiers)
         state.schedule, self._layout = schedule, None
         self._next_round_us = self._start_us = start_us
-        self._timeout_us = start_us + int(self._count_timeout_rounds() * schedule.period_us)
-        state.publisher.report_delay_us = get_cycle_us(self._context.network, schedule)
+        forward_us = compute_layout(self._context, schedule, start_us).forward_us
+        round_us = max(schedule.period_us, forward_us - now_us)
+        self._timeout_us = forward_us + int(self._count_timeout_rounds() * round_us)
+        state.publisher.report_delay_us = schedule.cycle_round_count * schedule.period_us
         state.publisher.uses_fixes = is_large_mesh(self._context.network)
 
     def leave_rounds(self) -> None:
         self._state.schedule = self._layout = None
         self._state.replies = Backlog()
         self._next_round_us = self._timeout_us = NEVER_US
-        self._sequence.leave_sequence()
+        self._member.leave_sequence()
+        self._monitor.leave_sequence()
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
@@ -151,12 +167,11 @@ class RoundAccess:
         layout = self._layout = compute_layout(self._context, schedule, self._start_us)
         self._next_round_us = NEVER_US
         self._agenda.clear_actions()
-        self._sequence.leave_sequence()
+        self._member.leave_sequence()
+        self._monitor.leave_sequence()
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
-            self._sequence.join_sequence(
-                order, layout.forward_us, lambda _: True, self._send_broadcast
-            )
+            self._monitor.join_sequence(order, layout.forward_us)
             return
         needs_server = self._repair.begin_round(layout, schedule, now_us)
         self._uplink.request_server = None
@@ -165,10 +180,9 @@ class RoundAccess:
             gathering.should_request |= needs_server
             gathering.begin_round(layout, schedule)
             if state.is_core:
-                self._sequence.join_sequence(
-                    order, layout.forward_us, gathering.has_forward, gathering.send_forward
-                )
-                return
+                self._member.join_sequence(order, layout.forward_us)
+                if schedule.find_slot(self._context.address) is None:
+                    return
         elif (
             needs_server
             and self._context.rng.random() * 2**schedule.repair_level < UPLINK_REQUEST_WEIGHT
@@ -188,6 +202,7 @@ class RoundAccess:
                 self._uplink.beacon_us = now_us + LEAF_BEACON_ROUNDS * schedule.period_us
             else:
                 router.parent = None
+        self._uplink.plan_report(layout, schedule)
         self._uplink.begin_round(schedule, now_us)
         self._uplink.plan_frame(layout, now_us)
 

@@ -34,3 +34,15 @@ def get_channel_code(network: Network, channel: str) -> int:
 
 def is_direct(recipient: int) -> bool:
     return 0 <= recipient < FIRST_CHANNEL_CODE
+
+
+@lru_cache(maxsize=256)
+def list_recipients(network: Network, recipient: int) -> tuple[int, ...]:
+    """Return the address that `recipient` names, or the roster members of its channel."""
+    if is_direct(recipient):
+        return (recipient,)
+    return tuple(
+        address
+        for address, member in network.roster.items()
+        if any(get_channel_code(network, channel) == recipient for channel in member.channels)
+    )

@@ -47,8 +47,7 @@ class Packer:
 
     @property
     def is_empty(self) -> bool:
-        content = self.content
-        return not (content.own_record or content.records or content.items or content.request)
+        return self.content.is_empty
 
     def add_fields(self, can_overflow: bool = False, **fields: Any) -> bool:
         """Set fields of the content if they fit. `can_overflow` exempts an empty frame's first."""
@@ -94,7 +93,10 @@ class Packer:
                 ranked.append((key, task.item))
         refusal_count = 0
         for _, item in sorted(ranked, key=lambda pair: pair[0]):
-            if self.add_fields(can_overflow=True, items=(*self.content.items, item)):
+            task, sent = self._backlog.items[item], item
+            if task.ends_with_stub and task.remaining_count == 1 and isinstance(item, Entry):
+                sent = replace(item, body=None)
+            if self.add_fields(can_overflow=True, items=(*self.content.items, sent)):
                 self._items.append(item)
             elif (refusal_count := refusal_count + 1) == MAX_REFUSAL_COUNT:
                 return
@@ -137,7 +139,7 @@ class Packer:
                 del backlog.rows[address]
         if state.schedule is None or self.header.role is Role.BROADCAST:
             for record in self.content.records:
-                state.announcements.note_record(record, now_us)
+                state.announcements.note_record(record)
         return state.envelope.seal_frame(now_us, self.header, self.content)
 
     def _note_sent(self, task: Task, get_repeat_delay_us: Callable[[Task], int]) -> bool:
@@ -148,15 +150,13 @@ class Packer:
         return task.remaining_count <= 0
 
     def _rank_row(self, address: int) -> tuple[int, ...]:
-        """Rows go in order of their wait and of the time since their owner was last broadcast."""
+        """Rows that arrived together stay together, because they are near and so code shorter."""
         task, announcement = (
             self._backlog.rows[address],
             self._state.announcements.table.get(address),
         )
         is_routine = task.priority is not Priority.URGENT
-        time_us = task.since_us + (
-            DISTANT_PAST_US if announcement is None else announcement.sent_us
-        )
+        time_us = task.since_us if announcement else DISTANT_PAST_US + task.since_us
         return is_routine and task.send_count > 0, task.send_count, is_routine, time_us, address
 
     def _describe_owner(self, address: int) -> list[Record]:
@@ -164,7 +164,9 @@ class Packer:
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
+            BROADCAST_COMPLETE_COUNT
+            if self._state.schedule is None or self.header.role is Role.BROADCAST
+            else 1,
             task.priority is Priority.URGENT,
             self._now_us,
         )

@@ -8,14 +8,17 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.mesh_size import is_large_mesh
-from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority
+from cellmesh.protocol.mail.recipients import list_recipients
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
+from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
     SERIAL_BITS,
+    SUMMONS_SLOT,
     Correction,
     Entry,
     EpochFloor,
@@ -28,6 +31,8 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
+TEXT_SEND_COUNT = 3
+MAX_NARROW_COUNT = T("nc", 16)
 
 SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
@@ -39,6 +44,10 @@ MAX_CONTROL_SEND_COUNT = 3
 ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
 UNCOLLECTED_WAIT_ROUNDS = 20
+FORWARD_WAIT_ROUNDS = 3.5
+SURE_MARGIN_DB = T("sm", 14)
+MARGIN_PER_DECADE_DB = 14
+MIN_THINNED_CORE_SIZE = 6
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
@@ -99,10 +108,14 @@ class Relaying:
             self._drop_overheard_rows(frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
             for record in content.records:
-                state.announcements.note_record(record, now_us)
+                state.announcements.note_record(record)
         for backlog in self._list_backlogs(frame):
             for record, is_urgent in news:
                 self._add_row(backlog, record, is_urgent, now_us)
+                slot = state.schedule and state.schedule.find_slot(record.address)
+                if is_urgent or slot in (None, SUMMONS_SLOT):
+                    is_due = slot == SUMMONS_SLOT and not self._get_forward_delay_us(frame)
+                    self._limit_wait(backlog.rows[record.address], now_us, is_due)
         if news and news[0].record is content.own_record and content.own_record.is_ended:
             self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
@@ -141,7 +154,18 @@ class Relaying:
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
             backlog.add_item(item, Priority.NORMAL, due_us, now_us, send_count)
+            self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _limit_wait(self, task: Task | None, now_us: int, is_due: bool = False) -> None:
+        """The root does not know of an uninvited frame, so no poll may come for a long time."""
+        state = self._state
+        if task and state.schedule and state.is_core and not state.router.is_root:
+            round_count = FORWARD_WAIT_ROUNDS if is_large_mesh(self._context.network) else 1.5
+            round_count *= not is_due
+            task.forward_us = min(
+                task.forward_us, now_us + int(round_count * state.schedule.period_us)
+            )
 
     def _note_row_holder(self, frame: Frame) -> None:
         state = self._state
@@ -213,6 +237,13 @@ class Relaying:
             return ENTRY_SEND_COUNT
         return ENTRY_SEND_COUNT - 1
 
+    def _is_narrow(self, entry: Entry) -> bool:
+        """Return whether the root can aim its relays at all the recipients."""
+        state = self._state
+        if state.schedule is None or entry.recipient < 0:
+            return False
+        return len(list_recipients(self._context.network, entry.recipient)) <= MAX_NARROW_COUNT
+
     def _draw_hold_us(self, priority: Priority) -> int:
         """Return how long new data waits, to batch it and to separate neighbouring relays."""
         if self._state.schedule is not None:
@@ -233,6 +264,8 @@ class Relaying:
             count = 1
         elif state.schedule is not None and not state.router.is_root:
             count = ENTRY_GATHER_COUNT if is_urgent else ROW_GATHER_COUNT
+        elif state.schedule and not (record.is_ended or is_small_mesh(self._context.network)):
+            count = TEXT_SEND_COUNT if is_urgent else 1
         else:
             count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
         form = min(record.form, Form.BRIEF)
@@ -259,9 +292,6 @@ class Relaying:
         priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
         backlogs = self._list_backlogs(frame) if is_new else []
-        if is_new and frame.header.role is Role.GATHER and state.schedule and state.is_core:
-            # It takes over in the next round if the root missed the forward.
-            backlogs, due_us = [state.backlog], now_us + state.schedule.period_us // 2
         # The core nearly always hears a message too. A retry shows that it did not.
         if (
             state.schedule
@@ -272,6 +302,8 @@ class Relaying:
             due_us = now_us + (UNCOLLECTED_WAIT_ROUNDS if is_new else 1) * state.schedule.period_us
             if entry in state.backlog.items and frame.sender == entry.id.sender:
                 backlogs = [state.backlog]
+        if state.schedule and state.is_core and not (router.is_root or is_repair):
+            due_us += self._get_forward_delay_us(frame) * (entry not in state.backlog.items)
         if is_repair and now_us < CATCH_UP_DURATION_US:
             backlogs = []
         for backlog in backlogs:
@@ -282,6 +314,8 @@ class Relaying:
             else:
                 count = ENTRY_GATHER_COUNT
             backlog.add_item(entry, priority, due_us, now_us, count)
+            if router.is_root and not is_repair and entry in backlog.items:
+                backlog.items[entry].ends_with_stub = self._is_narrow(entry)
         if entry.is_backfill or self._is_peripheral or not self._must_acknowledge(frame):
             return
         if state.schedule is None and entry.id.sender != frame.sender:
@@ -292,6 +326,19 @@ class Relaying:
             state.schedule is None or router.is_root or state.is_core or not state.can_collect
         ) and state.rings.sync_entry(entry.id):
             state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
+
+    def _get_forward_delay_us(self, frame: Frame) -> int:
+        """Hidden forwards collide, so a repeater that hears the sender weakly may wait a round."""
+        state = self._state
+        sender = state.neighbours.table[frame.sender]
+        assert state.schedule is not None
+        probability = 10 ** ((sender.margin_db - SURE_MARGIN_DB) / MARGIN_PER_DECADE_DB)
+        if (
+            len(state.schedule.core) < MIN_THINNED_CORE_SIZE
+            or self._context.rng.random() < probability
+        ):
+            return 0
+        return state.schedule.period_us // 2
 
     def _drop_overheard_rows(self, frame: Frame, now_us: int) -> None:
         state, role = self._state, frame.header.role

@@ -19,7 +19,10 @@ BUCKET_HASH_BITS = 8
 SALT_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
-TIER_COUNT = 3
+TIER_COUNT = 7
+MAX_WINDOW_COUNT = 4
+SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
+POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
@@ -123,6 +126,13 @@ class Route(NamedTuple):
 class Poll(NamedTuple):
     address: int
     step_count: int  # Its length; see `cellmesh.protocol.access.layout`.
+    is_repeat: bool = False  # The root missed this repeater's last poll.
+    margin_level: int = 0  # The number of `POLL_MARGINS_DB` that its margin at the root reaches.
+
+
+class Invitation(NamedTuple):
+    address: int
+    slot: int
 
 
 class Schedule(NamedTuple):
@@ -130,17 +140,28 @@ class Schedule(NamedTuple):
 
     start_offset_us: int  # After the first symbol of this frame; in a reply, before it.
     period_us: int  # The recent mean length of a round.
-
-    first_turn: int  # Owners report in turns; see `cellmesh.protocol.access.turns`.
-    turn_count: int
+    cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
+    window_count: int  # For messages.
+    is_lean: bool  # The invited owners report without their routine rows.
     polls: tuple[Poll, ...]
-    tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of ascending addresses.
+    invitations: tuple[Invitation, ...]  # In address order.
+    tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
+
+    @property
+    def turn_count(self) -> int:
+        """Return the number of report slots."""
+        return 1 + max(
+            (each.slot for each in self.invitations if each.slot != SUMMONS_SLOT), default=0
+        )
 
     @property
     def core(self) -> tuple[int, ...]:
         """Return the repeaters of the forward sequence, in its order."""
         return tuple(address for tier in self.tiers for address in tier)
+
+    def find_slot(self, address: int) -> int | None:
+        return next((each.slot for each in self.invitations if each.address == address), None)
 
 
 class Header(NamedTuple):
@@ -205,3 +226,7 @@ class Content:
     digests: tuple[int | None, int | None] = (None, None)  # By topic.
     liveness: Liveness | None = None
     request: Request | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.own_record or self.records or self.items or self.request)
