@@ -178,7 +178,7 @@ class ContentionAccess:
         if state.router.is_relay:
             return
         for record in content.records:  # As a relay, this node would continue from these.
-            state.announcements.note_record(record, now_us)
+            state.announcements.note_record(record)
         if sender.route is not None and sender.route.is_relay and content.items:
             end_us = now_us + self._context.draw_delay_us(HOLD_OFF_S, 2 * HOLD_OFF_S)
             limit_us = self._get_background_us() + self._context.scale_delay_us(MAX_HOLD_OFF_S)
