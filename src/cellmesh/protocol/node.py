@@ -93,6 +93,10 @@ class CellNode:
         self._access.note_frame(frame, sender, start_us, arrival_us)
         if not frame.is_on_time:
             frame = self._remove_evidence(frame)
+        if frame.content.items:
+            items = self._replicator.intake.order_items(frame, now_us)
+            if items != frame.content.items:
+                frame = frame._replace(content=replace(frame.content, items=items))
         self._replicator.receive_content(frame, sender, built_us, now_us)
         state.replica.note_evidence(frame.sender, sent_us, now_us)
         self._access.note_content(frame, sender, now_us)

@@ -73,7 +73,7 @@ def unblocks_neighbour(task: Task) -> bool:
     """Return whether a neighbour retries in vain until it gets the task's item."""
     item = task.item
     return isinstance(item, EpochFloor) or (
-        isinstance(item, Notice) and item.kind is NoticeKind.HELD
+        isinstance(item, Notice) and item.kind in (NoticeKind.HELD, NoticeKind.FOUND)
     )
 
 

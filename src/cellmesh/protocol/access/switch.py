@@ -3,12 +3,12 @@
 from cellmesh.protocol.access.contention import ContentionAccess
 from cellmesh.protocol.access.rounds import RoundAccess
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Role
+from cellmesh.protocol.wire.frames import Entry, Notice, NoticeKind, Role
 
 PROMPT_REACTION_US = 20_000
 ROUND_RADIO_REACTION_US = 400_000  # In rounds a radio acts only at times that it has planned.
@@ -16,8 +16,12 @@ STALE_ROOT_ROUNDS = 2.5
 # Rounds have little room for repair, so a small mesh suspends them while many nodes ask for it.
 # Each request that the root hears adds its weight to a demand that falls by one in each second.
 REQUEST_WEIGHT_S = 25
-MAX_REPAIR_DEMAND_S = 90
+RETURN_WEIGHT_S = 35  # A node that is back from another partition, or from this long a silence.
+ABSENCE_S = 150
+MAX_REPAIR_DEMAND_S = 55
 SUSPENSION_S = 200
+CALM_S = 20  # A suspension goes on until no entry has been repaired for this long,
+MAX_EXTENSION_S = 400  # but at most for this long.
 
 
 class Access:
@@ -25,12 +29,13 @@ class Access:
 
     def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
         self._state = replicator.state
+        self._intake = replicator.intake
         self._transmitter = transmitter
         self._contention = ContentionAccess(replicator, transmitter)
         self._rounds = RoundAccess(replicator, transmitter)
         self._contention.start_access(0)
         self._demand_end_us = 0
-        self._suspension_end_us = 0
+        self._suspension_end_us = DISTANT_PAST_US
 
     @property
     def reaction_delay_us(self) -> int:
@@ -60,7 +65,7 @@ class Access:
             self._contention.schedule_route_news(now_us)
         if (
             router.is_root
-            and now_us >= max(self._transmitter.idle_us, self._suspension_end_us)
+            and now_us >= max(self._transmitter.idle_us, self._get_resumption_us())
             and self._rounds.conductor.is_mesh_suitable(now_us)
         ):
             self._rounds.start_as_root(now_us)
@@ -114,6 +119,11 @@ class Access:
         if self._state.schedule is None:
             self._contention.note_content(frame, sender, now_us)
 
+    def _get_resumption_us(self) -> int:
+        scale_delay_us, end_us = self._state.context.scale_delay_us, self._suspension_end_us
+        calm_us = self._intake.backfill_heard_us + scale_delay_us(CALM_S)
+        return min(max(end_us, calm_us), end_us + scale_delay_us(MAX_EXTENSION_S))
+
     def _should_suspend_rounds(self, frame: Frame, now_us: int) -> bool:
         state, context, header = self._state, self._state.context, frame.header
         if not is_small_mesh(context.network) or self._rounds.is_sensing:
@@ -121,8 +131,22 @@ class Access:
         if not state.router.is_root:
             is_unscheduled = header.role is Role.OFFER and header.route is not None
             return is_unscheduled and frame.sender == state.router.root
-        if frame.content.request is None or header.role.is_downlink:
+        if header.role.is_downlink:
             return False
-        weight_us = context.scale_delay_us(REQUEST_WEIGHT_S)
+        weight_us = context.scale_delay_us(self._weigh_demand_s(frame, now_us))
         self._demand_end_us = max(self._demand_end_us, now_us) + weight_us
         return self._demand_end_us - now_us > context.scale_delay_us(MAX_REPAIR_DEMAND_S)
+
+    def _weigh_demand_s(self, frame: Frame, now_us: int) -> int:
+        state, content, route = self._state, frame.content, frame.header.route
+        is_repair = content.request is not None or any(
+            item.is_backfill
+            if isinstance(item, Entry)
+            else isinstance(item, Notice) and item.kind is NoticeKind.MISSING
+            for item in content.items
+        )
+        heard_us = state.replica.heard_us[frame.sender]
+        has_returned = 0 < heard_us < now_us - state.context.scale_delay_us(ABSENCE_S) or (
+            route is not None and route.root != state.context.address
+        )
+        return REQUEST_WEIGHT_S * is_repair + RETURN_WEIGHT_S * has_returned

@@ -6,13 +6,15 @@ from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.mail.rings import Rings, Stream
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.text import decompress_text
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data
 from cellmesh.protocol.wire.frames import Entry, Notice, NoticeKind
 
 # How long a holder may take to answer a MISSING notice. Its backoff grows with the mesh.
-MIN_SUPPLY_TIMEOUT_US = 30 * SECOND_US
+MIN_SUPPLY_TIMEOUT_US = 50 * SECOND_US
+SUPPLY_TIMEOUT_US = 30 * SECOND_US
 SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
 MAX_SUPPLY_TIMEOUT_US = 300 * SECOND_US
 
@@ -26,15 +28,14 @@ class Inbox:
             get_channel_code(context.network, channel): channel
             for channel in context.member.channels
         }
-        self._supply_timeout_us = min(
-            MIN_SUPPLY_TIMEOUT_US + SUPPLY_TIMEOUT_PER_OWNER_US * len(context.network.roster),
-            MAX_SUPPLY_TIMEOUT_US,
-        )
+        timeout_us = SUPPLY_TIMEOUT_US + SUPPLY_TIMEOUT_PER_OWNER_US * len(context.network.roster)
+        self._supply_timeout_us = min(max(MIN_SUPPLY_TIMEOUT_US, timeout_us), MAX_SUPPLY_TIMEOUT_US)
         self.missing_entries: dict[MessageId, MissingEntry] = {}
         self._missing_ids: dict[int, list[MessageId]] = {}  # By sender.
         self.receipts: list[Notice] = []  # To be sent.
         for sender in list(rings.streams):
             self.deliver_entries(sender, 0)
+        self.track_own_entries(0)
 
     def repeat_receipt(self, message_id: MessageId) -> None:
         """Queue a receipt if the message is a direct one in this inbox."""
@@ -55,6 +56,20 @@ class Inbox:
         if not all(map(self._advance_cursor, streams)) or sender in self._missing_ids:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
+
+    def track_own_entries(self, now_us: int) -> None:
+        """A node that lost its disk fetches its own entries again, to pass them on."""
+        address = self._context.address
+        if not is_large_mesh(self._context.network):
+            self._update_missing_entries(address, self._rings.list_streams(address), now_us)
+
+    def note_found_entry(self, message_id: MessageId) -> None:
+        """Start the timeouts of the ranges that may include the entry again."""
+        for key in self._missing_ids.get(message_id.sender, ()):
+            if key.session_id == message_id.session_id and key.number <= message_id.number:
+                missing = self.missing_entries[key]
+                if not missing.entry_count or message_id.number < key.number + missing.entry_count:
+                    missing.forget_announcements()
 
     def note_announcement(self, notice: Notice, latest_session_id: int | None, now_us: int) -> None:
         """Take a MISSING or LOST notice. `latest_session_id` is that of its sender's row."""
@@ -80,7 +95,7 @@ class Inbox:
         """Track every missing range at once, so that their timeouts run concurrently."""
         previous = {key: self.missing_entries.pop(key) for key in self._missing_ids.pop(sender, ())}
         ranges: list[MissingEntry] = []
-        blocking_count = 0
+        blocking_count, is_own = 0, sender == self._context.address
         for stream in streams:
             expected_number = stream.cursor + 1
             for number in (*self._list_sufficient_numbers(stream), stream.entry_count + 1):
@@ -91,10 +106,14 @@ class Inbox:
                     missing = previous.get(message_id) or MissingEntry(message_id, now_us)
                     is_bounded = number <= stream.entry_count
                     missing.entry_count = number - expected_number if is_bounded else 0
+                    if stream.early_entries and expected_number == 1:
+                        missing.entry_count = (
+                            min(each.id.number for each in stream.early_entries) - 1
+                        )
                     ranges.append(missing)
                 expected_number = number + 1
                 entry = stream.entries.get(number)
-                if entry is not None and entry.recipient in self._recipient_names:
+                if entry and entry.recipient in self._recipient_names and not is_own:
                     blocking_count = len(ranges)
         for index, missing in enumerate(ranges):
             missing.is_blocking = index < blocking_count

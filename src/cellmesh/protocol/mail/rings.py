@@ -34,7 +34,7 @@ class Stream:
     later_count: int = 0  # A lower bound of the number of messages in later streams.
     entries: dict[int, Entry] = field(default_factory=dict)
     synced_numbers: set[int] = field(default_factory=set)
-    early_entries: list[Entry] = field(default_factory=list)  # They wait for the preface.
+    early_entries: list[Entry] = field(default_factory=list)  # They wait for entry 1.
 
     @property
     def last_evictable_number(self) -> int:
@@ -109,12 +109,9 @@ class Rings:
         return is_new
 
     def defer_entry(self, entry: Entry) -> bool:
-        """Set `entry` aside if it precedes its stream's preface; return whether it does.
-
-        Whoever holds an entry then also knows which streams come before it.
-        """
+        """Set `entry` aside if it precedes the first of its stream; return whether it does."""
         stream = self.get_stream(entry.id)
-        if entry.id.number == 1 or (stream is not None and stream.preface is not None):
+        if entry.body is None or (stream is not None and stream.preface is not None):
             return False
         self.note_head(entry.id.sender, StreamHead(entry.id.session_id, entry.id.number))
         early_entries = self.streams[entry.id.sender][entry.id.session_id].early_entries
@@ -124,7 +121,7 @@ class Rings:
 
     def take_early_entries(self, message_id: MessageId) -> list[Entry]:
         stream = self.get_stream(message_id)
-        if stream is None or stream.preface is None:
+        if stream is None:
             return []
         entries, stream.early_entries = stream.early_entries, []
         return entries

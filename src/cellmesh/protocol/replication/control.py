@@ -60,7 +60,8 @@ class Control:
         overdue = [
             missing
             for missing in state.inbox.missing_entries.values()
-            if missing.is_announcement_due(now_us, state.router.is_root)
+            if missing.id.sender != self._context.address
+            and missing.is_announcement_due(now_us, state.router.is_root)
             and self._intake.backfilled_us.get(missing.id.sender, DISTANT_PAST_US) < stalled_us
             and (state.schedule is not None or self._needs_search(missing, now_us))
         ]
@@ -88,6 +89,8 @@ class Control:
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
                 delay_us = self._context.draw_delay_us(interval_s, 2 * interval_s)
                 self._query_us = max(self._query_us, now_us + delay_us)
+        elif notice.kind is NoticeKind.FOUND:
+            state.inbox.note_found_entry(notice.id)
         elif notice.kind in (NoticeKind.MISSING, NoticeKind.LOST):
             if source is not None:
                 self._search_budget.charge_airtime(self._search_cost_us, now_us)
@@ -208,8 +211,11 @@ class Control:
                 if number > notice.id.number and entry.body is not None
             ]
             entries = [stream.entries[number] for number in sorted(later_numbers)[:1]]
+        is_lost = notice.kind is NoticeKind.LOST
+        if is_lost and entries and self._is_open:
+            # A short notice crosses a weak or busy link long before a long entry does.
+            self._volunteer_item(Notice(NoticeKind.FOUND, entries[0].id), now_us, True)
         for entry in entries:
-            is_lost = notice.kind is NoticeKind.LOST
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
             self._volunteer_item(

@@ -65,20 +65,43 @@ class Intake:
             self._merge_record(record, session, evidence_us, now_us, news)
         return news
 
+    def order_items(self, frame: Frame, now_us: int) -> tuple[Item, ...]:
+        """Return the frame's items, with each message after the first entry of its stream.
+
+        A message that comes before that entry waits for it, so whoever holds, relays or
+        acknowledges a message also knows which streams precede it.
+        """
+        rings = self._state.rings
+        items: list[Item] = []
+        opened_streams = set()
+        for item in frame.content.items:
+            if not isinstance(item, Entry):
+                items.append(item)
+            elif item.id.number == 1:
+                opened_streams.add(item.id[:2])
+                items += (item, *rings.take_early_entries(item.id))
+            elif item.id[:2] in opened_streams or not rings.defer_entry(item):
+                items.append(item)
+            else:
+                self.head_sources[item.id.sender] = frame.sender
+                self.settle_ring(item.id.sender, now_us)
+        return tuple(items)
+
     def merge_item(self, item: Item, source: int, now_us: int) -> bool:
         """Apply what an item means for this node itself; return whether it extended a ring."""
         state, address = self._state, self._context.address
         is_new = False
         if isinstance(item, Entry):
+            is_new = state.rings.add_entry(item)
             if item.is_backfill:
                 self.backfill_heard_us = now_us
-            if state.schedule is None and state.rings.defer_entry(item):
-                self.head_sources[item.id.sender] = source
-                self.settle_ring(item.id.sender, now_us)
-                return False
-            is_new = self._merge_entry(item, now_us)
-            for entry in state.rings.take_early_entries(item.id):
-                self._merge_entry(entry, now_us)
+                if is_new:
+                    self.backfilled_us[item.id.sender] = self.repaired_us = now_us
+            if item.body is not None:  # A node syncs an entry before it sends it.
+                self._acknowledge_entry(item)
+            # Under carrier sense any node may be the only link to a reader, after a restart too.
+            if self._context.is_repeater or state.schedule is None:
+                state.rings.sync_entry(item.id)
         elif isinstance(item, Notice):
             if item.kind is NoticeKind.HEAD:
                 head = StreamHead(item.id.session_id, item.id.number)
@@ -101,6 +124,7 @@ class Intake:
     def settle_ring(self, sender: int, now_us: int) -> None:
         state = self._state
         if sender == self._context.address:
+            state.inbox.track_own_entries(now_us)
             state.rings.save_streams(sender, is_deferred=True)
             state.outbox.evict_entries()
         else:
@@ -108,18 +132,6 @@ class Intake:
             state.rings.evict_entries(sender)
         state.digests.update_heads(sender)
         self.ring_changed_us[sender] = now_us
-
-    def _merge_entry(self, entry: Entry, now_us: int) -> bool:
-        state = self._state
-        is_new = state.rings.add_entry(entry)
-        if is_new and entry.is_backfill:
-            self.backfilled_us[entry.id.sender] = self.repaired_us = now_us
-        if entry.body is not None:  # A node syncs an entry before it sends it.
-            self._acknowledge_entry(entry)
-        # Under carrier sense any node may be the only link to a reader, after a restart too.
-        if self._context.is_repeater or state.schedule is None:
-            state.rings.sync_entry(entry.id)
-        return is_new
 
     def _acknowledge_entry(self, item: Entry | Notice) -> None:
         if self._state.outbox.is_pending(item.id):

@@ -8,6 +8,7 @@ of rings follow a difference between digests. See journal/deep-meshes.md.
 from cellmesh.protocol.cells.records import Form
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.inventory import PAGE_SIZE, Difference, Inventory
 from cellmesh.protocol.replication.neighbours import Neighbour
@@ -16,9 +17,9 @@ from cellmesh.protocol.replication.supplier import FRESH_EVIDENCE_US, Supplier
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
+    Entry,
     MissingRange,
     Request,
-    Summary,
     Topic,
 )
 
@@ -70,10 +71,6 @@ class Reconciler:
         router = self._state.router
         return router.is_relay or router.parent is None
 
-    @property
-    def are_heads_reconciled(self) -> bool:
-        return not self._differing_digests
-
     def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
         """Take a frame whose content has been merged."""
         state, content = self._state, frame.content
@@ -81,6 +78,14 @@ class Reconciler:
         is_adjacent = sender is state.router.parent or frame.sender in state.router.children
         self._note_progress(now_us)
         digest = content.digests[Topic.HEADS]
+        if (
+            digest is not None
+            and state.backlog.items
+            and digest == state.digests.compute_digest(Topic.HEADS)
+        ):
+            for item, task in state.backlog.items.items():  # The neighbour knows of all of them.
+                if isinstance(item, Entry) and task.priority is Priority.URGENT:
+                    task.holders.add(frame.sender)
         if digest is not None and (is_adjacent or self._is_peer(sender, now_us)):
             self._differing_digests[frame.sender] = digest
         if content.request is not None and content.request.server == frame.sender:
@@ -226,6 +231,7 @@ class Reconciler:
             if each.topic is Topic.HEADS
         )
         is_responsible = is_adjacent and (self._is_speaker or is_solicited)
+        is_reference = is_parent or (self._is_speaker and is_adjacent)
         supplier.begin_answer(sender, is_responsible, now_us)
         for address in request.addresses:
             supplier.supply_row(address, Form.COMPLETE if request.is_mutual else Form.BRIEF)
@@ -233,9 +239,16 @@ class Reconciler:
             supplier.supply_range(missing)
         for summary in request.summaries:
             for difference in self._inventory.compare_page(summary, now_us):
-                supplier.supply_difference(summary.topic, difference)
-                if is_parent or (self._is_speaker and is_adjacent):
-                    self._note_difference(summary, difference, sender, now_us)
+                is_behind = difference.lead <= 0 and difference.other_counter is not None
+                if summary.topic is Topic.ROWS:
+                    supplier.supply_row_difference(difference)
+                    if is_behind and is_reference:
+                        self._note_lagging_row(difference, now_us)
+                elif (supplier.supply_ring_difference(difference) or is_behind) and is_reference:
+                    # Each side may be ahead in another stream.
+                    self._differing_digests[sender.address] = None
+                    page = (Topic.HEADS, summary.hashes[0])
+                    self._due_pages_us.setdefault(page, now_us + self._get_grace_us())
         route, parent = sender.route, state.router.parent
         is_sibling = route is not None and parent is not None and route.parent == parent.address
         if not self._is_speaker and (is_parent or is_sibling):
@@ -243,17 +256,9 @@ class Reconciler:
             if not is_parent:  # The reply may serve this node too.
                 self._backoff_us = max(self._backoff_us, now_us + self._get_grace_us())
 
-    def _note_difference(
-        self, summary: Summary, difference: Difference, sender: Neighbour, now_us: int
-    ) -> None:
+    def _note_lagging_row(self, difference: Difference, now_us: int) -> None:
         state, address, lead = self._state, difference.address, difference.lead
-        if lead > 0 or difference.other_counter is None:
-            return
         due_us = now_us + self._get_grace_us()
-        if summary.topic is Topic.HEADS:
-            self._differing_digests[sender.address] = None
-            self._due_pages_us.setdefault((Topic.HEADS, summary.hashes[0]), due_us)
-            return
         record = state.replica.records[address]
         if address == self._context.address:
             return

@@ -17,6 +17,7 @@ MAX_ROUTINE_SEND_COUNT = 2  # Of a row or a receipt.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
+MAX_BACKBONE_SEND_COUNT = 6
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
 
@@ -68,7 +69,11 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
     urgent_count = sum(task.priority is Priority.URGENT for task in tasks.values())
     for item, task in tasks.items():
         if task.priority is Priority.URGENT:
-            is_loaded = (is_busy and task.send_count > 1) or urgent_count > MAX_REPEATED_ITEM_COUNT
+            if relays - task.holders and task.send_count < MAX_BACKBONE_SEND_COUNT:
+                task.remaining_count = max(task.remaining_count, 2)
+            is_loaded = (
+                is_busy and task.send_count > 1 and relays <= task.holders
+            ) or urgent_count > MAX_REPEATED_ITEM_COUNT
             is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT) or (
                 task.send_count and is_covered(task)
             )

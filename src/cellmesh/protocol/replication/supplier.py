@@ -91,11 +91,8 @@ class Supplier:
                 if entries and self._admit_need(*missing[:3], entries[0].id.number):
                     self._offer_items(entries[:MAX_RANGE_ENTRY_COUNT])
 
-    def supply_difference(self, topic: Topic, difference: Difference) -> None:
+    def supply_row_difference(self, difference: Difference) -> None:
         if difference.own_counter is None:
-            return
-        if topic is Topic.HEADS:
-            self._supply_ring(difference, difference.own_counter)
             return
         address, lead = difference.address, difference.lead
         age_us = self._inventory.get_row_age_us(address, self._now_us)
@@ -107,7 +104,7 @@ class Supplier:
         task = self._state.backlog.rows.get(address)
         if lead and task is not None and not task.send_count:
             return
-        count = self._admit_need(topic, address, difference.other_counter, lead < 0)
+        count = self._admit_need(Topic.ROWS, address, difference.other_counter, lead < 0)
         # A lead that neither side removes is between two sessions.
         if (count > 3 and lead < 0) or (count and not lead):
             self._offer_row(address, Form.COMPLETE)
@@ -169,8 +166,10 @@ class Supplier:
         margin_db = self._state.neighbours.estimate_link_margin_db(self._requester, self._now_us)
         return count if margin_db >= VOLUNTEER_MARGIN_DB else 0
 
-    def _supply_ring(self, difference: Difference, entry_count: int) -> None:
-        """Send the newest entries. If that does not help, send the heads of the streams."""
+    def supply_ring_difference(self, difference: Difference) -> bool:
+        """Send the newest entries. If that does not help, send the heads, and return True."""
+        if (entry_count := difference.own_counter) is None:
+            return False
         rings, sender, lead = self._state.rings, difference.address, difference.lead
         count = self._admit_need(Topic.HEADS, sender, difference.other_counter, lead < 0)
         if difference.other_counter is None and entry_count <= MAX_GUESSED_ENTRY_COUNT:
@@ -181,13 +180,14 @@ class Supplier:
                 if lead > 0:
                     items[:0] = stream.list_entries(max(1, stream.entry_count - lead + 1), 0)
                 lead -= stream.entry_count
-        if count > 2 or (count and not items and difference.lead >= 0):
+        if count > 1 or (count and not items and difference.lead >= 0):
             for head in rings.list_heads(sender):
                 stream = rings.streams[sender][head.session_id]
                 # A preface decides which streams count as heads.
                 items += stream.list_entries(1, 1) if stream.preface else ()
                 items.append(Notice(NoticeKind.HEAD, stream.get_id(head.entry_count)))
         self._offer_items(items)
+        return count > 1
 
     def _note_reply(self) -> None:
         if self._is_responsible:

@@ -66,6 +66,7 @@ class NoticeKind(IntEnum):
     QUERY = 3  # The sender asks for the receipt.
     MISSING = 4  # A reader lacks the entry, and perhaps those after it.
     LOST = 5  # The sender no longer has the entry.
+    FOUND = 6  # A node holds this entry of a range that was reported lost.
 
 
 LOCAL_NOTICE_KINDS = (NoticeKind.HEAD, NoticeKind.HELD)  # Relays do not pass these on.
