@@ -86,7 +86,9 @@ class Conductor:
         if len(context.network.roster) < MIN_MEMBER_COUNT:
             return False
         audible_count = sum(each in table and table[each].margin_db > 2 for each in self._repeaters)
-        alive_count = sum(now_us - heard_us[each] < 400 * SECOND_US for each in self._repeaters)
+        # In a deep mesh, which never had rounds, the evidence of far repeaters is often old.
+        alive_us = 400 * SECOND_US if self._planned_us or state.schedule else GONE_TIMEOUT_US
+        alive_count = sum(now_us - heard_us[each] < alive_us for each in self._repeaters)
         return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
             audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT

@@ -32,6 +32,8 @@ FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
 CHANNEL_SHARE = 0.75
 OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
+FAILURE_LOAD = 0.55
+SERVING_CROWD_SIZE = 14
 MAX_LEAF_LOAD = 0.85
 MIN_LEAF_FACTOR = 0.3
 LEAF_CHANNEL_SHARE = 0.6  # What all other nodes use together, at most.
@@ -128,14 +130,15 @@ class ContentionAccess:
         if now_us - self._written_us > STABLE_VALUE_S * SECOND_US:
             delay_us //= 2
         state.publisher.report_delay_us = delay_us
-        load = state.load.get_load(now_us)
+        get_load = state.load.get_load if state.router.is_relay else state.load.get_uplink_load
+        load = get_load(now_us)
         spare_share = (CHANNEL_SHARE - load) / OWN_LOAD_WEIGHT
         share, burst_s = LEAF_CHANNEL_SHARE / crowd_size, LEAF_BURST_S
         if state.router.is_relay:
             share = max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
             burst_s = RELAY_BURST_S
         elif load < BUSY_LOAD and any(map(is_backfill, state.backlog.items.values())):
-            share = max(share, spare_share)
+            share = max(share, spare_share * min(1, SERVING_CROWD_SIZE / crowd_size))
         elif crowd_size > PROMPT_CROWD_SIZE:
             burst_s *= max(0.3, PROMPT_CROWD_SIZE / crowd_size)
             factor = (MAX_LEAF_LOAD - load) / (MAX_LEAF_LOAD - BUSY_LOAD)
@@ -290,7 +293,8 @@ class ContentionAccess:
         is_retry = (has_own_data and publisher.attempt_count > 0) or any(
             task.send_count and task.due_us <= now_us for task in own_tasks
         )
-        if is_retry and router.parent is not None:
+        # On a busy channel a further relay would only add collisions.
+        if is_retry and router.parent and state.load.get_uplink_load(now_us) < FAILURE_LOAD:
             router.parent.failure_count += 1
         router.choose_parent(now_us)
         router.has_news = False

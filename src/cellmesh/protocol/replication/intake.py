@@ -155,8 +155,11 @@ class Intake:
             if base is not None and is_record_outdated(record, base):
                 return
             if (row := restore_row(network, record, session, base)) is not None:
-                self.unresolved_us.pop(address, None)
-                if state.replica.merge_row(row, evidence_us, now_us):
+                is_new = state.replica.merge_row(row, evidence_us, now_us)
+                # Under carrier sense, a holder of the same old row may answer first.
+                if is_new or state.schedule is not None or record.form is Form.BRIEF:
+                    self.unresolved_us.pop(address, None)
+                if is_new:
                     is_urgent = row.is_ended if base is None else row.has_urgent_change(base)
                     news.append(RowNews(record, is_urgent))
                     if base is None:

@@ -13,7 +13,10 @@ from cellmesh.protocol.cells.rows import Row
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import Summary, Topic
 
-PAGE_SIZE = 48  # Addresses in one vector. Its first byte is the page's index.
+# A vector covers one page of addresses. Its first byte has the page's index and its sender's load.
+PAGE_SIZE = 48
+PAGE_BITS = 5
+LOAD_LEVEL_COUNT = 8
 COUNTER_MODULUS = 31
 HASH_BITS = 3
 HASH_MASK = (1 << HASH_BITS) - 1
@@ -46,6 +49,14 @@ class Difference(NamedTuple):
         return lead if lead <= min(MAX_LEAD, self.own_counter) else 0
 
 
+def get_page(summary: Summary) -> int:
+    return summary.hashes[0] % (1 << PAGE_BITS)
+
+
+def get_sender_load(summary: Summary) -> float:
+    return ((summary.hashes[0] >> PAGE_BITS) + 0.5) / LOAD_LEVEL_COUNT
+
+
 class Inventory:
     def __init__(self, state: NodeState) -> None:
         self._state = state
@@ -65,10 +76,11 @@ class Inventory:
             0 if version is None or address in omitted else version.encode_byte(salt)
             for address, version in self._list_versions(topic, page, now_us)
         )
-        return Summary(topic, salt, (page, *values.rstrip(b"\0")))
+        level = min(int(self._state.load.get_load(now_us) * LOAD_LEVEL_COUNT), LOAD_LEVEL_COUNT - 1)
+        return Summary(topic, salt, (level << PAGE_BITS | page, *values.rstrip(b"\0")))
 
     def compare_page(self, summary: Summary, now_us: int) -> list[Difference]:
-        page, *values = summary.hashes
+        page, values = get_page(summary), list(summary.hashes[1:])
         values += [0] * (PAGE_SIZE - len(values))
         differences = []
         versions = self._list_versions(summary.topic, page, now_us)

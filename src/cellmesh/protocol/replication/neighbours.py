@@ -15,7 +15,8 @@ SAMPLE_COUNT = 5
 MOVEMENT_DEVIATION_DB = 7  # Fading rarely explains a larger change.
 SINGLE_SAMPLE_PENALTY_DB = 3
 SILENCE_PER_PENALTY_DB_S = 20
-MAX_SILENCE_PENALTY_DB = 3
+RELAY_SILENCE_FACTOR = 2.5
+MAX_SILENCE_PENALTY_DB = 4
 REPEATER_POWER_ADVANTAGE_DB = 5
 MAX_RADIO_SCORE = 31
 REPEATER_BASE_SCORE = 64
@@ -80,6 +81,8 @@ class Neighbours:
     def estimate_link_margin_db(self, neighbour: Neighbour, now_us: int) -> float:
         """Return a cautious two-way margin. Only a weak link's strongest frames are measured."""
         silence_db = (now_us - neighbour.heard_us) / self._silence_unit_us
+        if neighbour.route is not None and neighbour.route.is_relay:  # It sends more often.
+            silence_db *= RELAY_SILENCE_FACTOR
         is_stronger = neighbour.is_repeater and not self._context.is_repeater
         return (
             neighbour.mean_margin_db

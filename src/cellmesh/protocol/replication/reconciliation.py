@@ -10,7 +10,13 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.intake import Intake
-from cellmesh.protocol.replication.inventory import PAGE_SIZE, Difference, Inventory
+from cellmesh.protocol.replication.inventory import (
+    PAGE_SIZE,
+    Difference,
+    Inventory,
+    get_page,
+    get_sender_load,
+)
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.replication.supplier import FRESH_EVIDENCE_US, Supplier
@@ -141,7 +147,7 @@ class Reconciler:
         if request.is_mutual:
             self._note_unresolved_request(request.addresses, now_us)
         for summary in request.summaries:
-            page = (summary.topic, summary.hashes[0])
+            page = (summary.topic, get_page(summary))
             self._sent_pages_us[page] = now_us
             is_attempt |= self._due_pages_us.pop(page, None) is not None
             if summary.topic is Topic.HEADS and all(
@@ -199,6 +205,7 @@ class Reconciler:
         ]
         for address in repaired:
             del self._lagging_rows[address]
+            self._attempt_count = 0
         if self._intake.repaired_us > self._progress_us:
             self._progress_us, self._attempt_count = self._intake.repaired_us, 0
             self._backoff_us = min(self._backoff_us, now_us + self._get_interval_us(0))
@@ -226,7 +233,7 @@ class Reconciler:
         is_parent = sender is state.router.parent
         solicited_us = now_us - self._context.scale_delay_us(SOLICITATION_S)
         is_solicited = any(
-            self._sent_pages_us.get((each.topic, each.hashes[0]), DISTANT_PAST_US) > solicited_us
+            self._sent_pages_us.get((each.topic, get_page(each)), DISTANT_PAST_US) > solicited_us
             for each in request.summaries
             if each.topic is Topic.HEADS
         )
@@ -238,6 +245,8 @@ class Reconciler:
         for missing in request.ranges:
             supplier.supply_range(missing)
         for summary in request.summaries:
+            if is_parent:
+                state.load.note_parent_load(get_sender_load(summary), now_us)
             for difference in self._inventory.compare_page(summary, now_us):
                 is_behind = difference.lead <= 0 and difference.other_counter is not None
                 if summary.topic is Topic.ROWS:
@@ -247,7 +256,7 @@ class Reconciler:
                 elif (supplier.supply_ring_difference(difference) or is_behind) and is_reference:
                     # Each side may be ahead in another stream.
                     self._differing_digests[sender.address] = None
-                    page = (Topic.HEADS, summary.hashes[0])
+                    page = (Topic.HEADS, get_page(summary))
                     self._due_pages_us.setdefault(page, now_us + self._get_grace_us())
         route, parent = sender.route, state.router.parent
         is_sibling = route is not None and parent is not None and route.parent == parent.address

@@ -34,12 +34,14 @@ LATE_ANSWER_INTERVAL = 3
 VOLUNTEER_NEED_COUNT = 2
 VOLUNTEER_CROWD_SIZE = 2.5
 BUSY_NEED_COUNT = 4
+LEAF_HELP_SHARE = 3
 VOLUNTEER_MARGIN_DB = 2
 WEAK_VOLUNTEER_NEED_COUNT = 4
 SERVICE_S = 40  # A volunteer that has served a neighbour answers it at once for this long.
 MAX_RANGE_ENTRY_COUNT = 32
 MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
+MIN_PROOF_TICK = 2  # A reader with an earlier row cannot prove the session of a short record.
 FRESH_EVIDENCE_US = 400 * SECOND_US  # Younger evidence needs no repair if the cells are equal.
 MAX_ROW_AGE_US = 870 * SECOND_US
 
@@ -69,7 +71,11 @@ class Supplier:
         # In a crowd, and on a busy channel, few nodes answer a need that is not yet old.
         crowd_share = len(self._state.neighbours.table) / VOLUNTEER_CROWD_SIZE
         self._volunteer_count = VOLUNTEER_NEED_COUNT + int(context.rng.random() * crowd_share)
-        self._volunteer_count += BUSY_NEED_COUNT * (self._state.load.get_load(now_us) > BUSY_LOAD)
+        self._volunteer_count += BUSY_NEED_COUNT * (
+            self._state.load.get_uplink_load(now_us) > BUSY_LOAD
+        )
+        if crowd_share > LEAF_HELP_SHARE and self._has_active_parent(requester, now_us):
+            self._volunteer_count = NEVER_US
         window_s = 3 + len(self._state.neighbours.table) / 2
         if not self._is_responsible:
             delay_us = context.draw_delay_us(2 * REPLY_S, 2 * REPLY_S + window_s)
@@ -106,7 +112,8 @@ class Supplier:
             return
         count = self._admit_need(Topic.ROWS, address, difference.other_counter, lead < 0)
         # A lead that neither side removes is between two sessions.
-        if (count > 3 and lead < 0) or (count and not lead):
+        is_young = lead > 0 and difference.own_counter - lead < MIN_PROOF_TICK
+        if count > (2 if lead > 0 else 3) or (count and (is_young or not lead)):
             self._offer_row(address, Form.COMPLETE)
         elif count and lead > 0:
             self._offer_row(address, Form.BRIEF)
@@ -141,6 +148,19 @@ class Supplier:
             if key in backlog.items or key in backlog.rows
         }
 
+    def _has_active_parent(self, requester: Neighbour, now_us: int) -> bool:
+        """Return whether the requester is a leaf with a parent that will fetch what it lacks."""
+        route = requester.route
+        if route is None or route.is_relay or route.parent is None:
+            return False
+        parent = self._state.neighbours.table.get(route.parent)
+        return (
+            parent is not None
+            and parent.route is not None
+            and parent.route.is_relay
+            and now_us - parent.heard_us < self._context.scale_delay_us(SERVICE_S)
+        )
+
     def _get_memory_us(self) -> int:
         return self._context.scale_delay_us(NEED_MEMORY_S)
 
@@ -162,6 +182,7 @@ class Supplier:
         if count < self._volunteer_count:
             return 0
         if count >= WEAK_VOLUNTEER_NEED_COUNT:
+            self._needs[key] = (1, self._now_us)  # Other volunteers take their turns.
             return count
         margin_db = self._state.neighbours.estimate_link_margin_db(self._requester, self._now_us)
         return count if margin_db >= VOLUNTEER_MARGIN_DB else 0
