@@ -95,9 +95,8 @@ class Broadcasting:
         state, radio, conductor = self._state, self._context.radio, self._conductor
         schedule = conductor.plan_round(now_us)
         self._period_us = schedule.period_us
-        if conductor.successor is not None:
-            score, successor = conductor.successor
-            conductor.successor = None
+        if (choice := conductor.choose_successor(now_us)) is not None:
+            score, successor = choice
             state.router.follow_root(successor, score, now_us, now_us)
         route = state.router.describe_route(now_us)
         assert route is not None
@@ -126,8 +125,8 @@ class Broadcasting:
         self._send_frame(packer, now_us)
         return schedule, start_us
 
-    def send_restart(self, now_us: int) -> int:
-        """Restart the forward sequence, and list the messages that it has brought so far."""
+    def send_region_start(self, region: int, now_us: int) -> int:
+        """Start a region of the forward sequence, and list the messages that have arrived."""
         state, radio = self._state, self._context.radio
         ids = [
             item.id
@@ -136,7 +135,7 @@ class Broadcasting:
         ]
         notices = tuple(Notice(NoticeKind.HELD, each) for each in ids[-MAX_HELD_COUNT:])
         transmission = state.envelope.seal_frame(
-            now_us, Header(Role.GATHER), Content(items=notices)
+            now_us, Header(Role.GATHER, region=region), Content(items=notices)
         )
         self._transmitter.transmit(transmission, now_us)
         return self._transmitter.idle_us - radio.turnaround_us
@@ -229,8 +228,10 @@ class Broadcasting:
         packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
         if not is_small_mesh(self._context.network) and now_us >= self._liveness_us:
-            self._liveness_us = now_us + LIVENESS_INTERVAL_US
-            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
+            liveness = self._replicator.liveness.describe_mesh(now_us)
+            if packer.add_fields(liveness=liveness):
+                is_young = now_us < liveness.age_us  # So are all rows, unless this root is new.
+                self._liveness_us = now_us + LIVENESS_INTERVAL_US * (4 if is_young else 1)
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))

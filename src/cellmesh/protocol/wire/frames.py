@@ -21,6 +21,7 @@ SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo o
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
 MAX_WINDOW_COUNT = 4
+MAX_REGION_COUNT = 4
 SUMMONS_SLOT = 15  # The owner sends its row in the open slot, and a repeater forwards it at once.
 POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
@@ -144,7 +145,7 @@ class Schedule(NamedTuple):
     cycle_round_count: int  # Between two invitations of an owner that moves.
     repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
     window_count: int  # For messages.
-    is_lean: bool  # The invited owners report without their routine rows.
+    beat_slot_count: int  # In the first slots, the invited owners send empty frames.
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]  # In address order.
     tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
@@ -173,6 +174,7 @@ class Header(NamedTuple):
     passes: tuple[tuple[int, ...], ...] = ()  # In a broadcast: the relays of each pass.
     backlog_count: int | None = None  # From a repeater: the rows and items that it still holds.
     score: int = 0  # With `backlog_count`: its merit as root.
+    region: int = 0  # In a gather frame without it: the region that the root starts.
 
 
 class Topic(IntEnum):

@@ -8,10 +8,12 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import (
     MAX_COST,
+    MAX_REGION_COUNT,
     MAX_SCORE,
     MAX_WINDOW_COUNT,
     POLL_MARGINS_DB,
     POWER_STEP_DB,
+    SUMMONS_SLOT,
     TIER_COUNT,
     Header,
     Invitation,
@@ -31,6 +33,7 @@ OFFSET_BITS = 14  # In half symbols.
 PERIOD_BITS = 6
 PERIOD_UNIT_SYMBOLS = 48
 SLOT_BITS = 4
+REGION_BITS = (MAX_REGION_COUNT - 1).bit_length()
 CYCLE_BITS = 6
 NEAR_GAP_COUNT = 7  # A smaller gap between invited addresses has a code of order 0.
 FAR_GAP_ORDER = 5
@@ -93,7 +96,7 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
     writer.write_bits(min(schedule.cycle_round_count, (1 << CYCLE_BITS) - 1), CYCLE_BITS)
     writer.write_bits(schedule.repair_level, LEVEL_BITS)
     writer.write_unsigned(schedule.window_count - 1)
-    writer.write_flag(schedule.is_lean)
+    writer.write_unsigned(schedule.beat_slot_count)
     writer.write_unsigned(len(schedule.polls), 2)
     for poll in schedule.polls:
         _write_repeater(writer, network, poll.address)
@@ -158,7 +161,8 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
     if not period_us:
         raise MalformedFrameError("empty round: period_us=0")
     cycle_round_count, repair_level = reader.read_bits(CYCLE_BITS), reader.read_bits(LEVEL_BITS)
-    window_count, is_lean = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1, reader.read_flag()
+    window_count = reader.read_unsigned(0, MAX_WINDOW_COUNT - 1) + 1
+    beat_slot_count = reader.read_unsigned(0, SUMMONS_SLOT)
     polls = tuple(
         Poll(
             _read_repeater(reader, network),
@@ -176,7 +180,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         cycle_round_count,
         repair_level,
         window_count,
-        is_lean,
+        beat_slot_count,
         polls,
         invitations,
         tiers,
@@ -205,6 +209,8 @@ def encode_header(network: Network, header: Header) -> BitWriter:
         if header.backlog_count is not None:
             writer.write_bits(header.backlog_count, MAX_BACKLOG_COUNT.bit_length())
             writer.write_bits(header.score, SCORE_BITS)
+        elif header.role is Role.GATHER:
+            writer.write_bits(header.region, REGION_BITS)
     else:
         writer.write_flag(header.schedule is not None)
         if header.schedule is not None:
@@ -221,7 +227,8 @@ def read_header(reader: BitReader, network: Network) -> Header:
     route = _read_route(reader) if reader.read_flag() else None
     if role <= Role.GATHER:
         if not reader.read_flag():
-            return Header(role, reduction_db, route)
+            region = reader.read_bits(REGION_BITS) if role is Role.GATHER else 0
+            return Header(role, reduction_db, route, region=region)
         backlog_count = reader.read_bits(MAX_BACKLOG_COUNT.bit_length())
         score = reader.read_bits(SCORE_BITS)
         return Header(role, reduction_db, route, backlog_count=backlog_count, score=score)
