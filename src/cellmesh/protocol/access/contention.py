@@ -62,6 +62,10 @@ BOOT_SILENCE_PER_MEMBER_S = 0.15
 # Urgent frames bypass the ration. After this long, one of them takes other data along.
 STARVATION_TIMEOUT_S = 20
 # After this many unacknowledged frames, a sender retries only its oldest entries.
+PROMPT_SEND_COUNT = 2
+FLAT_COUNT = 2
+RETRY_S = 1.2
+RETRY_MAX_S = 2.4
 PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
 DIGESTS_SIZE_BYTES = 5
@@ -240,6 +244,7 @@ class ContentionAccess:
                 task.due_us
                 for task in state.backlog.list_tasks()
                 if task.priority is Priority.URGENT
+                and (task.send_count < PROMPT_SEND_COUNT or task.awaits_acknowledgement)
             ),
             default=NEVER_US,
         )
@@ -443,5 +448,5 @@ class ContentionAccess:
             # The next relay's batch is the acknowledgement of a row.
             batch_us = self._batch_interval_us // 2 if task.item is None else 0
             return self._context.draw_delay_us(3, 6) + batch_us
-        backoff = min(max(1, task.send_count - 2), 12)
-        return self._context.draw_delay_us(1.2 * backoff, 2.4 * backoff)
+        backoff = min(max(1, task.send_count - FLAT_COUNT), 12)
+        return self._context.draw_delay_us(RETRY_S * backoff, RETRY_MAX_S * backoff)

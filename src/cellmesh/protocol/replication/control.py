@@ -20,7 +20,6 @@ MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
 MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
 BACKFILL_STALL_S = 8  # No search starts while repair of the ring has progressed within this time.
 SEARCH_COST_PER_MEMBER_S = 0.2  # The mean interval between searches, under carrier sense.
-MAX_SUPPLIER_COUNT = 8  # Among more neighbours, a leaf answers only open requests.
 SEARCH_BURST_S = 30
 SEARCH_DELAY_S = 15
 QUERY_INTERVAL_PER_MEMBER_S = 0.4
@@ -101,10 +100,7 @@ class Control:
                 notice.kind is NoticeKind.MISSING
                 and not (is_own or state.router.is_relay or (state.schedule and state.can_collect))
                 and source is not None
-                and (
-                    (state.schedule is None and len(state.neighbours.table) > MAX_SUPPLIER_COUNT)
-                    or not (source.is_repeater or (source.route and source.route.is_relay))
-                )
+                and not (source.is_repeater or (source.route and source.route.is_relay))
             )
             is_held = not is_left_to_relay and self._supply_entries(notice, is_own, now_us)
             if is_held:  # The search ends at a holder.

@@ -11,6 +11,7 @@ from cellmesh.protocol.wire.frames import Notice, NoticeKind
 
 # Copies for leaves, from a relay that has no other relay nearby. Each other holder replaces one.
 LEAF_ROW_COPY_COUNT = 2
+LEAF_URGENT_ROW_COPY_COUNT = 4
 LEAF_ENTRY_COPY_COUNT = 3
 LEAF_CONTROL_COPY_COUNT = 1
 MAX_ROUTINE_SEND_COUNT = 2  # Of a row or a receipt.
@@ -62,7 +63,11 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
 
     leaves = router.children.keys() - relays
     for address, task in list(backlog.rows.items()):
-        if task.priority is not Priority.URGENT and is_routine_done(task, LEAF_ROW_COPY_COUNT):
+        if (
+            is_delivered(task, LEAF_URGENT_ROW_COPY_COUNT)
+            if task.priority is Priority.URGENT
+            else is_routine_done(task, LEAF_ROW_COPY_COUNT)
+        ):
             del backlog.rows[address]
 
     tasks = {item: task for item, task in backlog.items.items() if not task.awaits_acknowledgement}

@@ -34,7 +34,6 @@ LATE_ANSWER_INTERVAL = 3
 VOLUNTEER_NEED_COUNT = 2
 VOLUNTEER_CROWD_SIZE = 2.5
 BUSY_NEED_COUNT = 4
-LEAF_HELP_SHARE = 3
 VOLUNTEER_MARGIN_DB = 2
 WEAK_VOLUNTEER_NEED_COUNT = 4
 SERVICE_S = 40  # A volunteer that has served a neighbour answers it at once for this long.
@@ -43,6 +42,7 @@ MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
 MIN_PROOF_TICK = 2  # A reader with an earlier row cannot prove the session of a short record.
 FRESH_EVIDENCE_US = 400 * SECOND_US  # Younger evidence needs no repair if the cells are equal.
+SHUTDOWN_AGE_US = 150 * SECOND_US
 MAX_ROW_AGE_US = 870 * SECOND_US
 
 
@@ -74,8 +74,6 @@ class Supplier:
         self._volunteer_count += BUSY_NEED_COUNT * (
             self._state.load.get_uplink_load(now_us) > BUSY_LOAD
         )
-        if crowd_share > LEAF_HELP_SHARE and self._has_active_parent(requester, now_us):
-            self._volunteer_count = NEVER_US
         window_s = 3 + len(self._state.neighbours.table) / 2
         if not self._is_responsible:
             delay_us = context.draw_delay_us(2 * REPLY_S, 2 * REPLY_S + window_s)
@@ -102,7 +100,9 @@ class Supplier:
             return
         address, lead = difference.address, difference.lead
         age_us = self._inventory.get_row_age_us(address, self._now_us)
-        is_heartbeat = lead and difference.is_hash_equal
+        record = self._state.replica.records[address]
+        is_shutdown = record is not None and record.row.is_ended and age_us < SHUTDOWN_AGE_US
+        is_heartbeat = lead and difference.is_hash_equal and not is_shutdown
         if age_us > MAX_ROW_AGE_US or (
             is_heartbeat and age_us + lead * TICK_US < FRESH_EVIDENCE_US
         ):
@@ -110,6 +110,8 @@ class Supplier:
         task = self._state.backlog.rows.get(address)
         if lead and task is not None and not task.send_count:
             return
+        if is_shutdown and task is None and lead >= 0 and difference.other_counter is not None:
+            self._offer_row(address, Form.COMPLETE)  # Its owner no longer repeats it.
         count = self._admit_need(Topic.ROWS, address, difference.other_counter, lead < 0)
         # A lead that neither side removes is between two sessions.
         is_young = lead > 0 and difference.own_counter - lead < MIN_PROOF_TICK
@@ -147,19 +149,6 @@ class Supplier:
             for key, offer in self._offers.items()
             if key in backlog.items or key in backlog.rows
         }
-
-    def _has_active_parent(self, requester: Neighbour, now_us: int) -> bool:
-        """Return whether the requester is a leaf with a parent that will fetch what it lacks."""
-        route = requester.route
-        if route is None or route.is_relay or route.parent is None:
-            return False
-        parent = self._state.neighbours.table.get(route.parent)
-        return (
-            parent is not None
-            and parent.route is not None
-            and parent.route.is_relay
-            and now_us - parent.heard_us < self._context.scale_delay_us(SERVICE_S)
-        )
 
     def _get_memory_us(self) -> int:
         return self._context.scale_delay_us(NEED_MEMORY_S)
