@@ -15,6 +15,7 @@ from cellmesh.protocol.wire.frames import (
     SALT_BITS,
     SESSION_TAG_BITS,
     Content,
+    Entry,
     Interval,
     MissingRange,
     Request,
@@ -32,8 +33,13 @@ SHARED_GRACE_ROUNDS = 3  # By then the root has begun its search for an entry th
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
 SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then it doubles.
-PROMPT_ATTEMPT_COUNT = 4  # In rounds, so many near requests have no backoff and start no search.
-INTERVAL_ATTEMPT_COUNT = 2  # Of every four requests for one mismatch. The others carry hashes.
+ROWS_URGENCY = 0.6  # Hashes of the rows fill several slots.
+AHEAD_URGENCY = 0.15  # A row that was only overheard probably explains the mismatch.
+BULK_ENTRY_COUNT = 4
+PROMPT_ATTEMPT_COUNT = (
+    4  # In rounds, so many requests of a reader have no backoff and start no search.
+)
+INTERVAL_ATTEMPT_COUNT = 3  # After each such number of requests for a mismatch, one has hashes.
 MAX_BACKOFF_FACTOR = 6
 MAX_RELAY_BACKOFF_FACTOR = 2  # Under carrier sense, a whole subtree waits for a relay.
 
@@ -49,6 +55,7 @@ class Requester:
         self._next_request_us = 0
         self._awaits_reply = False
         self._backoff_us = 0  # After the wait for the reply.
+        self._bulk_end_us = 0  # Until then, the root is merging the messages of two partitions.
         self._progress_us = 0  # What repair has shown to be missing will not come by a repeat.
         self._reviewed_us = 0  # The last broadcast, digest or start of a round.
         self._jitter = state.context.rng.random()
@@ -72,8 +79,18 @@ class Requester:
     def note_broadcast(self, content: Content, now_us: int) -> None:
         """Take a frame of the root whose records have been merged."""
         if self._state.schedule is not None:
-            self.absence.note_broadcast(self._state.schedule.period_us, now_us)
+            self.absence.note_broadcast(
+                self._state.router.root, self._state.schedule.period_us, now_us
+            )
             self._row_needs.note_broadcast(content.records)
+            self.comparison.early_addresses -= {each.address for each in content.records}
+            backfill_count = sum(
+                isinstance(each, Entry) and each.is_backfill for each in content.items
+            )
+            if backfill_count >= BULK_ENTRY_COUNT or (
+                content.request and content.request.summaries
+            ):
+                self._bulk_end_us = now_us + 2 * self._grace_us
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         """Take the digests of the parent, or in rounds of the root."""
@@ -136,7 +153,13 @@ class Requester:
         urgency = self._row_needs.get_urgency()
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            if topic is Topic.ROWS or state.can_collect or not self.is_mismatch_shared:
+            if topic is Topic.ROWS:
+                is_ahead = bool(self.comparison.early_addresses)
+                urgency += (AHEAD_URGENCY if is_ahead else ROWS_URGENCY) / (
+                    1 + mismatch.request_count // 3
+                )
+                continue
+            if state.can_collect or not self.is_mismatch_shared:
                 return 1
             round_count = min(
                 (self._reviewed_us - mismatch.since_us) / self._grace_us * GRACE_ROUNDS, 16
@@ -148,6 +171,17 @@ class Requester:
     def lacks_messages(self) -> bool:
         return Topic.HEADS in self._list_topics() or bool(self._list_missing_entries())
 
+    @property
+    def needs_root(self) -> bool:
+        return self.lacks_messages or bool(self._row_needs.list_shared_addresses())
+
+    @property
+    def needs_comparison(self) -> bool:
+        """Whether only an exchange of hashes with the root can tell who lacks what."""
+        return Topic.HEADS in self._list_topics() and (
+            self.is_mismatch_shared or self.attempt_count > PROMPT_ATTEMPT_COUNT
+        )
+
     def get_entry_source(self) -> int | None:
         """Return the neighbour that told of an entry that is missing, on every other attempt."""
         missing = self._list_missing_entries()
@@ -158,29 +192,44 @@ class Requester:
         return self._intake.head_sources.get(missing[0].id.sender)
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
-        summaries = tuple(self._summarize(each, MAX_BUCKET_COUNTS) for each in self._list_topics())
-        addresses = tuple(sorted(self._list_addresses()[:address_count]))
-        is_mutual = bool(summaries) and (self._state.schedule is None or self.attempt_count > 0)
-        return Request(server, addresses, self._list_ranges(), summaries, is_mutual)
+        """A neighbour in rounds is told when broadcasts were missed, in place of hashes."""
+        state, topics, candidates = self._state, self._list_topics(), self._list_addresses()
+        is_local = self._is_reader and server != state.router.root
+        intervals = self._list_intervals() if is_local else []
+        if any(each.topic is Topic.HEADS for each in intervals):
+            topics.remove(Topic.HEADS)
+        if self._is_reader and not is_local:
+            candidates = self._row_needs.list_shared_addresses()  # All readers pay for the reply.
+        is_near = is_local and not state.directory.is_repeater(server)
+        summaries = tuple(
+            self._summarize(each, MAX_NEAR_BUCKET_COUNTS if is_near else MAX_BUCKET_COUNTS)
+            for each in topics
+        )
+        if is_near:  # Only a parent passes on what it learns.
+            is_mutual = state.router.parent is not None and state.router.parent.address == server
+        else:
+            is_mutual = state.schedule is None or self.attempt_count > 0 or self.is_mismatch_shared
+        return Request(
+            server,
+            tuple(sorted(candidates[:address_count])),
+            self._list_ranges(),
+            summaries,
+            is_mutual and bool(summaries),
+            tuple(intervals),
+        )
 
-    def build_near_request(self, server: int, now_us: int) -> Request:
-        """It names the times in which broadcasts were missed, at first in place of hashes."""
-        topics, matched_us = self._list_topics(), self.comparison.matched_us
+    def _list_intervals(self) -> list[Interval]:
+        """The ages hold for a request that is sent at any time in this round."""
+        now_us, matched_us = self._reviewed_us + self._grace_us // 2, self.comparison.matched_us
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if (
-            Topic.HEADS in topics
-            and self.comparison.mismatches[Topic.HEADS].request_count % 4 < INTERVAL_ATTEMPT_COUNT
+            Topic.HEADS in self._list_topics()
+            and self.comparison.mismatches[Topic.HEADS].request_count % (INTERVAL_ATTEMPT_COUNT + 1)
+            < INTERVAL_ATTEMPT_COUNT
             and matched_us is not None
         ):
-            topics.remove(Topic.HEADS)
             intervals.append(Interval(Topic.HEADS, now_us - matched_us))
-        summaries = tuple(self._summarize(each, MAX_NEAR_BUCKET_COUNTS) for each in topics)
-        addresses = tuple(sorted(self._list_addresses()[:MAX_ADDRESS_COUNT]))
-        parent = self._state.router.parent
-        is_mutual = bool(summaries) and parent is not None and parent.address == server
-        return Request(
-            server, addresses, self._list_ranges(), summaries, is_mutual, tuple(intervals)
-        )
+        return intervals
 
     def build_mutual_request(self) -> Request | None:
         request = self.mutual_request
@@ -196,7 +245,7 @@ class Requester:
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
             self.mutual_request = None
             return
-        is_prompt = is_near and self.attempt_count < PROMPT_ATTEMPT_COUNT
+        is_prompt = self._is_reader and self.attempt_count < PROMPT_ATTEMPT_COUNT
         for missing in self._list_missing_entries():
             missing.request_count += not is_prompt
             missing.requested_us = now_us
@@ -212,8 +261,10 @@ class Requester:
         is_backbone = state.schedule is None and state.router.is_relay
         max_factor = MAX_RELAY_BACKOFF_FACTOR if is_backbone else MAX_BACKOFF_FACTOR
         free_count = 0 if state.schedule is None else PROMPT_ATTEMPT_COUNT
-        factor = min(max(1, self.attempt_count - free_count), max_factor)
+        factor = min(max(1, (self.attempt_count - free_count) / (1 + self._is_reader)), max_factor)
         delay_us = int(interval_us * factor * (0.75 + self._jitter / 2))
+        if is_prompt:
+            delay_us = min(delay_us, self._grace_us)
         self._next_request_us, self._awaits_reply = now_us + delay_us, is_near
         self._backoff_us = 0 if is_prompt else delay_us
 
@@ -247,10 +298,14 @@ class Requester:
             topic
             for topic, mismatch in self.comparison.mismatches.items()
             if mismatch.digest_count
+            and self._reviewed_us >= self._bulk_end_us
             and (
                 is_backbone
+                or (
+                    state.is_core and (self.comparison.matched_us or 0) < state.router.root_since_us
+                )
                 or self._reviewed_us - mismatch.since_us >= self._grace_us
-                or (self._is_reader and (topic is Topic.ROWS or not self.is_mismatch_shared))
+                or (self._is_reader and topic is Topic.HEADS and not self.is_mismatch_shared)
             )
         ]
 
@@ -281,6 +336,8 @@ class Requester:
 
     def _is_held_nearby(self, missing: MissingEntry) -> bool:
         """Return whether the root has probably broadcast the entry."""
+        if self._reviewed_us < self._bulk_end_us:
+            return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
         if self._reviewed_us - missing.announced_us < silence_us:
             return missing.is_blocking and missing.is_lost
