@@ -14,7 +14,7 @@ LEAF_ROW_COPY_COUNT = 2
 LEAF_URGENT_ROW_COPY_COUNT = 4
 LEAF_ENTRY_COPY_COUNT = 3
 LEAF_CONTROL_COPY_COUNT = 1
-MAX_ROUTINE_SEND_COUNT = 2  # Of a row or a receipt.
+MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
@@ -55,7 +55,7 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
             return is_covered(task) and task.holders.isdisjoint(leaves)
         return (
             (is_busy and relays <= task.holders)
-            or task.send_count >= MAX_ROUTINE_SEND_COUNT
+            or (task.item is None and task.send_count >= MAX_ROW_SEND_COUNT)
             or task.since_us < expired_us
             or is_delivered(task, copy_count)
             or is_covered(task)
