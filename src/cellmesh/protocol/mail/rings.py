@@ -34,6 +34,7 @@ class Stream:
     later_count: int = 0  # A lower bound of the number of messages in later streams.
     entries: dict[int, Entry] = field(default_factory=dict)
     synced_numbers: set[int] = field(default_factory=set)
+    early_entries: list[Entry] = field(default_factory=list)  # They wait for entry 1.
 
     @property
     def last_evictable_number(self) -> int:
@@ -53,6 +54,17 @@ class Stream:
         if entry is None and number == 1 and self.preface is not None:
             return Entry(self.get_id(1), EVICTED_RECIPIENT, None)
         return entry
+
+    def list_entries(self, first_number: int, entry_count: int) -> list[Entry]:
+        """Return what a reader can use of a range. An `entry_count` of 0 has no limit."""
+        end = first_number + (entry_count or self.entry_count)
+        numbers = sorted(number for number in {1, *self.entries} if first_number <= number < end)
+        return [
+            entry
+            for entry in map(self.get_entry_or_stub, numbers)
+            if entry is not None
+            and (entry.body is not None or (entry.recipient < 0 < self.last_evictable_number))
+        ]
 
 
 def _get_entry_key(message_id: MessageId) -> str:
@@ -95,6 +107,39 @@ class Rings:
         if is_new:
             self._order_streams(sender)
         return is_new
+
+    def defer_entry(self, entry: Entry) -> bool:
+        """Set `entry` aside if it precedes the first of its stream; return whether it does."""
+        stream = self.get_stream(entry.id)
+        if entry.body is None or (stream is not None and stream.preface is not None):
+            return False
+        self.note_head(entry.id.sender, StreamHead(entry.id.session_id, entry.id.number))
+        early_entries = self.streams[entry.id.sender][entry.id.session_id].early_entries
+        if entry not in early_entries:
+            early_entries[:] = (*early_entries[1 - RING_SIZE :], entry)
+        return True
+
+    def take_early_entries(self, message_id: MessageId) -> list[Entry]:
+        stream = self.get_stream(message_id)
+        if stream is None:
+            return []
+        entries, stream.early_entries = stream.early_entries, []
+        return entries
+
+    def list_links(self, sender: int, max_count: int) -> Heads:
+        """Return what a new preface names: the heads, then the newest other streams, in order.
+
+        The others keep the order if a whole stream is lost, its preface included.
+        """
+        heads = self.list_heads(sender)
+        links = [
+            link
+            for stream in self.list_streams(sender)
+            if (link := StreamHead(stream.session_id, stream.entry_count)) in heads
+            or stream.last_evictable_number < stream.entry_count
+        ]
+        chosen = sorted(links, key=heads.__contains__)[-max_count:]
+        return tuple(link for link in links if link in chosen)
 
     def add_entry(self, entry: Entry) -> bool:
         """Return whether `entry` told anything new."""

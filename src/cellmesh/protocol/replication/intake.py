@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.records import Form, Record, apply_fix, is_record_outdated, restore_row
 from cellmesh.protocol.cells.rows import MAX_TICK_US, MIN_TICK_US, TICK_US
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
@@ -31,6 +31,8 @@ class Intake:
         self.head_sources: dict[int, int] = {}  # The neighbour that last extended each ring.
         self.ring_changed_us: dict[int, int] = {}
         self.backfilled_us: dict[int, int] = {}  # When repair last extended each ring.
+        self.repaired_us = DISTANT_PAST_US  # When repair last brought an entry or a session.
+        self.backfill_heard_us = DISTANT_PAST_US  # New to this node or not.
         self.row_changed_us = 0
         self.is_own_data_confirmed = False  # Set by an acknowledgement; the caller clears it.
 
@@ -63,17 +65,42 @@ class Intake:
             self._merge_record(record, session, evidence_us, now_us, news)
         return news
 
+    def order_items(self, frame: Frame, now_us: int) -> tuple[Item, ...]:
+        """Return the frame's items, with each message after the first entry of its stream.
+
+        A message that comes before that entry waits for it, so whoever holds, relays or
+        acknowledges a message also knows which streams precede it.
+        """
+        rings = self._state.rings
+        items: list[Item] = []
+        opened_streams = set()
+        for item in frame.content.items:
+            if not isinstance(item, Entry):
+                items.append(item)
+            elif item.id.number == 1:
+                opened_streams.add(item.id[:2])
+                items += (item, *rings.take_early_entries(item.id))
+            elif item.id[:2] in opened_streams or not rings.defer_entry(item):
+                items.append(item)
+            else:
+                self.head_sources[item.id.sender] = frame.sender
+                self.settle_ring(item.id.sender, now_us)
+        return tuple(items)
+
     def merge_item(self, item: Item, source: int, now_us: int) -> bool:
         """Apply what an item means for this node itself; return whether it extended a ring."""
         state, address = self._state, self._context.address
         is_new = False
         if isinstance(item, Entry):
             is_new = state.rings.add_entry(item)
-            if is_new and item.is_backfill:
-                self.backfilled_us[item.id.sender] = now_us
+            if item.is_backfill:
+                self.backfill_heard_us = now_us
+                if is_new:
+                    self.backfilled_us[item.id.sender] = self.repaired_us = now_us
             if item.body is not None:  # A node syncs an entry before it sends it.
                 self._acknowledge_entry(item)
-            if self._context.is_repeater:
+            # Under carrier sense any node may be the only link to a reader, after a restart too.
+            if self._context.is_repeater or state.schedule is None:
                 state.rings.sync_entry(item.id)
         elif isinstance(item, Notice):
             if item.kind is NoticeKind.HEAD:
@@ -97,6 +124,7 @@ class Intake:
     def settle_ring(self, sender: int, now_us: int) -> None:
         state = self._state
         if sender == self._context.address:
+            state.inbox.track_own_entries(now_us)
             state.rings.save_streams(sender, is_deferred=True)
             state.outbox.evict_entries()
         else:
@@ -127,10 +155,15 @@ class Intake:
             if base is not None and is_record_outdated(record, base):
                 return
             if (row := restore_row(network, record, session, base)) is not None:
-                self.unresolved_us.pop(address, None)
-                if state.replica.merge_row(row, evidence_us, now_us):
+                is_new = state.replica.merge_row(row, evidence_us, now_us)
+                # Under carrier sense, a holder of the same old row may answer first.
+                if is_new or state.schedule is not None or record.form is Form.BRIEF:
+                    self.unresolved_us.pop(address, None)
+                if is_new:
                     is_urgent = row.is_ended if base is None else row.has_urgent_change(base)
                     news.append(RowNews(record, is_urgent))
+                    if base is None:
+                        self.repaired_us = now_us
                     if base is None or base.order[1:] != row.order[1:]:
                         self.row_changed_us = now_us
                     if row.member is not None:
