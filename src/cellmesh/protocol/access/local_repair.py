@@ -106,12 +106,13 @@ class LocalRepair:
         # Only repeaters keep the body of every message.
         prefers_repeater = lacks_messages and self._requester.attempt_count % 2 == 1
         repeater_penalty_db = REPEATER_PENALTY_DB * (-2 if prefers_repeater else 1)
-        last = self._plan and self._plan[0]
+        last, parent = self._plan and self._plan[0], state.router.parent
 
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
             penalty_db += repeater_penalty_db * server.is_repeater
+            penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             return (
                 min(server.margin_db, MAX_RATED_MARGIN_DB)
@@ -166,6 +167,6 @@ class LocalRepair:
         )
         request = requester.build_request(server.address)
         if packer.add_fields(can_overflow=True, request=request):
-            server.failure_count += 1
+            server.failure_count += server is not state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)

@@ -49,6 +49,7 @@ class LocalReplies:
         self._window = Window(0, 0, 0)
         self._later_windows: list[Window] = []
         self._offer_count = 0  # The rounds, this one included, in which it sends the schedule.
+        self._offered_us = DISTANT_PAST_US  # The last round whose schedule it has sent.
         self._lesser_root_us = DISTANT_PAST_US
 
     def note_lesser_root(self, period_us: int, now_us: int) -> None:
@@ -66,8 +67,10 @@ class LocalReplies:
         neighbour, route = state.neighbours.table[address], state.router.describe_route(now_us)
         if state.schedule is None or route is None or neighbour.is_repeater:
             return
-        if neighbour is not state.router.parent:  # A good link is worth a further relay.
-            is_relay = neighbour.margin_db >= PARENT_MARGIN_DB
+        parent = state.router.parent
+        is_silent = parent is None or now_us - parent.route_us > 2 * state.schedule.period_us
+        if neighbour is not parent and (is_silent or (parent and parent.margin_db < PARENT_MARGIN_DB)):
+            is_relay = neighbour.margin_db >= PARENT_MARGIN_DB  # It is worth a further relay.
             neighbour.route = route._replace(cost=DIRECT_COST, parent=None, is_relay=is_relay)
             neighbour.route_us = now_us
 
@@ -81,6 +84,8 @@ class LocalReplies:
             state.replies.rows = {
                 key: each for key, each in rows.items() if each.since_us > self._round_us
             }
+        if self._replicator.requester.lacks_messages and not has_children:
+            state.replies.rows.clear()  # It must listen for its own reply.
         self._round_us, self._layout = layout.start_us, layout
         has_reply = bool(state.replies or self._replicator.requester.mutual_request)
         if not (has_reply or self._offer_count) or state.duty.get_balance_us(now_us) < 0:
@@ -90,7 +95,7 @@ class LocalReplies:
         windows: list[Window] = []
         if self._offer_count:
             reduction_db = self._get_child_reduction_db()
-            windows = [
+            windows = self._later_windows = [
                 each._replace(power_reduction_db=reduction_db) for each in channel.list_polls()
             ]
         elif target is not None:
@@ -171,7 +176,8 @@ class LocalReplies:
         state, requester, radio = self._state, self._replicator.requester, self._context.radio
         assert state.schedule is not None
         header = Header(Role.REPLY, self._window.power_reduction_db)
-        if self._offer_count:
+        if self._offer_count and self._offered_us != self._round_us:
+            self._offered_us = self._round_us
             state.router.choose_parent(now_us)
             schedule = state.schedule._replace(
                 start_offset_us=now_us + radio.turnaround_us - self._round_us
@@ -181,7 +187,7 @@ class LocalReplies:
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         if header.route is not None and self._context.rng.random() * LIVENESS_INTERVAL_ROUNDS < 1:
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
-        if header.route is None:
+        if not self._offer_count:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
@@ -197,12 +203,16 @@ class LocalReplies:
         elif packer.is_empty:
             return
         self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
-        idle_us = self._transmitter.idle_us
+        self._plan_later_frame(now_us)
+
+    def _plan_later_frame(self, now_us: int) -> None:
+        state, idle_us = self._state, self._transmitter.idle_us
+        least_us = 0 if state.replies.items else self._context.radio.airtime_us[MIN_LATER_SIZE_BYTES]
         windows = [
             each
             for each in self._later_windows
-            if each.start_us >= idle_us
-            and each.end_us - each.start_us >= radio.airtime_us[MIN_LATER_SIZE_BYTES]
+            if each.start_us >= idle_us and each.end_us - each.start_us >= least_us
         ]
-        if windows and state.replies and state.duty.has_reserve(now_us):
+        has_content = state.replies.items or (state.replies.rows and not self._offer_count)
+        if windows and has_content and state.duty.has_reserve(now_us):
             self._plan_frame(windows)

@@ -28,6 +28,7 @@ MAX_RANGE_ENTRY_COUNT = 32
 RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
 ROUNDS_RECENT_CHANGE_US = 1800 * SECOND_US  # In rounds, each further exchange takes a round.
 MAX_HEAD_ENTRY_COUNT = 4
+MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 160
 INTERVAL_MARGIN_US = 2 * SECOND_US  # For the rounding of an age, and the request's airtime.
@@ -68,7 +69,9 @@ class Server:
         if is_local:  # A requester that needs a body must ask another node.
             items = [each for each in items if not self._is_useless_stub(each, request, requester)]
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
-            backlog.add_item(item, Priority.REPAIR, due_us, now_us, 1)
+            is_text = isinstance(item, Entry) and item.body is not None
+            count = 2 if is_local and is_text and len(items) <= MAX_REPEATED_COUNT else 1
+            backlog.add_item(item, Priority.REPAIR, due_us, now_us, count)
         if role.is_downlink and items and (task := backlog.items.get(items[0])):
             task.forward_us = now_us  # A forward tells the root that a poll is worthwhile.
         addresses = [
