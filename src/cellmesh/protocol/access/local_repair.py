@@ -62,7 +62,7 @@ class LocalRepair:
             if requester.needs_comparison and self._plan_comparison(layout):
                 return False
             needs_root = requester.needs_root and (
-                requester.attempt_count % 2 == 1 or requester.is_mismatch_shared
+                requester.attempt_count % 2 == 1 or requester.message_needs.is_mismatch_shared
             )
             is_planned = not needs_root and self._plan_request(layout, schedule, now_us)
             return requester.needs_root and not is_planned

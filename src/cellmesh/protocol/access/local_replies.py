@@ -25,8 +25,10 @@ EMPTY_SIZE_BYTES = 20
 MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
 PARENT_MARGIN_DB = 14
-PARTING_ROUND_COUNT = 4  # A child needs the schedule until its next parent has heard it.
+MIN_KEPT_MARGIN_DB = 11
+PARTING_ROUND_COUNT = 10  # A child needs the schedule until its next parent has heard it.
 LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
+OFFER_PROBABILITY = 0.4  # In a round, without a child. Other radios may offer the schedule too.
 DIRECT_COST = 4  # Of a typical path through a repeater.
 LESSER_ROOT_MEMORY_ROUNDS = 30
 SCHEDULE_OFFER_COUNT = 4  # Of the radios that hear a neighbour outside the rounds, so many answer.
@@ -45,10 +47,11 @@ class LocalReplies:
         self._agenda = agenda
         self._round_us = 0
         self._layout: Layout | None = None
-        replicator.reply_listener = self._hasten_reply
+        replicator.repair.reply_listener = self._hasten_reply
         self._window = Window(0, 0, 0)
         self._later_windows: list[Window] = []
-        self._offer_count = 0  # The rounds, this one included, in which it sends the schedule.
+        self._offer_count = 0  # The rounds, this one included, in which it may send the schedule.
+        self._is_parent = False  # It sends the schedule in this round.
         self._offered_us = DISTANT_PAST_US  # The last round whose schedule it has sent.
         self._lesser_root_us = DISTANT_PAST_US
 
@@ -59,7 +62,7 @@ class LocalReplies:
             self._lesser_root_us = now_us
         elif elapsed_us > period_us and not state.can_collect:
             draw = self._context.rng.random() * len(state.neighbours.table)
-            self._offer_count = max(self._offer_count, 2 * (draw < SCHEDULE_OFFER_COUNT))
+            self._offer_count = max(self._offer_count, 3 * (draw < SCHEDULE_OFFER_COUNT))
 
     def note_direct_radio(self, address: int, now_us: int) -> None:
         """A radio that reports without a route hears a repeater, so it could be a parent."""
@@ -69,13 +72,15 @@ class LocalReplies:
             return
         parent = state.router.parent
         is_silent = parent is None or now_us - parent.route_us > 2 * state.schedule.period_us
-        if neighbour is not parent and (is_silent or (parent and parent.margin_db < PARENT_MARGIN_DB)):
+        if neighbour is not parent and (
+            is_silent or (parent and parent.margin_db < PARENT_MARGIN_DB)
+        ):
             is_relay = neighbour.margin_db >= PARENT_MARGIN_DB  # It is worth a further relay.
             neighbour.route = route._replace(cost=DIRECT_COST, parent=None, is_relay=is_relay)
             neighbour.route_us = now_us
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> None:
-        state, target = self._state, self._replicator.reply_target
+        state, target = self._state, self._replicator.repair.reply_target
         self._drop_former_children()
         has_children = bool(state.router.children) and not state.can_collect
         self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
@@ -87,13 +92,16 @@ class LocalReplies:
         if self._replicator.requester.lacks_messages and not has_children:
             state.replies.rows.clear()  # It must listen for its own reply.
         self._round_us, self._layout = layout.start_us, layout
+        self._keep_parent(schedule, now_us)
+        is_offering = has_children or self._context.rng.random() < OFFER_PROBABILITY
+        self._is_parent = self._offer_count > 0 and is_offering
         has_reply = bool(state.replies or self._replicator.requester.mutual_request)
-        if not (has_reply or self._offer_count) or state.duty.get_balance_us(now_us) < 0:
+        if not (has_reply or self._is_parent) or state.duty.get_balance_us(now_us) < 0:
             return
         channel, reduction_db = SideChannel(state, layout, schedule), 0
         self._later_windows = []
         windows: list[Window] = []
-        if self._offer_count:
+        if self._is_parent:
             reduction_db = self._get_child_reduction_db()
             windows = self._later_windows = [
                 each._replace(power_reduction_db=reduction_db) for each in channel.list_polls()
@@ -101,7 +109,7 @@ class LocalReplies:
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             windows = self._later_windows = self._list_reply_windows(channel, layout, target)
-        if not (windows or self._offer_count or is_small_mesh(self._context.network)):
+        if not (windows or self._is_parent or is_small_mesh(self._context.network)):
             # Only a message or a status is worth the reports that such a frame drowns.
             replies = state.replies
             replies.rows = {key: each for key, each in replies.rows.items() if _is_text(each)}
@@ -112,8 +120,8 @@ class LocalReplies:
 
     def _hasten_reply(self, now_us: int) -> None:
         """Supply entries in the round of the request, if a window is left."""
-        state, layout, target = self._state, self._layout, self._replicator.reply_target
-        if not (layout and target and state.schedule) or self._offer_count or state.router.is_root:
+        state, layout, target = self._state, self._layout, self._replicator.repair.reply_target
+        if not (layout and target and state.schedule) or self._is_parent or state.router.is_root:
             return
         from_us = max(self._transmitter.idle_us, now_us + self._context.scale_delay_us(REACTION_S))
         if from_us < layout.forward_us and state.duty.has_reserve(now_us):
@@ -133,6 +141,21 @@ class LocalReplies:
             for each in channel.list_slot_windows(target)
             if each.end_us < message_us or target.is_repeater or self._state.can_collect
         ]
+
+    def _keep_parent(self, schedule: Schedule, now_us: int) -> None:
+        """A new parent lacks the news that wait at the old one, so a good link is not given up."""
+        router = self._state.router
+        parent = router.parent
+        if parent is None or parent.is_repeater or parent.margin_db < MIN_KEPT_MARGIN_DB:
+            return
+        if (
+            parent.route
+            and parent.route.parent is not None
+            and now_us - parent.route_us < schedule.period_us * 2
+        ):
+            for each in self._state.neighbours.table.values():
+                if not (each is parent or each.is_repeater or each.address in router.children):
+                    each.route = None
 
     def _drop_former_children(self) -> None:
         """Radios that resume together form a tree of their own until they hear the rounds."""
@@ -176,7 +199,7 @@ class LocalReplies:
         state, requester, radio = self._state, self._replicator.requester, self._context.radio
         assert state.schedule is not None
         header = Header(Role.REPLY, self._window.power_reduction_db)
-        if self._offer_count and self._offered_us != self._round_us:
+        if self._is_parent and self._offered_us != self._round_us:
             self._offered_us = self._round_us
             state.router.choose_parent(now_us)
             schedule = state.schedule._replace(
@@ -187,7 +210,7 @@ class LocalReplies:
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         if header.route is not None and self._context.rng.random() * LIVENESS_INTERVAL_ROUNDS < 1:
             packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
-        if not self._offer_count:
+        if not self._is_parent:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
@@ -207,12 +230,14 @@ class LocalReplies:
 
     def _plan_later_frame(self, now_us: int) -> None:
         state, idle_us = self._state, self._transmitter.idle_us
-        least_us = 0 if state.replies.items else self._context.radio.airtime_us[MIN_LATER_SIZE_BYTES]
+        least_us = (
+            0 if state.replies.items else self._context.radio.airtime_us[MIN_LATER_SIZE_BYTES]
+        )
         windows = [
             each
             for each in self._later_windows
             if each.start_us >= idle_us and each.end_us - each.start_us >= least_us
         ]
-        has_content = state.replies.items or (state.replies.rows and not self._offer_count)
+        has_content = state.replies.items or (state.replies.rows and not self._is_parent)
         if windows and has_content and state.duty.has_reserve(now_us):
             self._plan_frame(windows)

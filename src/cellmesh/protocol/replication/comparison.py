@@ -29,7 +29,7 @@ class Comparison:
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         if digests == (None, None):
             return
-        if self._state.schedule is not None and digests[Topic.ROWS] != self._digests[Topic.ROWS]:
+        if digests[Topic.ROWS] != self._digests[Topic.ROWS]:
             self.mismatches.pop(Topic.ROWS, None)  # The root is still collecting.
         self._digests = digests
         for topic, digest in zip(Topic, digests, strict=True):
@@ -48,7 +48,7 @@ class Comparison:
 
     def _is_matched(self, topic: Topic, digest: int, now_us: int) -> bool:
         state = self._state
-        if topic is Topic.ROWS or state.schedule is None:
+        if topic is Topic.ROWS:
             return digest == state.digests.compute_digest(topic)
         senders = state.digests.match_root_heads(digest)
         if senders is None:

@@ -1,4 +1,4 @@
-"""Queues the reply to a neighbour's request. Replies are broadcast, so others gain from them."""
+"""Queues the reply to a request in rounds. Replies are broadcast, so others gain from them."""
 
 from dataclasses import replace
 
@@ -25,8 +25,7 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_ENTRY_COUNT = 32
-RECENT_CHANGE_US = 300 * SECOND_US  # The last entry of such a ring is probably what is missing.
-ROUNDS_RECENT_CHANGE_US = 1800 * SECOND_US  # In rounds, each further exchange takes a round.
+RECENT_CHANGE_US = 1800 * SECOND_US  # The last entries of such a ring are sent with its head.
 MAX_HEAD_ENTRY_COUNT = 4
 MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
@@ -48,9 +47,8 @@ class Server:
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
         state = self._state
-        is_local = state.schedule is not None and not (state.router.is_root or role.is_downlink)
+        is_local = not (state.router.is_root or role.is_downlink)
         backlog = state.replies if is_local else state.backlog
-        due_us = now_us if state.schedule else now_us + self._context.draw_delay_us(0.05, 0.4)
         addresses = list(request.addresses)
         items: list[Item] = []
         for missing in request.ranges:
@@ -71,7 +69,7 @@ class Server:
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             is_text = isinstance(item, Entry) and item.body is not None
             count = 2 if is_local and is_text and len(items) <= MAX_REPEATED_COUNT else 1
-            backlog.add_item(item, Priority.REPAIR, due_us, now_us, count)
+            backlog.add_item(item, Priority.REPAIR, now_us, now_us, count)
         if role.is_downlink and items and (task := backlog.items.get(items[0])):
             task.forward_us = now_us  # A forward tells the root that a poll is worthwhile.
         addresses = [
@@ -80,7 +78,7 @@ class Server:
             if state.replica.records[each] is not None or each == self._context.address
         ]
         for address in addresses[: MAX_LOCAL_ROW_COUNT if is_local else None]:
-            backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, due_us, now_us, 1)
+            backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, now_us, now_us, 1)
 
     def _is_useless_stub(self, item: Item, request: Request, requester: int) -> bool:
         return (
@@ -91,11 +89,10 @@ class Server:
         )
 
     def _prepare_entry(self, entry: Entry, requester: int) -> Entry:
-        """In rounds, a radio gets only a stub of a message that is addressed to others."""
+        """A radio gets only a stub of a message that is addressed to others."""
         state = self._state
         needs_body = (
-            state.schedule is None
-            or entry.recipient < 0
+            entry.recipient < 0
             or state.directory.is_repeater(requester)
             or state.directory.is_addressed_to(entry.recipient, requester)
         )
@@ -146,13 +143,13 @@ class Server:
         senders = [each for each in state.rings.streams if each % len(summary.hashes) in buckets]
         senders.sort(key=lambda sender: -changed_us.get(sender, DISTANT_PAST_US))
         items: list[Item] = []
+        since_us = now_us - RECENT_CHANGE_US
         for sender in senders:
-            recent_us = RECENT_CHANGE_US if state.schedule is None else ROUNDS_RECENT_CHANGE_US
-            is_recent = now_us - changed_us.get(sender, DISTANT_PAST_US) < recent_us
+            is_recent = changed_us.get(sender, DISTANT_PAST_US) > since_us
             for head in state.rings.list_heads(sender):
                 stream = state.rings.streams[sender][head.session_id]
-                items += self._describe_head(stream, is_recent, requester, now_us - recent_us)
-        if not (state.schedule and state.router.is_root):
+                items += self._describe_head(stream, is_recent, requester, since_us)
+        if not state.router.is_root:
             return items
         # Many repeaters ask the root for the same, and each reply reaches them all.
         self._supplied_us = {

@@ -1,0 +1,117 @@
+"""The ring entries that a node in rounds lacks, and whether its neighbours are likely to have them.
+
+A node that has missed no broadcast lacks only what all others lack too. The root and the repeaters
+then fetch that once, so a radio is slow to ask for it.
+"""
+
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.replication.absence import Absence
+from cellmesh.protocol.replication.comparison import Comparison
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frames import SESSION_TAG_BITS, Content, Entry, MissingRange, Topic
+
+MAX_RANGE_COUNT = 10
+SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
+SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
+SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
+LOST_SILENCE_US = 700 * SECOND_US
+SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then it doubles.
+MAX_DOUBLING_COUNT = 12
+# So many repaired entries in one broadcast show that the root is merging two partitions.
+MERGE_ENTRY_COUNT = 4
+MERGE_ROUNDS = 3
+
+
+class MessageNeeds:
+    """All queries are as of the last call of `note_time`."""
+
+    def __init__(self, state: NodeState, comparison: Comparison, absence: Absence) -> None:
+        self._state = state
+        self._comparison = comparison
+        self._absence = absence
+        self._period_us = 1
+        self._now_us = 0
+        self._merge_end_us = 0
+        self.progress_us = 0  # What repair has shown to be missing will not come by a repeat.
+
+    def __bool__(self) -> bool:
+        return self.has_mismatch or bool(self.list_missing_entries())
+
+    def note_time(self, period_us: int, now_us: int) -> None:
+        self._period_us, self._now_us = period_us, now_us
+
+    def note_broadcast(self, content: Content, now_us: int) -> None:
+        count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
+        if count >= MERGE_ENTRY_COUNT or (content.request and content.request.summaries):
+            self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
+
+    @property
+    def is_mismatch_shared(self) -> bool:
+        """Whether the heads differ from the root's although no broadcast was missed."""
+        return Topic.HEADS in self._comparison.mismatches and not self._absence.has_missed_since(
+            self._comparison.matched_us or 0, self._period_us, self._now_us
+        )
+
+    @property
+    def has_mismatch(self) -> bool:
+        """Whether the heads differ from the root's, and a request is worthwhile."""
+        state, mismatch = self._state, self._comparison.mismatches.get(Topic.HEADS)
+        if mismatch is None or not mismatch.digest_count or self._now_us < self._merge_end_us:
+            return False
+        is_new_root = (self._comparison.matched_us or 0) < state.router.root_since_us
+        return (
+            not self.is_mismatch_shared
+            or (is_new_root and state.is_core)
+            or self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
+        )
+
+    def get_urgency(self) -> float:
+        """Return the probability of a request in this round."""
+        state = self._state
+        if self.list_missing_entries():
+            return 1
+        if not self.has_mismatch:
+            return 0
+        if state.can_collect or not self.is_mismatch_shared:
+            return 1
+        since_us = self._comparison.mismatches[Topic.HEADS].since_us
+        round_count = min((self._now_us - since_us) // self._period_us, MAX_DOUBLING_COUNT)
+        return (SHARED_REQUEST_COUNT << max(0, round_count)) / len(state.context.network.roster)
+
+    def list_missing_entries(self) -> list[MissingEntry]:
+        entries = [
+            each
+            for each in self._state.inbox.missing_entries.values()
+            if each.should_request and (self._state.router.is_root or self._is_held_nearby(each))
+        ]
+        entries.sort(key=lambda each: (each.request_count, not each.is_blocking))
+        return entries[:MAX_RANGE_COUNT]
+
+    def list_ranges(self) -> tuple[MissingRange, ...]:
+        return tuple(
+            MissingRange(
+                each.id.sender,
+                each.id.session_id % (1 << SESSION_TAG_BITS),
+                each.id.number,
+                each.entry_count,
+            )
+            for each in self.list_missing_entries()
+        )
+
+    def _is_held_nearby(self, missing: MissingEntry) -> bool:
+        """Return whether the root has probably broadcast the entry."""
+        now_us, period_us = self._now_us, self._period_us
+        if now_us < self._merge_end_us:
+            return False
+        silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
+        if now_us - missing.announced_us < silence_us:
+            return missing.is_blocking and missing.is_lost
+        if missing.id.sender in self._comparison.ahead_counts:
+            return False
+        wait_us = SHARED_RANGE_ROUNDS * period_us
+        return (
+            missing.since_us <= self.progress_us
+            or now_us - missing.since_us > wait_us
+            or self._absence.has_missed_since(missing.since_us - wait_us, period_us, now_us)
+        )

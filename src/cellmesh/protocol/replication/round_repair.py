@@ -1,0 +1,121 @@
+"""Passes the merged frames of rounds to the components that ask for repair and supply it."""
+
+from collections.abc import Callable
+
+from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.replication.backlog import Priority
+from cellmesh.protocol.replication.history import History
+from cellmesh.protocol.replication.intake import Intake, RowNews
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.requester import Requester
+from cellmesh.protocol.replication.server import Server
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import Entry, Item, Request, Role
+
+NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
+NEEDY_FAILURE_COUNT = 2
+JOIN_PROBABILITY = 0.2
+NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node too.
+
+
+class RoundRepair:
+    def __init__(self, state: NodeState, intake: Intake) -> None:
+        self._state = state
+        self._history = History()
+        self.requester = Requester(state, intake)
+        self._server = Server(state, intake, self._history, self.requester.absence)
+        self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
+        self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
+        self._root_us: int | None = None  # The last time at which this node became the root.
+
+    def note_frame(
+        self,
+        frame: Frame,
+        sender: Neighbour,
+        news: list[RowNews],
+        new_items: list[Item],
+        now_us: int,
+    ) -> None:
+        state, content, role = self._state, frame.content, frame.header.role
+        self._record_history(frame, news, now_us)
+        if role.is_downlink and not state.router.is_root:
+            self.requester.note_broadcast(content, now_us)
+        elif news and role is not Role.REPLY:
+            self.requester.comparison.early_addresses.update(each.record.address for each in news)
+        has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
+        if (role is Role.REPLY and self._has_requested_rows(frame, news)) or has_entries:
+            sender.failure_count = 0
+            self.requester.note_progress(has_entries, now_us)
+        is_reference = role.is_downlink or (role is Role.REPLY and sender is state.router.parent)
+        if is_reference and not state.router.is_root:
+            self.requester.compare_digests(content.digests, now_us)
+        # Under carrier sense, a request names its own sender as the server.
+        if content.request is not None and content.request.server != frame.sender:
+            self._receive_request(frame, content.request, sender, now_us)
+        if state.router.is_root and self._root_us != state.router.root_since_us:
+            self._root_us = state.router.root_since_us
+            self._queue_unannounced_data(now_us)
+
+    def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
+        role = frame.header.role
+        for record, is_urgent in news:
+            if is_urgent:
+                self._history.note_row(record.address, now_us)
+        if role.is_downlink or role is Role.REPLY:
+            for item in frame.content.items:
+                if isinstance(item, Entry):
+                    self._history.note_entry(item.id, now_us)
+                    if role.is_downlink:
+                        self._state.digests.confirm_heads(item.id.sender)
+
+    def _has_requested_rows(self, frame: Frame, news: list[RowNews]) -> bool:
+        """A parent's frames have rows that nobody has asked for."""
+        has_own_row = any(each.address == frame.sender for each in frame.content.records)
+        ends_absence = has_own_row and self.requester.absence.note_reply(frame.sender)
+        return ends_absence or (bool(news) and frame.header.schedule is None)
+
+    def _queue_unannounced_data(self, now_us: int) -> None:
+        """A new root has overheard rows and entries that its predecessor did not broadcast."""
+        state, comparison = self._state, self.requester.comparison
+        for record in state.replica.known_records:
+            address = record.row.address
+            last = state.announcements.table.get(address)
+            if record.is_shown and not (last and last.session_id == record.row.session_id):
+                state.backlog.add_row(address, Form.COMPLETE, Priority.NORMAL, now_us, now_us, 1)
+        for sender in comparison.ahead_counts:
+            comparison.offer_last_entry(sender, now_us)
+
+    def _should_join_reply(self, role: Role, request: Request) -> bool:
+        """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
+        return (
+            role.is_downlink
+            and bool(request.summaries)
+            and self._state.is_core
+            and self.requester.message_needs.is_mismatch_shared
+            and self._state.context.rng.random() < JOIN_PROBABILITY
+        )
+
+    def _receive_request(
+        self, frame: Frame, request: Request, sender: Neighbour, now_us: int
+    ) -> None:
+        state, role = self._state, frame.header.role
+        is_addressed = request.server == state.context.address
+        if role is Role.PASS and frame.header.route is not None:
+            sender = state.neighbours.table.get(frame.header.route.root, sender)
+        if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
+            self.requester.note_near_request(request, sender.address, now_us)
+        if len(request.addresses) >= NEEDY_ADDRESS_COUNT:
+            sender.failure_count = max(sender.failure_count, NEEDY_FAILURE_COUNT)
+        elif is_addressed:
+            sender.failure_count = 0
+        if not (is_addressed or self._should_join_reply(role, request)):
+            return
+        target = self.reply_target
+        if target is None or not state.replies or sender.margin_db < target.margin_db:
+            self.reply_target = sender
+        self._server.answer_request(request, sender.address, role, now_us)
+        if self.reply_listener is not None and state.replies.items:
+            self.reply_listener(now_us)
+        if request.is_mutual:
+            self.requester.mutual_request = request._replace(server=sender.address)
