@@ -179,8 +179,8 @@ class Requester:
 
     @property
     def _period_us(self) -> int:
-        assert self._state.schedule is not None
-        return self._state.schedule.period_us
+        schedule = self._state.schedule  # A root plans its first broadcast without one.
+        return 0 if schedule is None else schedule.period_us
 
     @property
     def _grace_us(self) -> int:
