@@ -63,9 +63,9 @@ BOOT_SILENCE_PER_MEMBER_S = 0.15
 STARVATION_TIMEOUT_S = 20
 # After this many unacknowledged frames, a sender retries only its oldest entries.
 PROMPT_SEND_COUNT = 2
-FLAT_COUNT = 2
-RETRY_S = 1.2
-RETRY_MAX_S = 2.4
+FLAT_COUNT = 1
+RETRY_S = 1.4
+RETRY_MAX_S = 3
 PROBE_SEND_COUNT = 3
 PROBE_ENTRY_COUNT = 2
 DIGESTS_SIZE_BYTES = 5

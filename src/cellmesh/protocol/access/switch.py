@@ -131,7 +131,7 @@ class Access:
         if not state.router.is_root:
             is_unscheduled = header.role is Role.OFFER and header.route is not None
             return is_unscheduled and frame.sender == state.router.root
-        if header.role.is_downlink:
+        if header.role.is_downlink or header.role is Role.REPLY:
             return False
         weight_us = context.scale_delay_us(self._weigh_demand_s(frame, now_us))
         self._demand_end_us = max(self._demand_end_us, now_us) + weight_us
