@@ -32,7 +32,8 @@ from cellmesh.protocol.wire.frames import (
 )
 
 FIRST_LIVENESS_US = 60 * SECOND_US
-LIVENESS_INTERVAL_US = 35 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
+YOUNG_UPTIME_US = 600 * SECOND_US
+LIVENESS_INTERVAL_US = 17 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
 REPEAT_SIZE_BYTES = int(T("rs", 80))
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
@@ -87,6 +88,7 @@ class Broadcasting:
         self._agenda = agenda
         self._conductor = conductor
         self._period_us = 0
+        self._was_liveness_recent = False
         self._liveness_us = FIRST_LIVENESS_US
         self._row_frames: list[tuple[int, Header, int]] = []  # The planned time, header and size.
 
@@ -234,11 +236,8 @@ class Broadcasting:
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
-        if not is_small_mesh(self._context.network) and now_us >= self._liveness_us:
-            liveness = self._replicator.liveness.describe_mesh(now_us)
-            if packer.add_fields(liveness=liveness):
-                is_young = now_us < liveness.age_us  # So are all rows, unless this root is new.
-                self._liveness_us = now_us + LIVENESS_INTERVAL_US * (4 if is_young else 1)
+        if not is_small_mesh(self._context.network):
+            self._add_liveness(packer, now_us)
         packer.add_items(is_urgent)
         packer.add_rows(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))
@@ -257,6 +256,17 @@ class Broadcasting:
         )
         packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
         return packer
+
+    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+        """Ranges of all the living alternate with ranges of those that were heard lately."""
+        if now_us < self._liveness_us:
+            return
+        tracker = self._replicator.liveness
+        liveness = None if self._was_liveness_recent else tracker.describe_recent_mesh(now_us)
+        self._was_liveness_recent = liveness is not None
+        if packer.add_fields(liveness=liveness or tracker.describe_mesh(now_us)):
+            is_young = now_us < YOUNG_UPTIME_US  # So are all rows, unless this root has restarted.
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US * (8 if is_young else 1)
 
     def _queue_own_row(self, now_us: int) -> None:
         state, publisher = self._state, self._state.publisher

@@ -14,8 +14,10 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Liveness, Role
 
 # A smaller age would leave out more owners, and so need more ranges.
-BROADCAST_AGE_US = 700 * SECOND_US
+BROADCAST_AGE_US = 720 * SECOND_US
 MAX_SPAN_COUNT = 60
+RECENT_AGES_US = tuple(age_s * SECOND_US for age_s in (240, 420, 510, 570, 630))
+MAX_RECENT_SPAN_COUNT = 16
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:
@@ -40,14 +42,25 @@ class LivenessTracker:
         age_us = now_us - min(self._state.replica.heard_us[address] for address in addresses)
         return Liveness(age_us, group_addresses(sorted(addresses)))
 
+    def describe_recent_mesh(self, now_us: int) -> Liveness | None:
+        """Return the youngest evidence that takes few ranges. It lasts a weak reader longer."""
+        for age_us in RECENT_AGES_US:
+            spans = self._list_spans(0, age_us, now_us)
+            if len(spans) <= MAX_RECENT_SPAN_COUNT:
+                return Liveness(age_us, spans)
+        return None
+
+    def _list_spans(self, first_address: int, age_us: int, now_us: int) -> tuple[range, ...]:
+        heard_us = self._state.replica.heard_us
+        return group_addresses(
+            address
+            for address in range(first_address, MAX_NODE_COUNT)
+            if now_us - heard_us[address] <= age_us or address == self._address
+        )
+
     def describe_mesh(self, now_us: int) -> Liveness:
         """Return the next part of the addresses. It overlaps the part before by one range."""
-        heard_us = self._state.replica.heard_us
-        spans = group_addresses(
-            address
-            for address in range(self._next_address, MAX_NODE_COUNT)
-            if now_us - heard_us[address] <= BROADCAST_AGE_US or address == self._address
-        )
+        spans = self._list_spans(self._next_address, BROADCAST_AGE_US, now_us)
         self._next_address = spans[MAX_SPAN_COUNT - 1].start if len(spans) > MAX_SPAN_COUNT else 0
         return Liveness(BROADCAST_AGE_US, spans[:MAX_SPAN_COUNT])
 
@@ -58,7 +71,7 @@ class LivenessTracker:
             for address in span:
                 if heard_us[address] < evidence_us and address != self._address:
                     replica.note_evidence(address, evidence_us, now_us)
-        if not (role.is_downlink and spans):
+        if not (role.is_downlink and spans) or liveness.age_us < BROADCAST_AGE_US:
             return
         is_last = len(spans) < MAX_SPAN_COUNT
         if spans[0].start <= self._address and (is_last or self._address < spans[-1].stop):
