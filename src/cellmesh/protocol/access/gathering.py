@@ -181,7 +181,7 @@ class Gathering:
             role,
             route=router.describe_route(now_us) if is_new_root else None,
             backlog_count=0,
-            score=0 if lacking_count > MAX_LACKING_COUNT else compute_reach(state),
+            score=0 if lacking_count > MAX_LACKING_COUNT else compute_reach(state, now_us),
         )
         packer = Packer(state, state.backlog, header, size_bytes, now_us)
         packer.can_overflow = can_overflow

@@ -39,6 +39,8 @@ MAX_SLOT_COUNT = 15
 SHORT_SLOT_COUNT = T("ss", 7)
 MAX_SUMMONS_COUNT = 4
 MAX_VISIT_COUNT = 8
+MAX_VISIT_ROUNDS = 4
+SITE_TIMEOUT_US = 650 * SECOND_US
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
 MIN_URGENCY_SHARE = T("th", 0.6)  # Of the age at that quantile: a younger owner is not invited.
 MIN_MERIT_SHARE = T("mm", 0.4)  # Of the best proposal's merit: a lesser visit does not start.
@@ -100,8 +102,13 @@ class Inviting:
             if (neighbour := self._state.neighbours.table.get(address)) is not None:
                 neighbour.margin_db -= SILENCE_PENALTY_DB
         for visit in filter(None, (*polling.close_polls(), self._own_visit)):
+            failed, collector = (
+                visit.list_pending_reporters(),
+                polling.collectors.get(visit.site.address),
+            )
+            is_silent = collector is not None and collector.attempt_count > 0  # It proves nothing.
             reporters.note_failures(
-                visit.list_pending_reporters(), len(visit.invited), visit.site.address
+                failed, len(visit.invited) - len(failed) * (not is_silent), visit.site.address
             )
         self._own_visit, self._own_size_bytes = None, 0
 
@@ -138,7 +145,7 @@ class Inviting:
         )
         slot = len(beats)
         known = [each for each in known if each.reporter.beat_us != now_us]
-        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us)
+        proposals = self._propose_visits(known, MIN_URGENCY_SHARE * age_us, now_us)
         max_slot_count = float(MAX_SLOT_COUNT)
         if not is_large_mesh(self._context.network) and room_bytes <= ROOM_BYTES:
             max_slot_count = SHORT_SLOT_COUNT + slot
@@ -156,9 +163,12 @@ class Inviting:
                     break
             invitations += (Invitation(address, slot) for address in addresses)
             slot += bool(addresses)
-        for visit in [each for each in self._visits if not each.site.poll_cost]:
-            self._visits.remove(visit)  # It needs no poll, so the next round chooses afresh.
-            self._own_visit = visit
+        for visit in self._visits:
+            visit.round_count += 1
+            # The root's own visit needs no poll, so each round chooses its members afresh.
+            if visit.round_count >= MAX_VISIT_ROUNDS or not visit.site.poll_cost:
+                visit.waiting = []
+        self._close_visits(now_us)
         for reporter in self._choose_summoned(
             known, census, {each.address for each in invitations}
         ):
@@ -204,8 +214,8 @@ class Inviting:
         self.cycle_us += CYCLE_SMOOTHING * (cycle_us - self.cycle_us)
         return age_us
 
-    def _propose_visits(self, known: list[Candidate], least_us: float) -> list[Visit]:
-        collectors, sites = self._polling.collectors, self._list_sites()
+    def _propose_visits(self, known: list[Candidate], least_us: float, now_us: int) -> list[Visit]:
+        collectors, sites = self._polling.collectors, self._list_sites(now_us)
         taken = {each.reporter for visit in self._visits for each in visit.waiting}
         busy = {visit.site.address for visit in self._visits}
         busy.update(address for address, each in collectors.items() if each.visit)
@@ -219,7 +229,7 @@ class Inviting:
         visits = [visit for visit in visits if visit.site.address not in busy]
         return [visit for visit in visits if visit.merit >= MIN_MERIT_SHARE * visits[0].merit]
 
-    def _list_sites(self) -> list[Site]:
+    def _list_sites(self, now_us: int) -> list[Site]:
         state, address = self._state, self._context.address
         is_small = is_small_mesh(self._context.network)
         own_point = get_point(state, address) or (0, 0)
@@ -229,7 +239,12 @@ class Inviting:
         for address, collector in self._polling.collectors.items():
             neighbour = state.neighbours.table.get(address)
             is_audible = neighbour is not None and neighbour.margin_db >= MIN_AUDIBLE_MARGIN_DB
-            if state.replica.is_alive(address) and collector.attempt_count < MAX_ATTEMPT_COUNT:
+            is_recent = state.replica.heard_us[address] > now_us - SITE_TIMEOUT_US
+            if (
+                is_recent
+                and state.replica.is_alive(address)
+                and collector.attempt_count < MAX_ATTEMPT_COUNT
+            ):
                 factor = 1 if is_audible else INAUDIBLE_DISTANCE_FACTOR
                 point = get_point(state, address) or own_point
                 sites.append(Site(address, point, factor, poll_cost))
@@ -275,6 +290,10 @@ class Inviting:
             if is_new:
                 proposals.remove(visit)
                 self._visits.append(visit)
+        self._close_visits(now_us)
+        return addresses
+
+    def _close_visits(self, now_us: int) -> None:
         for visit in [each for each in self._visits if not each.waiting]:
             self._visits.remove(visit)
             if not visit.site.poll_cost:
@@ -282,4 +301,3 @@ class Inviting:
             else:
                 collector = self._polling.collectors[visit.site.address]
                 collector.visit, collector.due_us = visit, collector.due_us or now_us
-        return addresses

@@ -23,7 +23,8 @@ VISIT_FAILURE_COUNT = int(
 )  # After this many failed visits, an owner is summoned instead.
 SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
-MIN_CUT_OFF_COUNT = 4
+MIN_CUT_OFF_COUNT = 5
+CUT_OFF_RATIO = 4
 SUMMONS_ROUNDS = (
     2,
     2,
@@ -135,14 +136,12 @@ class Reporters:
                 )
 
     @staticmethod
-    def note_failures(failed: list[Reporter], invited_count: int, source: int) -> None:
-        """If a whole visit fails, its part of the mesh is probably cut off."""
-        is_cut_off = len(failed) == invited_count >= MIN_CUT_OFF_COUNT
+    def note_failures(failed: list[Reporter], heard_count: int, source: int) -> None:
+        """If few of a visit's owners are heard, their part of the mesh is probably cut off."""
+        is_cut_off = len(failed) >= max(MIN_CUT_OFF_COUNT, CUT_OFF_RATIO * heard_count)
         for reporter in failed:
             reporter.invited_us, reporter.failed_source = None, source
-            reporter.failure_count += (
-                ABSENT_FAILURE_COUNT if is_cut_off and reporter.failure_count else 1
-            )
+            reporter.failure_count += ABSENT_FAILURE_COUNT if is_cut_off else 1
 
     @staticmethod
     def note_summons(reporter: Reporter, period_us: int, now_us: int) -> None:

@@ -12,16 +12,17 @@ HANDOVER_LEAD = 6
 STRAINED_HANDOVER_LEAD = 35  # A handover loses the visits in progress.
 SCORE_TIMEOUT_US = 500 * SECOND_US
 MIN_TENURE_US = 150 * SECOND_US
+LATER_TENURE_US = 500 * SECOND_US
 
 
-def compute_reach(state: NodeState) -> int:
+def compute_reach(state: NodeState, now_us: int) -> int:
     """Return this repeater's score in rounds. Weak links to other repeaters lower it most."""
     table, network = state.neighbours.table, state.context.network
     repeaters = list_roster_repeaters(network)
     link_share = sum(
         1 - (1 - min(max(table[each].margin_db, 0) / SURE_MARGIN_DB, 1)) ** 2
         for each in repeaters
-        if each in table
+        if each in table and now_us - table[each].heard_us < SCORE_TIMEOUT_US
     ) / max(1, len(repeaters) - 1)
     radio_share = min(1, 4 * len(table) / len(network.roster))
     return int(MAX_SCORE * min(1, (1 - RADIO_WEIGHT) * link_share + RADIO_WEIGHT * radio_share))
@@ -38,22 +39,23 @@ class Succession:
 
     def choose_successor(self, is_strained: bool, now_us: int) -> int | None:
         state = self._state
-        if now_us - state.router.root_since_us < MIN_TENURE_US:
+        if now_us - state.router.root_since_us < (
+            LATER_TENURE_US if self.has_followed else MIN_TENURE_US
+        ):
             return None
         table = state.neighbours.table
         score, address = max(
             (
                 (score, address)
                 for address, (score, heard_us) in self._scores.items()
-                if now_us - heard_us < SCORE_TIMEOUT_US
+                if now_us - heard_us < MIN_TENURE_US
                 and address in table
                 and table[address].margin_db >= MIN_MARGIN_DB
-                and now_us - table[address].heard_us < MIN_TENURE_US
             ),
             default=(0, 0),
         )
         lead = STRAINED_HANDOVER_LEAD if is_strained and self.has_followed else HANDOVER_LEAD
-        if score <= compute_reach(state) + lead:
+        if score <= compute_reach(state, now_us) + lead:
             return None
         self._scores.clear()
         return address

@@ -37,6 +37,7 @@ class Visit:
     merit: float
     waiting: list[Candidate]
     invited: list[Reporter] = field(default_factory=list)
+    round_count: int = 0
 
     def list_pending_reporters(self) -> list[Reporter]:
         return [each for each in self.invited if each.invited_us is not None]
