@@ -19,7 +19,8 @@ RETRY_US = T("bt", 130) * SECOND_US
 LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.8)
 MIN_LATE_COUNT = T("bc", 35)  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
-MAX_SLOT_COUNT = 6
+MAX_SLOT_COUNT = 10
+SPREAD_ROUNDS = 3
 
 
 def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> list[list[int]]:
@@ -42,7 +43,8 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
     due.sort(key=lambda each: -each.evidence_age_us)
     lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(repeater_count)))
     slots: list[list[int]] = []
-    while due and len(slots) < MAX_SLOT_COUNT:
+    max_count = min(MAX_SLOT_COUNT, 2 + len(due) // (SPREAD_ROUNDS * lane_count))
+    while due and len(slots) < max_count:
         chosen: list[Candidate] = []
         for each in due:
             if len(chosen) < lane_count and not any(_is_near(each, other) for other in chosen):

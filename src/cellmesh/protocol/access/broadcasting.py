@@ -1,6 +1,6 @@
 """The root's frames of each round. The first has the messages and the next schedule.
 
-A second frame follows when the rows do not fit into the first. Relays repeat each frame.
+Up to two more follow with what does not fit into it, mostly rows. Relays repeat each frame.
 """
 
 from dataclasses import replace
@@ -90,7 +90,7 @@ class Broadcasting:
         self._period_us = 0
         self._was_liveness_recent = False
         self._liveness_us = FIRST_LIVENESS_US
-        self._row_frames: list[tuple[int, Header, int]] = []  # The planned time, header and size.
+        self._later_frames: list[tuple[int, Packer]] = []  # The time and the plan of each.
 
     def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
@@ -109,12 +109,12 @@ class Broadcasting:
         header = packer.header
         start_us = now_us + self._measure_frames_us(packer)
         airtime_us = radio.airtime_us[packer.size_bytes]
-        packers, self._row_frames = [packer], []
+        packers, self._later_frames = [packer], []
         while len(packers) < MAX_FRAME_COUNT and (
-            later := self._plan_row_frame(packers, passes, start_us)
+            later := self._plan_later_frame(packers, passes, now_us, start_us)
         ):
             packers.append(later)
-            self._row_frames.append((start_us, later.header, later.size_bytes))
+            self._later_frames.append((start_us, later))
             start_us += self._measure_frames_us(later)
             airtime_us += radio.airtime_us[later.size_bytes]
         if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
@@ -153,43 +153,48 @@ class Broadcasting:
             )
         return sum(self._context.radio.airtime_us[size] + PASS_PITCH_US for size in sizes_bytes)
 
-    def _plan_row_frame(
-        self, earlier: list[Packer], passes: tuple[tuple[int, ...], ...], time_us: int
+    def _plan_later_frame(
+        self, earlier: list[Packer], passes: tuple[tuple[int, ...], ...], now_us: int, time_us: int
     ) -> Packer | None:
-        state = self._state
-        addresses = {address for packer in earlier for address in packer.addresses}
-        items = {item for packer in earlier for item in packer.content.items}
-        waiting = {
+        """Return a frame for the tasks that are due at `now_us`, if they are worth one."""
+        sent = {task for packer in earlier for task in packer.tasks}
+        tasks = {
             task
-            for address, task in state.backlog.rows.items()
-            if _is_unsent(task) and address not in addresses
+            for task in self._state.backlog.list_tasks()
+            if task.due_us <= now_us
+            and task not in sent
+            and (task.item or _is_unsent(task) or task.priority is Priority.URGENT)
         }
-        overflow = {
-            task
-            for item, task in state.backlog.items.items()
-            if _is_new_message(task) and item not in items
-        }
-        is_blocked = bool(waiting) and len(earlier) == 1 and not addresses  # By one very large row.
-        repair = {
-            task
-            for item, task in state.backlog.items.items()
-            if task.priority is Priority.REPAIR and item not in items
-        }
-        if len(waiting) + len(repair) < MIN_ROW_FRAME_COUNT and not (overflow or is_blocked):
+        is_pressing = any(
+            task.priority is Priority.URGENT and not (task.ends_with_stub and task.send_count)
+            for task in tasks
+        )
+        # One very large row may need a frame of its own.
+        is_blocked = bool(tasks) and len(earlier) == 1 and not earlier[0].addresses
+        if len(tasks) < MIN_ROW_FRAME_COUNT and not (is_pressing or is_blocked):
             return None
         header = earlier[0].header._replace(schedule=None, passes=passes)
-        packer = Packer(state, state.backlog, header, MAX_FRAME_SIZE_BYTES - 1, time_us)
-        packer.add_items(overflow.__contains__)
-        packer.add_rows(waiting.__contains__)
-        packer.add_items(repair.__contains__)
+        packer = self._fill_later_frame(header, MAX_FRAME_SIZE_BYTES - 1, tasks, time_us)
         self._drop_needless_pass(packer)
+        return None if packer.is_empty else packer
+
+    def _fill_later_frame(
+        self, header: Header, size_bytes: int, tasks: set[Task], now_us: int
+    ) -> Packer:
+        packer = Packer(self._state, self._state.backlog, header, size_bytes, now_us)
+        for priority in Priority:
+            selected = {task for task in tasks if task.priority is priority}
+            packer.add_items(selected.__contains__)
+            packer.add_rows(selected.__contains__)
         return packer
 
     def _drop_needless_pass(self, packer: Packer) -> None:
         lasting = select_lasting_content(self._context.network, packer.content)
         min_count = 1 if packer.header.schedule else MIN_SECOND_PASS_COUNT
-        if len(lasting.records) < min_count and not any(
-            isinstance(each, Entry) for each in lasting.items
+        if (
+            len(lasting.records) < min_count
+            and not any(each.is_ended for each in lasting.records)
+            and not any(isinstance(each, Entry) and each.body for each in lasting.items)
         ):
             packer.header = packer.header._replace(passes=packer.header.passes[:1])
 
@@ -202,19 +207,17 @@ class Broadcasting:
             for address in list_recipients(self._context.network, item.recipient)
         ]
 
-    def _send_row_frame(self, now_us: int) -> None:
-        state = self._state
-        _, header, size_bytes = self._row_frames.pop(0)
-        packer = Packer(state, state.backlog, header, size_bytes, now_us)
-        packer.add_items(_is_new_message)
-        packer.add_rows(_is_unsent)
-        packer.add_items(lambda task: task.priority is Priority.REPAIR)
-        self._send_frame(packer, now_us)
+    def _send_later_frame(self, now_us: int) -> None:
+        _, planned = self._later_frames.pop(0)
+        tasks = set(planned.tasks)
+        self._send_frame(
+            self._fill_later_frame(planned.header, planned.size_bytes, tasks, now_us), now_us
+        )
 
     def _send_frame(self, packer: Packer, now_us: int) -> None:
         self._transmitter.transmit(packer.seal_frame(self._get_repeat_delay_us), now_us)
-        if self._row_frames:
-            self._agenda.plan_action(self._row_frames[0][0], self._send_row_frame)
+        if self._later_frames:
+            self._agenda.plan_action(self._later_frames[0][0], self._send_later_frame)
 
     def _get_repeat_delay_us(self, task: Task) -> int:
         """The last repeats of a status are late, for the readers that were briefly away."""
@@ -233,16 +236,16 @@ class Broadcasting:
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
 
-        packer.add_items(_is_new_message)
-        packer.add_rows(_is_new_message)
         member_count = len(self._context.network.roster)
         if not is_small_mesh(self._context.network):
             self._add_liveness(packer, now_us)
-        packer.add_items(is_urgent)
+        packer.add_items(_is_new_message)
+        packer.add_rows(_is_new_message)
+        self._add_request(packer, now_us)
         packer.add_rows(is_urgent)
+        packer.add_items(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))
         packer.max_size_bytes = REPAIR_SIZE_BYTES
-        self._add_request(packer, now_us)
         packer.add_items(is_due)
         packer.max_size_bytes = size_bytes
         packer.add_rows(_is_unsent)

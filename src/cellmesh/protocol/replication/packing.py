@@ -38,6 +38,7 @@ class Packer:
         self._now_us = now_us
         self._items: list[Item] = []
         self.addresses: list[int] = []
+        self.tasks: list[Task] = []
         self.refused_address: int | None = None  # The first row, if the last call added none.
         self.header = header
         self.content = Content()
@@ -98,6 +99,7 @@ class Packer:
                 sent = replace(item, body=None)
             if self.add_fields(can_overflow=True, items=(*self.content.items, sent)):
                 self._items.append(item)
+                self.tasks.append(task)
             elif (refusal_count := refusal_count + 1) == MAX_REFUSAL_COUNT:
                 return
 
@@ -120,6 +122,7 @@ class Packer:
         if not count and groups and len(groups[0]) > 1 and self.is_empty:
             count = self.add_fields(can_overflow=True, records=(groups[0][0],))
         self.addresses += addresses[:count]
+        self.tasks += (rows[address] for address in addresses[:count])
         self.refused_address = addresses[0] if addresses and not count else None
 
     def sync_entries(self) -> None:

@@ -117,6 +117,14 @@ class Relaying:
                 if is_urgent or is_open or (frame.header.backlog_count is not None):
                     is_due = slot == SUMMONS_SLOT and not self._get_forward_delay_us(frame)
                     self._limit_wait(backlog.rows[record.address], now_us, is_due)
+        if state.schedule and state.router.is_root and not frame.header.role.is_downlink:
+            for record in content.records:  # A node still repeats it, so it may not have gone out.
+                if (
+                    record.is_ended
+                    and record.address not in state.backlog.rows
+                    and frame.header.role is not Role.REPLY
+                ):
+                    self._add_row(state.backlog, record, True, now_us)
         if news and news[0].record is content.own_record and content.own_record.is_ended:
             self._guard_shutdown(frame.sender, now_us)
         if content.own_record is not None and self._must_acknowledge(frame):
