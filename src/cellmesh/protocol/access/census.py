@@ -42,16 +42,10 @@ class Census:
                 self._postpone_retry(reporter)
         self._due = [each for each in due if each.address not in collectors]
         # Relays are chosen by their positions, so the repeaters come first.
-        self._is_blind = (
-            len(
-                [
-                    each
-                    for each in collectors.values()
-                    if each.due_us and each.address in new_addresses
-                ]
-            )
-            > MAX_LIST_SIZE
-        )
+        unplaced = [
+            each for key, each in collectors.items() if each.due_us and key in new_addresses
+        ]
+        self._awaits_repeaters = len(unplaced) > MAX_LIST_SIZE
         self._due.sort(key=lambda each: each.failure_count)
         self._outstanding_count = sum(
             each.failure_count == 1 and each.retry_us > now_us for each in unknown
@@ -68,7 +62,7 @@ class Census:
         max_count = max(MIN_OUTSTANDING_COUNT, OUTSTANDING_PER_REPEATER_COUNT * len(collectors))
         peers = [each for each in self._due if each.failure_count <= self._due[0].failure_count]
         if (
-            self._is_blind
+            self._awaits_repeaters
             or not peers
             or self._outstanding_count >= max_count
             or self._are_stragglers(peers)
@@ -91,6 +85,7 @@ class Census:
 
     @staticmethod
     def _are_stragglers(peers: list[Reporter]) -> bool:
+        """An owner gets a second slot only if many need one, and after that summonses."""
         return peers[0].failure_count > (len(peers) > MAX_STRAGGLER_COUNT)
 
     def list_stragglers(self) -> list[Reporter]:

@@ -18,9 +18,7 @@ MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so rec
 POLE_AGE_US = int(T("po", 740)) * SECOND_US
 MAX_RATED_AGE_US = POLE_AGE_US - 70 * SECOND_US
 MAX_AGE_US = 1200 * SECOND_US
-VISIT_FAILURE_COUNT = int(
-    T("vf", 3)
-)  # After this many failed visits, an owner is summoned instead.
+VISIT_FAILURE_COUNT = 3  # After this many failed visits, an owner is summoned instead.
 SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 MIN_CUT_OFF_COUNT = 5
@@ -112,9 +110,11 @@ class Reporters:
             if has_row and reported_us < reporter.invited_us - TICK_US:
                 return
             reported_us = reporter.invited_us
-        elif not has_row:  # A beat.
-            return
-        elif reporter.source is not None and reported_us < reporter.reported_us + TICK_US:
+        elif (
+            not has_row
+            or reporter.source is not None
+            and reported_us < reporter.reported_us + TICK_US
+        ):  # A beat.
             return
         point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
         if point and reporter.point:

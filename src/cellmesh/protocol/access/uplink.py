@@ -137,7 +137,7 @@ class Uplink:
         )
 
     def _should_volunteer(self, now_us: int) -> bool:
-        """Return whether to report uninvited. The more owners the root lacks, the less each does."""
+        """Return whether to report uninvited. The more owners the root lacks, the fewer do."""
         state, publisher, rng = self._state, self._state.publisher, self._context.rng
         roster, due_us = self._context.network.roster, publisher.get_due_us()
         if publisher.attempt_count and due_us > now_us:
