@@ -23,21 +23,8 @@ SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 MIN_CUT_OFF_COUNT = 5
 CUT_OFF_RATIO = 4
-SUMMONS_ROUNDS = (
-    2,
-    2,
-    2,
-    2,
-    2,
-    2,
-    2,
-    4,
-    4,
-    8,
-    8,
-    8,
-    16,
-)  # Until the next, by the number of failures.
+# The rounds from one summons to the next, by the number of failures.
+SUMMONS_ROUNDS = (2, 2, 2, 2, 2, 2, 2, 4, 4, 8, 8, 8, 16)
 RETURN_DISTANCE_M = 3000  # When an absent owner reports, those this near may have returned too.
 MAX_DRIFT_M = 2000
 DRIFT_SHARE = T("dr", 0.8)
@@ -51,7 +38,7 @@ class Reporter:
     reported_us: int = DISTANT_PAST_US
     invited_us: int | None = None  # Set until its report arrives or the invitation has failed.
     retry_us: int = 0
-    has_returned: bool = False  # Perhaps; a neighbour has.
+    may_have_returned: bool = False
     beat_us: int = DISTANT_PAST_US  # When it was last asked for a beat.
     failure_count: int = 0
     source: int | None = None  # The repeater that delivered its last report.
@@ -106,16 +93,13 @@ class Reporters:
             return
         reporter = self._table.setdefault(address, Reporter(address))
         reported_us = min(now_us, held.evidence_us + TICK_US)
+        is_copy = reported_us < reporter.reported_us + TICK_US
         if reporter.invited_us is not None:
             if has_row and reported_us < reporter.invited_us - TICK_US:
                 return
             reported_us = reporter.invited_us
-        elif (
-            not has_row
-            or reporter.source is not None
-            and reported_us < reporter.reported_us + TICK_US
-        ):  # A beat.
-            return
+        elif not has_row or (reporter.source is not None and is_copy):
+            return  # A beat, or a second repeater's copy of the last row.
         point, interval_us = get_point(self._state, address), reported_us - reporter.reported_us
         if point and reporter.point:
             reporter.speed_m_per_us = math.dist(point, reporter.point) / max(interval_us, TICK_US)
@@ -129,11 +113,7 @@ class Reporters:
         for each in self._table.values():
             other = get_point(self._state, each.address) if each.is_absent else None
             if other and math.dist(other, point) < RETURN_DISTANCE_M:
-                each.failure_count, each.retry_us, each.has_returned = (
-                    VISIT_FAILURE_COUNT - 2,
-                    0,
-                    True,
-                )
+                each.failure_count, each.retry_us, each.may_have_returned = 1, 0, True
 
     @staticmethod
     def note_failures(failed: list[Reporter], heard_count: int, source: int) -> None:
@@ -181,8 +161,8 @@ class Reporters:
             reporter.size_bytes = FIX_SIZE_BYTES if is_moving else EVIDENCE_SIZE_BYTES
         evidence_age_us = now_us - self._state.replica.heard_us[reporter.address]
         rated_age_us = min(age_us, evidence_age_us, MAX_RATED_AGE_US)
-        if evidence_age_us > GONE_TIMEOUT_US:
-            if reporter.source is None and not reporter.has_returned:  # It left under another root.
+        if evidence_age_us > GONE_TIMEOUT_US:  # It may have left under another root.
+            if reporter.source is None and not reporter.may_have_returned:
                 reporter.failure_count = max(reporter.failure_count, ABSENT_FAILURE_COUNT)
             rated_age_us = POLE_AGE_US // 2
         urgency_us = min(age_us, MAX_AGE_US) / (1 - rated_age_us / POLE_AGE_US)
