@@ -20,7 +20,7 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 
 # The bytes of reports in one round. More room carries more rows, but delays messages.
-ROOM_BYTES = T("sroom", 90)
+ROOM_BYTES = T("sroom", 130)
 LARGE_ROOM_BYTES = T("room", 170)
 CENSUS_ROOM_BYTES = 560  # From `FULL_CENSUS_COUNT` unknown owners on.
 FULL_CENSUS_COUNT = 60
@@ -29,7 +29,7 @@ SLOW_AGE_US = 440 * SECOND_US
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260  # Rows at the root beyond these, or beyond the room, shorten the polls.
 PIPELINE_SHARE = 0.85  # Of the room: the reports that are ready for the next round's polls.
-SHORT_SLOT_COUNT = int(T("ss", 7))  # Of a round with the least room.
+SHORT_SLOT_COUNT = int(T("ss", 9))  # Of a round with the least room.
 STARTING_SHARE = 0.08  # Of the roster: the unknown owners of a mesh that is starting.
 MAX_EXPIRING_COUNT = 2
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.

@@ -10,13 +10,13 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.tune import T
 
 MAX_VISIT_COUNT = 8
-MAX_VISIT_ROUNDS = T("vr", 4)
+MAX_VISIT_ROUNDS = 4
 MIN_MERIT_SHARE = 0.4  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
 MAX_POLL_COST = 6
-MEMBERS_PER_POLL_COST = T("mp", 90)  # A smaller mesh can better afford a poll for few reports.
+MEMBERS_PER_POLL_COST = T("mp", 35)  # A smaller mesh can better afford a poll for few reports.
 POWER_RATIO = 10**0.8  # Of a report to the others of its slot.
-ROOT_DISTANCE_FACTOR = T("rf", 0.6)
+ROOT_DISTANCE_FACTOR = 0.6
 # In a small mesh, failures and polls cost more than sharing slots gains.
 SMALL_POWER_RATIO = 200
 SMALL_ROOT_DISTANCE_FACTOR = 0.1
