@@ -35,6 +35,7 @@ CENSUS_S = 400
 MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
+PRESUMED_ALIVE_SHARE = 0.7
 MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeaters.
 
 # Repeaters first beacon under carrier sense, so that they can compare their links.
@@ -87,6 +88,9 @@ class Conductor:
         # In a deep mesh, which never had rounds, the evidence of far repeaters is often old.
         alive_us = 400 * SECOND_US if self._planned_us or state.schedule else GONE_TIMEOUT_US
         alive_count = sum(now_us - heard_us[each] < alive_us for each in self._repeaters)
+        if alive_us == GONE_TIMEOUT_US and now_us < context.scale_delay_us(CENSUS_S):
+            # It cannot yet have heard of the far repeaters of a deep mesh.
+            alive_count = max(alive_count, round(PRESUMED_ALIVE_SHARE * len(self._repeaters)))
         return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
             audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT

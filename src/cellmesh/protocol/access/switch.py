@@ -81,7 +81,6 @@ class Access:
             self._state.router.challenge_root(now_us)
             self._state.router.choose_parent(now_us)
             self._contention.review_load(now_us)
-            self._contention.sample_load(now_us)
             self._contention.schedule_route_news(now_us)
 
     def note_write(self, now_us: int) -> None:

@@ -2,7 +2,8 @@
 
 An open request names its own sender as the server, so any neighbour may answer (`supplier.py`).
 A relay's version vectors of rows speak for its leaves, which ask only for what they lack. Vectors
-of rings follow a difference between digests. See journal/deep-meshes.md.
+of rings follow a difference between digests. In an open request, `is_mutual` asks for the
+complete records of its addresses. See journal/deep-meshes.md.
 """
 
 from cellmesh.protocol.cells.records import Form
@@ -23,6 +24,7 @@ from cellmesh.protocol.replication.supplier import FRESH_EVIDENCE_US, Supplier
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
+    Content,
     Entry,
     MissingRange,
     Request,
@@ -34,7 +36,7 @@ MAX_RANGE_COUNT = 10
 MAX_SUMMARY_COUNT = 2
 MIN_VECTOR_INTERVAL_S = 5
 VECTOR_INTERVAL_PER_OWNER_S = 0.25
-VECTOR_BATCH_COUNT = 1.2
+VECTOR_BATCH_COUNT = 1.2  # The least interval between two vectors, in batch intervals.
 RELAY_GRACE_S = 1.5
 LEAF_GRACE_S = 3
 LEAF_GRACE_PER_NEIGHBOUR_S = 0.25
@@ -42,6 +44,7 @@ REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
 MAX_RELAY_INTERVAL_S = 12
 MAX_LEAF_INTERVAL_S = 25
+MAX_DEFERRAL_COUNT = 2
 BACKFILL_PAUSE_S = 2.5  # More of a reply may follow within this time.
 SOLICITATION_S = 15  # After its own vector, a leaf answers its parent's at once.
 MAX_UNRESOLVED_REQUEST_COUNT = 3
@@ -63,22 +66,24 @@ class Reconciler:
         self._inventory = Inventory(state)
         self.supplier = Supplier(state, self._inventory)
         self._lagging_rows: dict[int, tuple[int, int]] = {}  # By address: (held tick, due time).
-        self._due_pages_us: dict[Page, int] = {}
+        self._due_pages_us: dict[int, int] = {}  # Of heads.
         self._sent_pages_us: dict[Page, int] = {}
         self._differing_digests: dict[int, int | None] = {}  # By neighbour.
         self._unresolved_counts: dict[int, int] = {}
         self._attempt_count = 0  # Requests for rows and heads since the last progress.
+        self._deferral_count = 0  # For other leaves' requests, since its own last one.
         self._backoff_us = 0
         self._progress_us = DISTANT_PAST_US
         self._jitter = self._context.rng.random()
 
     @property
-    def _is_speaker(self) -> bool:
+    def _is_summarizer(self) -> bool:
+        """Whether this node sends periodic vectors, because no parent speaks for it."""
         router = self._state.router
         return router.is_relay or router.parent is None
 
-    def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
-        """Take a frame whose content has been merged."""
+    def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> int:
+        """Take a frame whose content has been merged; return when to reply to it."""
         state, content = self._state, frame.content
         self.supplier.note_content(content, frame.sender)
         is_adjacent = sender is state.router.parent or frame.sender in state.router.children
@@ -94,9 +99,12 @@ class Reconciler:
                     task.holders.add(frame.sender)
         if digest is not None and (is_adjacent or self._is_peer(sender, now_us)):
             self._differing_digests[frame.sender] = digest
+        reply_us = NEVER_US
         if content.request is not None and content.request.server == frame.sender:
             self._note_request(content.request, sender, is_adjacent, now_us)
+            reply_us = self.supplier.reply_us
         self._review_digests(now_us)
+        return reply_us
 
     def get_due_us(self) -> int:
         due_us = min((each[1] for each in self._lagging_rows.values()), default=NEVER_US)
@@ -113,20 +121,26 @@ class Reconciler:
         addresses: list[int] = []
         is_complete = False
         if now_us >= self._backoff_us:
-            pages += (page for page, due_us in self._due_pages_us.items() if due_us <= now_us)
+            pages += (
+                (Topic.HEADS, page)
+                for page, due_us in self._due_pages_us.items()
+                if due_us <= now_us
+            )
             is_complete = now_us >= self._get_unresolved_due_us()
             if is_complete:
                 addresses = sorted(list(self._intake.unresolved_us)[:MAX_ADDRESS_COUNT])
             elif any(due_us <= now_us for _, due_us in self._lagging_rows.values()):
                 addresses = sorted(list(self._lagging_rows)[:MAX_ADDRESS_COUNT])
         if (
-            self._is_speaker
+            self._is_summarizer
             and (page := self._find_periodic_page(batch_interval_us, now_us)) is not None
         ):
             pages.append(page)
         summaries = tuple(
-            inventory.describe_page(topic, page, unresolved if topic else set(), now_us)
-            for topic, page in list(dict.fromkeys(pages))[:MAX_SUMMARY_COUNT]
+            inventory.describe_page(
+                topic, page, unresolved if topic is Topic.ROWS else set(), now_us
+            )
+            for topic, page in pages[:MAX_SUMMARY_COUNT]
         )
         soon_us = now_us + self._context.scale_delay_us(REQUEST_INTERVAL_S / 3)
         due_entries = [
@@ -140,39 +154,42 @@ class Reconciler:
             return None
         return Request(self._context.address, tuple(addresses), ranges, summaries, is_complete)
 
-    def note_request_sent(self, request: Request, now_us: int) -> None:
+    def note_sent(self, content: Content, now_us: int) -> None:
+        self.supplier.note_sent(content, now_us)
+        if (request := content.request) is None:
+            return
         is_attempt = bool(request.addresses)
         for address in request.addresses:
             self._lagging_rows.pop(address, None)
         if request.is_mutual:
             self._note_unresolved_request(request.addresses, now_us)
         for summary in request.summaries:
-            page = (summary.topic, get_page(summary))
-            self._sent_pages_us[page] = now_us
-            is_attempt |= self._due_pages_us.pop(page, None) is not None
-            if summary.topic is Topic.HEADS and all(
-                topic is Topic.ROWS for topic, _ in self._due_pages_us
-            ):
-                self._differing_digests.clear()
+            self._sent_pages_us[summary.topic, get_page(summary)] = now_us
+            if summary.topic is Topic.HEADS:
+                is_attempt = True
+                del self._due_pages_us[get_page(summary)]
+                if not self._due_pages_us:
+                    self._differing_digests.clear()
         self._postpone_ranges(request.ranges, 0, now_us)
         self._jitter = self._context.rng.random()
         if is_attempt:
             self._backoff_us = now_us + self._get_interval_us(self._attempt_count)
             self._attempt_count += 1
+            self._deferral_count = 0
 
     def _is_peer(self, sender: Neighbour, now_us: int) -> bool:
         margin_db = self._state.neighbours.estimate_link_margin_db(sender, now_us)
-        return self._is_speaker and margin_db >= PEER_MARGIN_DB
+        return self._is_summarizer and margin_db >= PEER_MARGIN_DB
 
     def _get_grace_us(self) -> int:
         """Return how long a need waits for data that is on its way, or for another's request."""
-        if self._is_speaker:
+        if self._is_summarizer:
             return self._context.scale_delay_us(RELAY_GRACE_S * (0.5 + self._jitter))
         crowd_s = LEAF_GRACE_PER_NEIGHBOUR_S * len(self._state.neighbours.table)
         return self._context.scale_delay_us(LEAF_GRACE_S + self._jitter * (2 + crowd_s))
 
     def _get_interval_us(self, attempt_count: int) -> int:
-        limit_s = MAX_RELAY_INTERVAL_S if self._is_speaker else MAX_LEAF_INTERVAL_S
+        limit_s = MAX_RELAY_INTERVAL_S if self._is_summarizer else MAX_LEAF_INTERVAL_S
         interval_s = min(REQUEST_INTERVAL_S * BACKOFF_FACTOR ** min(attempt_count, 10), limit_s)
         return self._context.scale_delay_us(interval_s * (0.75 + self._jitter / 2))
 
@@ -219,12 +236,10 @@ class Reconciler:
         }
         if not self._differing_digests:
             self._attempt_count = min(self._attempt_count, 1)
-            self._due_pages_us = {
-                page: due_us for page, due_us in self._due_pages_us.items() if page[0] is Topic.ROWS
-            }
-        elif all(topic is Topic.ROWS for topic, _ in self._due_pages_us):
+            self._due_pages_us.clear()
+        elif not self._due_pages_us:
             for page in self._inventory.list_pages(Topic.HEADS):
-                self._due_pages_us[Topic.HEADS, page] = now_us + self._get_grace_us()
+                self._due_pages_us[page] = now_us + self._get_grace_us()
 
     def _note_request(
         self, request: Request, sender: Neighbour, is_adjacent: bool, now_us: int
@@ -237,8 +252,8 @@ class Reconciler:
             for each in request.summaries
             if each.topic is Topic.HEADS
         )
-        is_responsible = is_adjacent and (self._is_speaker or is_solicited)
-        is_reference = is_parent or (self._is_speaker and is_adjacent)
+        is_responsible = is_adjacent and (self._is_summarizer or is_solicited)
+        is_reference = is_parent or (self._is_summarizer and is_adjacent)
         supplier.begin_answer(sender, is_responsible, now_us)
         for address in request.addresses:
             supplier.supply_row(address, Form.COMPLETE if request.is_mutual else Form.BRIEF)
@@ -256,13 +271,17 @@ class Reconciler:
                 elif (supplier.supply_ring_difference(difference) or is_behind) and is_reference:
                     # Each side may be ahead in another stream.
                     self._differing_digests[sender.address] = None
-                    page = (Topic.HEADS, get_page(summary))
-                    self._due_pages_us.setdefault(page, now_us + self._get_grace_us())
+                    self._due_pages_us.setdefault(get_page(summary), now_us + self._get_grace_us())
         route, parent = sender.route, state.router.parent
         is_sibling = route is not None and parent is not None and route.parent == parent.address
-        if not self._is_speaker and (is_parent or is_sibling):
+        if not self._is_summarizer and (is_parent or is_sibling):
             self._postpone_ranges(request.ranges, self._get_grace_us(), now_us)
-            if not is_parent:  # The reply may serve this node too.
+            if (
+                not is_parent
+                and self._deferral_count < MAX_DEFERRAL_COUNT
+                and self.get_due_us() < NEVER_US
+            ):
+                self._deferral_count += 1  # The reply may serve this node too.
                 self._backoff_us = max(self._backoff_us, now_us + self._get_grace_us())
 
     def _note_lagging_row(self, difference: Difference, now_us: int) -> None:

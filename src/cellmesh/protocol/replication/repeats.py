@@ -18,7 +18,7 @@ MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
-MAX_BACKBONE_SEND_COUNT = 6
+MAX_BACKBONE_SEND_COUNT = 6  # A message is repeated this often until the adjacent relays have it.
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
 

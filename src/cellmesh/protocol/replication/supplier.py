@@ -25,8 +25,7 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-REPLY_S = 1.5  # The airtime of a full reply.
-CHILD_S = 0.3
+REPLY_S = 1.5  # The airtime of a full reply. Volunteers wait for two.
 NEED_MEMORY_S = 100
 # A need is answered each time up to this count, and then less often: the answer may be useless.
 PROMPT_ANSWER_COUNT = 5
@@ -61,7 +60,7 @@ class Supplier:
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
     def begin_answer(self, requester: Neighbour, is_responsible: bool, now_us: int) -> None:
-        """The requester's parent answers first, because its children may be hidden from it."""
+        """The requester's parent answers first, then its children, then volunteers."""
         context = self._context
         served_us = self._served_us.get(requester.address, DISTANT_PAST_US)
         self._requester, self._now_us = requester, now_us
@@ -80,7 +79,7 @@ class Supplier:
         elif requester.route is not None and requester.route.parent == context.address:
             delay_us = context.draw_delay_us(0.02, 0.1)
         else:
-            delay_us = context.draw_delay_us(CHILD_S, CHILD_S + 0.3)
+            delay_us = context.draw_delay_us(0.3, 0.6)
         self._due_us, self.reply_us = now_us + delay_us, NEVER_US
 
     def supply_row(self, address: int, form: Form) -> None:

@@ -1,0 +1,145 @@
+"""Chooses the content of a frame under carrier sense, most urgent first."""
+
+from functools import partial
+from operator import is_
+
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.liveness import MAX_SPAN_COUNT
+from cellmesh.protocol.replication.packing import Packer, TaskFilter
+from cellmesh.protocol.replication.repeats import is_receipt
+from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    EpochFloor,
+    Header,
+    Notice,
+    NoticeKind,
+    Request,
+    Role,
+    Topic,
+)
+
+FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
+DIGESTS_SIZE_BYTES = 5
+LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
+RECEIPT_DELAY_S = 30
+# After this many unacknowledged frames, a sender retries only its oldest entries.
+PROBE_SEND_COUNT = 3
+PROBE_ENTRY_COUNT = 2
+# A range has the age of its oldest evidence, so the next relay passes it on under a higher limit.
+LIVENESS_AGES_S = (250, 400, 550, 700, 800)
+LIVENESS_INTERVAL_US = 10 * SECOND_US
+
+
+def unblocks_neighbour(task: Task) -> bool:
+    """Return whether a neighbour retries in vain, or times out, until it gets the task's item."""
+    item = task.item
+    return isinstance(item, EpochFloor) or (
+        isinstance(item, Notice) and item.kind in (NoticeKind.HELD, NoticeKind.FOUND)
+    )
+
+
+class OfferBuilder:
+    def __init__(self, replicator: Replicator) -> None:
+        self._replicator = replicator
+        self._state = replicator.state
+        self._context = replicator.state.context
+        self._liveness_us = LIVENESS_AGES_S[0] * SECOND_US
+        self._are_rows_starved = False  # Items filled the last frame, so rows go first in the next.
+
+    def get_due_us(self, task: Task) -> int:
+        """Receipts and their queries wait for a pause in the repair of messages."""
+        if not is_receipt(task):
+            return task.due_us
+        delay_us = self._context.scale_delay_us(RECEIPT_DELAY_S)
+        calm_us = self._replicator.intake.backfill_heard_us + delay_us // 3
+        return max(task.due_us, min(calm_us, task.since_us + delay_us))
+
+    def fill_urgent(self, own_tasks: list[Task], has_own_row: bool, now_us: int) -> Packer:
+        """Start a frame with what needs no ration. `own_tasks` are own unacknowledged entries."""
+        state, is_due = self._state, self._create_due_filter(now_us)
+        header = Header(Role.OFFER, route=state.router.describe_route(now_us, is_score_steady=True))
+        packer = Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
+
+        def is_urgent(task: Task) -> bool:
+            return task.priority is Priority.URGENT and is_due(task)
+
+        packer.add_items(lambda task: unblocks_neighbour(task) and is_due(task))
+        self._add_own_entries(packer, own_tasks)
+        packer.add_items(is_urgent)
+        if has_own_row:
+            packer.add_own_record()
+        packer.add_rows(is_urgent)
+        return packer
+
+    def add_routine(self, packer: Packer, request: Request | None, now_us: int) -> None:
+        is_due = self._create_due_filter(now_us)
+
+        def is_unsent(task: Task) -> bool:
+            return is_due(task) and not task.send_count
+
+        if request is not None:
+            size_bytes = packer.size_bytes
+            packer.add_fields(can_overflow=True, request=request)
+            packer.max_size_bytes += min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
+        if self._are_rows_starved:
+            packer.add_rows(is_unsent)
+        packer.add_items(
+            lambda task: task.priority is Priority.NORMAL and is_due(task) and not is_receipt(task)
+        )
+        if packer.content.items:
+            packer.max_size_bytes += FRAME_SIZE_BYTES // 4
+        reserve_bytes = FRAME_SIZE_BYTES // 3 * bool(self._state.backlog.count_unsent_rows())
+        packer.max_size_bytes -= reserve_bytes
+        packer.add_items(lambda task: is_due(task) and not is_receipt(task))
+        packer.add_items(is_due)
+        packer.max_size_bytes += reserve_bytes
+        packer.add_rows(is_unsent)
+        self._are_rows_starved = bool(packer.content.items) and not (
+            self._are_rows_starved or packer.content.records
+        )
+        packer.add_rows(is_due)
+
+    def add_summaries(self, packer: Packer, now_us: int) -> None:
+        """Add what a relay says for its neighbourhood."""
+        self._add_liveness(packer, now_us)
+        limit_bytes = max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
+        packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, limit_bytes)
+        packer.add_digests([Topic.HEADS])
+
+    def _create_due_filter(self, now_us: int) -> TaskFilter:
+        soon_us = now_us + self._context.scale_delay_us(LOOKAHEAD_S) * self._state.router.is_relay
+        return lambda task: self.get_due_us(task) <= soon_us and not task.awaits_acknowledgement
+
+    @staticmethod
+    def _add_own_entries(packer: Packer, tasks: list[Task]) -> None:
+        """Go-back-N: no neighbour gets an entry without the unacknowledged ones before it."""
+        is_probing = bool(tasks) and tasks[0].send_count >= PROBE_SEND_COUNT
+        for task in tasks[:PROBE_ENTRY_COUNT] if is_probing else tasks:
+            item_count = len(packer.content.items)
+            packer.add_items(partial(is_, task))
+            if len(packer.content.items) == item_count:
+                return
+
+    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+        """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
+        state, rng = self._state, self._context.rng
+        if now_us < self._liveness_us or not state.publisher.report_delay_us:
+            return
+        since_us = now_us - rng.choice(LIVENESS_AGES_S) * SECOND_US
+        addresses = [
+            record.row.address
+            for record in state.replica.known_records
+            if state.replica.heard_us[record.row.address] > since_us
+        ]
+        if not addresses:
+            return
+        liveness = self._replicator.liveness.describe_evidence(addresses, now_us)
+        first = rng.randint(0, max(0, len(liveness.spans) - MAX_SPAN_COUNT))
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        if packer.add_fields(
+            liveness=liveness._replace(spans=liveness.spans[first : first + MAX_SPAN_COUNT])
+        ):
+            self._liveness_us = now_us + LIVENESS_INTERVAL_US
+        packer.max_size_bytes = limit_bytes
