@@ -44,7 +44,6 @@ REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
 MAX_RELAY_INTERVAL_S = 12
 MAX_LEAF_INTERVAL_S = 25
-MAX_DEFERRAL_COUNT = 2
 BACKFILL_PAUSE_S = 2.5  # More of a reply may follow within this time.
 SOLICITATION_S = 15  # After its own vector, a leaf answers its parent's at once.
 MAX_UNRESOLVED_REQUEST_COUNT = 3
@@ -71,7 +70,6 @@ class Reconciler:
         self._differing_digests: dict[int, int | None] = {}  # By neighbour.
         self._unresolved_counts: dict[int, int] = {}
         self._attempt_count = 0  # Requests for rows and heads since the last progress.
-        self._deferral_count = 0  # For other leaves' requests, since its own last one.
         self._backoff_us = 0
         self._progress_us = DISTANT_PAST_US
         self._jitter = self._context.rng.random()
@@ -175,7 +173,6 @@ class Reconciler:
         if is_attempt:
             self._backoff_us = now_us + self._get_interval_us(self._attempt_count)
             self._attempt_count += 1
-            self._deferral_count = 0
 
     def _is_peer(self, sender: Neighbour, now_us: int) -> bool:
         margin_db = self._state.neighbours.estimate_link_margin_db(sender, now_us)
@@ -276,13 +273,6 @@ class Reconciler:
         is_sibling = route is not None and parent is not None and route.parent == parent.address
         if not self._is_summarizer and (is_parent or is_sibling):
             self._postpone_ranges(request.ranges, self._get_grace_us(), now_us)
-            if (
-                not is_parent
-                and self._deferral_count < MAX_DEFERRAL_COUNT
-                and self.get_due_us() < NEVER_US
-            ):
-                self._deferral_count += 1  # The reply may serve this node too.
-                self._backoff_us = max(self._backoff_us, now_us + self._get_grace_us())
 
     def _note_lagging_row(self, difference: Difference, now_us: int) -> None:
         state, address, lead = self._state, difference.address, difference.lead
