@@ -16,9 +16,11 @@ STALE_ROOT_ROUNDS = 2.5
 # Rounds have little room for repair, so a small mesh suspends them while many nodes ask for it.
 # Each request that the root hears adds its weight to a demand that falls by one in each second.
 REQUEST_WEIGHT_S = 25
-RETURN_WEIGHT_S = 35  # A node that is back from another partition, or from this long a silence.
-ABSENCE_S = 150
+RETURN_WEIGHT_S = 35  # A node that is back, and so has much to repair.
+ABSENCE_S = 150  # It was unheard for this long,
+PARTITION_S = 60  # or for this long, and follows another root.
 MAX_REPAIR_DEMAND_S = 70
+JOINING_S = 25  # Until then, many nodes still follow carrier sense, and beacon seldom.
 SUSPENSION_S = 200
 CALM_S = 20  # A suspension goes on until no entry has been repaired for this long,
 MAX_EXTENSION_S = 400  # but at most for this long.
@@ -35,6 +37,7 @@ class Access:
         self._rounds = RoundAccess(replicator, transmitter)
         self._contention.start_access(0)
         self._demand_end_us = 0
+        self._resumed_us = 0  # When this node last started rounds.
         self._suspension_end_us = DISTANT_PAST_US
 
     @property
@@ -69,6 +72,7 @@ class Access:
             and self._rounds.conductor.is_mesh_suitable(now_us)
         ):
             self._rounds.start_as_root(now_us)
+            self._resumed_us = now_us
         else:
             self._contention.handle_timer(now_us)
 
@@ -138,14 +142,16 @@ class Access:
 
     def _weigh_demand_s(self, frame: Frame, now_us: int) -> int:
         state, content, route = self._state, frame.content, frame.header.route
+        if now_us < self._resumed_us + state.context.scale_delay_us(JOINING_S):
+            return 0
         is_repair = content.request is not None or any(
             item.is_backfill
             if isinstance(item, Entry)
             else isinstance(item, Notice) and item.kind is NoticeKind.MISSING
             for item in content.items
         )
+        has_other_root = route is not None and route.root != state.context.address
+        absence_us = state.context.scale_delay_us(PARTITION_S if has_other_root else ABSENCE_S)
         heard_us = state.replica.heard_us[frame.sender]
-        has_returned = 0 < heard_us < now_us - state.context.scale_delay_us(ABSENCE_S) or (
-            route is not None and route.root != state.context.address
-        )
+        has_returned = heard_us > 0 and max(heard_us, self._resumed_us) < now_us - absence_us
         return REQUEST_WEIGHT_S * is_repair + RETURN_WEIGHT_S * has_returned

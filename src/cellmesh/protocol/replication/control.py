@@ -113,9 +113,12 @@ class Control:
                 notice = lost
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
+            # Repair that is still under way may follow a heal, and bring a holder with it.
+            calm_us = self._intake.repaired_us + self._context.scale_delay_us(SEARCH_DELAY_S)
+            can_abandon = now_us >= calm_us or not self._is_open
             held = state.replica.records[notice.id.sender]
             state.inbox.note_announcement(
-                notice, None if held is None else held.row.session_id, now_us
+                notice, None if held is None else held.row.session_id, can_abandon, now_us
             )
 
     @property

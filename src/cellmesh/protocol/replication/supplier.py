@@ -37,6 +37,7 @@ VOLUNTEER_MARGIN_DB = 2
 WEAK_VOLUNTEER_NEED_COUNT = 4
 SERVICE_S = 40  # A volunteer that has served a neighbour answers it at once for this long.
 MAX_RANGE_ENTRY_COUNT = 32
+MAX_GUESS_COUNT = 2  # The newest entries are what is missing, unless the streams differ.
 MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
 MIN_PROOF_TICK = 2  # A reader with an earlier row cannot prove the session of a short record.
@@ -180,11 +181,11 @@ class Supplier:
         if (entry_count := difference.own_counter) is None:
             return False
         rings, sender, lead = self._state.rings, difference.address, difference.lead
-        count = self._admit_need(Topic.HEADS, sender, difference.other_counter, lead < 0)
+        count = self._admit_need(Topic.HEADS, sender, entry_count)
         if difference.other_counter is None and entry_count <= MAX_GUESSED_ENTRY_COUNT:
             lead = entry_count
         items: list[Item] = []
-        if lead > 0 and count:
+        if lead > 0 and 0 < count <= MAX_GUESS_COUNT:
             for stream in rings.list_streams(sender)[::-1]:
                 if lead > 0:
                     items[:0] = stream.list_entries(max(1, stream.entry_count - lead + 1), 0)
