@@ -44,6 +44,7 @@ MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a secon
 MAX_FRAME_COUNT = 3
 MIN_ROW_FRAME_COUNT = 12  # Fewer rows wait for the next round rather than get a second frame.
 MAX_OFFSET_FRAME_COUNT = 10  # The schedule's offset holds this many of the longest frames.
+MAX_ITEM_WAIT_ROUNDS = 4  # A large entry never fits beside a schedule and rows.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
 OWN_RETRY_ROUNDS = 3
@@ -166,7 +167,8 @@ class Broadcasting:
             and (task.item or _is_unsent(task) or task.priority is Priority.URGENT)
         }
         is_pressing = any(
-            task.priority is Priority.URGENT and not (task.ends_with_stub and task.send_count)
+            (task.priority is Priority.URGENT and not (task.ends_with_stub and task.send_count))
+            or (task.item and now_us - task.due_us > MAX_ITEM_WAIT_ROUNDS * self._period_us)
             for task in tasks
         )
         # One very large row may need a frame of its own.

@@ -32,6 +32,7 @@ EVIDENCE_TIMEOUT_US = int(T("et", 240)) * SECOND_US
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
+ENTRY_FRAME_OVERHEAD_BYTES = 30  # Of a poll with one entry, beside its body.
 MAX_LACKING_COUNT = 30  # A repeater that lacks more rows and entries does not bid to be root.
 REQUEST_ADDRESS_COUNT = 8
 NEW_ROOT_NOTICE_S = 30
@@ -154,6 +155,19 @@ class Gathering:
                 del state.backlog.rows[address]
         packer.add_items(is_due)
         self._send_frame(packer, now_us)
+        self._divert_large_entries(now_us)
+
+    def _divert_large_entries(self, now_us: int) -> None:
+        """No poll may be long enough. Outside the core, another repeater must supply the entry."""
+        items = self._state.backlog.items
+        room_bytes = max(self._poll_size_bytes, LARGE_POLL_BYTES) - ENTRY_FRAME_OVERHEAD_BYTES
+        for item, task in list(items.items()):
+            if not isinstance(item, Entry) or len(item.body or b"") <= room_bytes:
+                continue
+            if self._state.is_core:
+                task.forward_us = min(task.forward_us, now_us)
+            elif self._poll_size_bytes >= LARGE_POLL_BYTES and not task.awaits_acknowledgement:
+                del items[item]
 
     def _review_sent_rows(self, now_us: int) -> None:
         """The root has the rows of the last poll, unless it asks for a repeat."""
