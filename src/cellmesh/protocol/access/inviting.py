@@ -145,7 +145,7 @@ class Inviting:
         """Add slots until the next round's polls have enough to carry."""
         visiting = self._visiting
         if room_bytes <= ROOM_BYTES and not is_large_mesh(self._network):
-            max_count = min(max_count, SHORT_SLOT_COUNT)
+            max_count = min(max_count, SHORT_SLOT_COUNT - 2 * is_small_mesh(self._network))
         slots: Slots = []
         while len(slots) < max_count:
             addresses = census.fill_slot()
