@@ -9,6 +9,7 @@ SURE_MARGIN_DB = 20  # A poll with more margin is no more reliable.
 RADIO_WEIGHT = 0.15  # Of the share of the roster that a repeater has heard lately.
 MIN_MARGIN_DB = 7  # Of a successor, at the root.
 HANDOVER_LEAD = 6
+LATER_HANDOVER_LEAD = 14
 STRAINED_HANDOVER_LEAD = 35  # A handover loses the visits in progress.
 SCORE_TIMEOUT_US = 500 * SECOND_US
 MIN_TENURE_US = 150 * SECOND_US
@@ -54,7 +55,9 @@ class Succession:
             ),
             default=(0, 0),
         )
-        lead = STRAINED_HANDOVER_LEAD if is_strained and self.has_followed else HANDOVER_LEAD
+        lead = HANDOVER_LEAD
+        if self.has_followed or now_us - state.router.root_since_us > LATER_TENURE_US:
+            lead = STRAINED_HANDOVER_LEAD if is_strained else LATER_HANDOVER_LEAD
         if score <= compute_reach(state, now_us) + lead:
             return None
         self._scores.clear()
