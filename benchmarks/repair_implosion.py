@@ -20,9 +20,9 @@ from typing import NamedTuple
 from matplotlib.figure import Figure
 
 from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.effects import Effects, Purpose
+from cellmesh.protocol.effects import Effects, MessageDelivered, Purpose
 from cellmesh.protocol.provisioning import Network
-from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.values import CellCopy, CellKind
 from cellmesh.protocol.wire.crypto import decrypt_data
 from cellmesh.protocol.wire.envelope import ASSOCIATED_DATA, COUNTER_BITS, COUNTERS_PER_TICK
 from cellmesh.protocol.wire.frame_codec import Author, Body, decode_body
@@ -102,8 +102,17 @@ class RepairMeter:
         return total_us
 
 
+def has_status(mesh: Simulation, reader: int, copy: CellCopy) -> bool:
+    return mesh.read_cell(reader, copy.owner, CellKind.STATUS) == copy
+
+
+def read_texts(mesh: Simulation, reader: int) -> set[str]:
+    events = (entry.event for entry in mesh.read_inbox(reader))
+    return {event.text for event in events if isinstance(event, MessageDelivered)}
+
+
 def run_case(mesh: Simulation, paused_count: int) -> Result:
-    """A radio has caught up when it shows the statuses that were written during its pause."""
+    """A radio has caught up when it has the statuses and messages of the time of its pause."""
     scenario = mesh.setup.scenario
     radios = [i for i, node in enumerate(scenario.nodes) if node.kind is not NodeKind.REPEATER]
     random.Random(scenario.settings.seed).shuffle(radios)
@@ -111,10 +120,15 @@ def run_case(mesh: Simulation, paused_count: int) -> Result:
     if paused:
         mesh.apply_action("pause", paused)
     copies = [mesh.write_cell(writer, StatusWrite("on scene")) for writer in writers]
+    texts = {f"message {writer}" for writer in writers}
+    for writer in writers:
+        mesh.send_message(writer, "#all", f"message {writer}")
     mesh.advance(PAUSE_DURATION_S)
-    # Node 0 is a repeater. A status that has not reached it yet was not missed.
-    copies = [copy for copy in copies if mesh.read_cell(0, copy.owner, CellKind.STATUS) == copy]
-    assert copies, f"no status reached node 0 in pause_duration_s={PAUSE_DURATION_S}"
+    # What has not yet reached most of the other radios was not missed.
+    others = radios[paused_count:-WRITER_COUNT]
+    copies = [each for each in copies if 2 * sum(has_status(mesh, i, each) for i in others) > len(others)]
+    texts = {each for each in texts if 2 * sum(each in read_texts(mesh, i) for i in others) > len(others)}
+    assert copies and texts, f"too little was broadcast in pause_duration_s={PAUSE_DURATION_S}"
     if paused:
         mesh.apply_action("resume", paused)
     meter = RepairMeter(mesh)
@@ -122,7 +136,8 @@ def run_case(mesh: Simulation, paused_count: int) -> Result:
     for elapsed_s in range(POLL_INTERVAL_S, WINDOW_S + 1, POLL_INTERVAL_S):
         mesh.advance(POLL_INTERVAL_S)
         for reader in [reader for reader in paused if catch_up_times_s[reader] > elapsed_s]:
-            if all(mesh.read_cell(reader, copy.owner, CellKind.STATUS) == copy for copy in copies):
+            has_statuses = all(has_status(mesh, reader, copy) for copy in copies)
+            if has_statuses and texts <= read_texts(mesh, reader):
                 catch_up_times_s[reader] = elapsed_s
     return Result(
         paused_count,
