@@ -126,8 +126,12 @@ def run_case(mesh: Simulation, paused_count: int) -> Result:
     mesh.advance(PAUSE_DURATION_S)
     # What has not yet reached most of the other radios was not missed.
     others = radios[paused_count:-WRITER_COUNT]
-    copies = [each for each in copies if 2 * sum(has_status(mesh, i, each) for i in others) > len(others)]
-    texts = {each for each in texts if 2 * sum(each in read_texts(mesh, i) for i in others) > len(others)}
+    copies = [
+        each for each in copies if 2 * sum(has_status(mesh, i, each) for i in others) > len(others)
+    ]
+    texts = {
+        each for each in texts if 2 * sum(each in read_texts(mesh, i) for i in others) > len(others)
+    }
     assert copies and texts, f"too little was broadcast in pause_duration_s={PAUSE_DURATION_S}"
     if paused:
         mesh.apply_action("resume", paused)

@@ -4,7 +4,7 @@ A request goes in the slots of one round, and its reply in the polls of the next
 neighbours do not help, a node asks a repeater in an uplink slot, which is rationed.
 """
 
-from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.agenda import Action, Agenda
 from cellmesh.protocol.access.layout import Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.side_channel import SideChannel, Window
@@ -14,7 +14,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Header, Role, Schedule
+from cellmesh.protocol.wire.frames import POWER_STEP_DB, Header, Request, Role, Schedule
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
@@ -30,7 +30,8 @@ WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
 COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
-COMPARISON_MARGIN_DB = 14
+OUTAGE_PROBABILITY = 0.6
+ROOT_MARGIN_DB = 26
 UPLINK_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 MAX_TOKEN_COUNT = 3
 UPLINK_WEIGHT = 2
@@ -39,6 +40,7 @@ UPLINK_WEIGHT = 2
 class LocalRepair:
     def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
         self._requester = replicator.requester
+        self._outage = replicator.repair.outage
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
@@ -54,13 +56,15 @@ class LocalRepair:
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self.replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
+        if state.is_core and self._plan_outage_request(layout, now_us):
+            return False
+        if state.is_core and requester.needs_comparison and self._plan_comparison(layout):
+            return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
-            if requester.needs_comparison and self._plan_comparison(layout):
-                return False
             needs_root = requester.needs_root and (
                 requester.attempt_count % 2 == 1 or requester.message_needs.is_mismatch_shared
             )
@@ -83,16 +87,45 @@ class LocalRepair:
 
     def _plan_comparison(self, layout: Layout) -> bool:
         """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
+        draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
+        return draw < COMPARISON_COUNT and self._plan_root_frame(layout, self._send_request)
+
+    def _plan_outage_request(self, layout: Layout, now_us: int) -> bool:
+        root = self._state.router.root
+        return (
+            root is not None
+            and self._outage.build_request(root, layout.period_us, now_us) is not None
+            and self._context.rng.random() < OUTAGE_PROBABILITY
+            and self._plan_root_frame(layout, self._send_outage_request)
+        )
+
+    def _plan_root_frame(self, layout: Layout, action: Action) -> bool:
         state = self._state
         root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
-        if root is None or not state.is_core or draw >= COMPARISON_COUNT:
+        if root is None or not state.is_core:
             return False
-        reduction_db = state.neighbours.get_power_reduction_db(root, COMPARISON_MARGIN_DB)
+        reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
         start_us = layout.get_slot_start_us(layout.message_slot)
         self._plan = (root, Window(start_us, layout.forward_us, reduction_db), layout)
-        self._agenda.plan_action(start_us, self._send_request)
+        self._agenda.plan_action(start_us, action)
         return True
+
+    def _send_outage_request(self, now_us: int) -> None:
+        assert self._plan is not None
+        root, window, layout = self._plan
+        if request := self._outage.build_request(root.address, layout.period_us, now_us):
+            self._transmit_request(request, window, now_us)
+
+    def _pack_request(self, request: Request, reduction_db: int, now_us: int) -> Packer:
+        header = Header(Role.REPLY, reduction_db)
+        packer = Packer(self._state, self._state.replies, header, 0, now_us)
+        packer.add_fields(can_overflow=True, request=request)
+        return packer
+
+    def _transmit_request(self, request: Request, window: Window, now_us: int) -> None:
+        packer = self._pack_request(request, window.power_reduction_db, now_us)
+        if not packer.is_empty:
+            self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
 
     def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Return whether a near neighbour is within reach in this round."""
@@ -151,22 +184,16 @@ class LocalRepair:
         return False
 
     def _measure_request_us(self, server: Neighbour, now_us: int) -> int:
-        packer = Packer(self._state, self._state.replies, Header(Role.REPLY, 4), 0, now_us)
         request = self._requester.build_request(server.address)
-        packer.add_fields(can_overflow=True, request=request)
+        packer = self._pack_request(request, POWER_STEP_DB, now_us)
         return self._context.radio.airtime_us[packer.size_bytes]
 
     def _send_request(self, now_us: int) -> None:
-        state, requester = self._state, self._requester
         assert self._plan is not None
-        server, window, layout = self._plan
-        if requester.get_due_us() > now_us:
-            return
-        packer = Packer(
-            state, state.replies, Header(Role.REPLY, window.power_reduction_db), 0, now_us
-        )
-        request = requester.build_request(server.address)
-        if packer.add_fields(can_overflow=True, request=request):
-            server.failure_count += server is not state.router.parent
+        requester, (server, window, layout) = self._requester, self._plan
+        is_root = server.address == self._state.router.root
+        if requester.needs_comparison if is_root else requester.get_due_us() <= now_us:
+            request = requester.build_request(server.address)
+            server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
-            self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
+            self._transmit_request(request, window, now_us)

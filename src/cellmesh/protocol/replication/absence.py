@@ -16,6 +16,7 @@ class Absence:
         self._heard_us: int | None = None  # The last broadcast.
         self._root: int | None = None  # Its origin.
         self._missed_us = 0  # The end of the last silence.
+        self._return_us = 0  # The end of the last absence.
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
 
@@ -26,6 +27,7 @@ class Absence:
                 self._missed_us = now_us
             if round_count > MIN_ABSENCE_ROUNDS and self._heard_us is not None:
                 start_us = self.times_us.start if self.times_us else self._heard_us
+                self._return_us = now_us
                 self.times_us, self._request_count, self._server = range(start_us, now_us), 0, None
         self._heard_us, self._root = now_us, root
 
@@ -36,6 +38,9 @@ class Absence:
             or now_us - self._heard_us > MISSED_ROUNDS * period_us
             or self._missed_us > since_us
         )
+
+    def has_been_absent_since(self, since_us: int) -> bool:
+        return self._heard_us is None or self._return_us > since_us
 
     def overlaps(self, times_us: range) -> bool:
         own_us = self.times_us
@@ -49,6 +54,11 @@ class Absence:
         self._request_count += 1
         self._server = server
         if self._request_count > MAX_REQUEST_COUNT:
+            self.times_us = range(0)
+
+    def note_repeat(self, since_us: int) -> None:
+        """Take a broadcast that has the changed texts since `since_us` again."""
+        if since_us <= self.times_us.start:
             self.times_us = range(0)
 
     def note_reply(self, server: int) -> bool:

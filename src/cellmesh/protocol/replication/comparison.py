@@ -7,6 +7,7 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import Topic
 
 GUARD_DIGEST_COUNT = 5  # Of the root, which lack an entry that this node holds.
+GUARD_REQUEST_COUNT = 4
 GUARD_COUNT = 1.5  # Of the nodes in one neighbourhood, so many offer such an entry in a round.
 
 
@@ -24,6 +25,8 @@ class Comparison:
         self.matched_us: int | None = None  # When the root's digest of heads last matched.
         self.ahead_counts: dict[int, int] = {}  # The digests that lacked a sender's last entry.
         self.early_addresses: set[int] = set()  # Owners overheard since their last broadcast.
+        # Senders whose last entry is own or overheard, and has been in no broadcast.
+        self.unconfirmed_senders = {state.context.address}
         self._digests: tuple[int | None, int | None] = (None, None)
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
@@ -38,7 +41,12 @@ class Comparison:
             if self._is_matched(topic, digest, now_us):
                 self.mismatches.pop(topic, None)
             elif topic is Topic.HEADS or self._state.publisher.is_settled:
-                self.mismatches.setdefault(topic, Mismatch(now_us)).digest_count += 1
+                mismatch = self.mismatches.setdefault(topic, Mismatch(now_us))
+                mismatch.digest_count += 1
+                # Repair from the neighbours has not ended it, so this node may be ahead.
+                if topic is Topic.HEADS and mismatch.request_count >= GUARD_REQUEST_COUNT:
+                    for sender in sorted(self.unconfirmed_senders):
+                        self._guard_entry(sender, now_us)
 
     def review_mismatches(self) -> None:
         """Compare with the last digests again, after repair."""
@@ -56,12 +64,16 @@ class Comparison:
         self.matched_us = now_us
         self.ahead_counts = {each: self.ahead_counts.get(each, 0) + 1 for each in senders}
         for sender, count in self.ahead_counts.items():
-            draw = state.context.rng.random() * len(state.neighbours.table)
-            if count >= GUARD_DIGEST_COUNT and (
-                draw < GUARD_COUNT or sender == state.context.address
-            ):
-                self.offer_last_entry(sender, now_us)
+            if count >= GUARD_DIGEST_COUNT:
+                self._guard_entry(sender, now_us)
+        self.unconfirmed_senders = set(senders)
         return True
+
+    def _guard_entry(self, sender: int, now_us: int) -> None:
+        context = self._state.context
+        crowd_size = 1 + (sender != context.address) * len(self._state.neighbours.table)
+        if context.rng.random() * crowd_size < GUARD_COUNT:
+            self.offer_last_entry(sender, now_us)
 
     def offer_last_entry(self, sender: int, now_us: int) -> None:
         """Queue an entry that has not been broadcast. Its sender may be dead."""

@@ -16,7 +16,8 @@ SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no a
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
-SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then it doubles.
+SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then more.
+DOUBLINGS_PER_ROUND = 0.6
 MAX_DOUBLING_COUNT = 12
 # So many repaired entries in one broadcast show that the root is merging two partitions.
 MERGE_ENTRY_COUNT = 4
@@ -42,16 +43,20 @@ class MessageNeeds:
         self._period_us, self._now_us = period_us, now_us
 
     def note_broadcast(self, content: Content, now_us: int) -> None:
+        request = content.request
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
-        if count >= MERGE_ENTRY_COUNT or (content.request and content.request.summaries):
+        if count >= MERGE_ENTRY_COUNT or (request and (request.summaries or request.intervals)):
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property
     def is_mismatch_shared(self) -> bool:
-        """Whether the heads differ from the root's although no broadcast was missed."""
-        return Topic.HEADS in self._comparison.mismatches and not self._absence.has_missed_since(
-            self._comparison.matched_us or 0, self._period_us, self._now_us
-        )
+        """Whether the heads differ from the root's although no missed broadcast explains it."""
+        if Topic.HEADS not in self._comparison.mismatches:
+            return False
+        matched_us = self._comparison.matched_us
+        if matched_us is not None and matched_us < self._state.router.root_since_us:
+            return not self._absence.has_been_absent_since(matched_us)  # As after a heal.
+        return not self._absence.has_missed_since(matched_us or 0, self._period_us, self._now_us)
 
     @property
     def has_mismatch(self) -> bool:
@@ -75,8 +80,8 @@ class MessageNeeds:
             return 0
         if state.can_collect or not self.is_mismatch_shared:
             return 1
-        since_us = self._comparison.mismatches[Topic.HEADS].since_us
-        round_count = min((self._now_us - since_us) // self._period_us, MAX_DOUBLING_COUNT)
+        since_us = max(self._comparison.mismatches[Topic.HEADS].since_us, self._merge_end_us)
+        round_count = min(int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND), MAX_DOUBLING_COUNT)
         return (SHARED_REQUEST_COUNT << max(0, round_count)) / len(state.context.network.roster)
 
     def list_missing_entries(self) -> list[MissingEntry]:

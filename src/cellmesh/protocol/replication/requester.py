@@ -50,16 +50,18 @@ class Requester:
 
     @property
     def needs_comparison(self) -> bool:
-        """Whether only an exchange of hashes with the root can tell who lacks what."""
+        """Whether the neighbours probably lack the same messages, so that the root must help."""
         needs = self.message_needs
-        return needs.has_mismatch and (
-            needs.is_mismatch_shared or self.attempt_count > PROMPT_ATTEMPT_COUNT
-        )
+        if needs.has_mismatch and needs.is_mismatch_shared:
+            return True
+        return self.attempt_count >= PROMPT_ATTEMPT_COUNT and bool(needs)
 
     def note_broadcast(self, content: Content, now_us: int) -> None:
         """Take a frame of the root whose records have been merged."""
         self._note_time(now_us)
         self.absence.note_broadcast(self._state.router.root, self._period_us, now_us)
+        for interval in content.request.intervals if content.request else ():
+            self.absence.note_repeat(now_us - interval.start_age_us - self._grace_us)
         self._row_needs.note_broadcast(content.records)
         self.message_needs.note_broadcast(content, now_us)
         self.comparison.early_addresses -= {each.address for each in content.records}
@@ -146,10 +148,12 @@ class Requester:
         return Request(server, addresses, needs.list_ranges(), summaries, is_mutual, (*intervals,))
 
     def build_mutual_request(self) -> Request | None:
+        """The root also names the outage that it answers, which ends the readers' absences."""
         request = self.mutual_request
         return request and Request(
             request.server,
             summaries=tuple(self._summarize(s.topic, MAX_BUCKET_COUNTS) for s in request.summaries),
+            intervals=request.intervals if self._state.router.is_root else (),
         )
 
     def note_request_sent(

@@ -7,11 +7,12 @@ from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake, RowNews
 from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.outage import Outage
 from cellmesh.protocol.replication.requester import Requester
 from cellmesh.protocol.replication.server import Server
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Entry, Item, Request, Role
+from cellmesh.protocol.wire.frames import Entry, Item, Notice, NoticeKind, Request, Role
 
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
@@ -23,6 +24,7 @@ class RoundRepair:
     def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
         self._history = History()
+        self.outage = Outage()
         self.requester = Requester(state, intake)
         self._server = Server(state, intake, self._history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
@@ -39,6 +41,8 @@ class RoundRepair:
     ) -> None:
         state, content, role = self._state, frame.content, frame.header.role
         self._record_history(frame, news, now_us)
+        if content.items:
+            self._track_confirmations(frame, new_items)
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
         elif news and role is not Role.REPLY:
@@ -51,7 +55,7 @@ class RoundRepair:
         if is_reference and not state.router.is_root:
             self.requester.compare_digests(content.digests, now_us)
         # Under carrier sense, a request names its own sender as the server.
-        if content.request is not None and content.request.server != frame.sender:
+        if content.request and (role.is_downlink or content.request.server != frame.sender):
             self._receive_request(frame, content.request, sender, now_us)
         if state.router.is_root and self._root_us != state.router.root_since_us:
             self._root_us = state.router.root_since_us
@@ -66,8 +70,18 @@ class RoundRepair:
             for item in frame.content.items:
                 if isinstance(item, Entry):
                     self._history.note_entry(item.id, now_us)
-                    if role.is_downlink:
-                        self._state.digests.confirm_heads(item.id.sender)
+
+    def _track_confirmations(self, frame: Frame, new_items: list[Item]) -> None:
+        role, senders = frame.header.role, self.requester.comparison.unconfirmed_senders
+        for item in frame.content.items:
+            if not isinstance(item, Entry | Notice):
+                continue
+            is_held = isinstance(item, Entry) or item.kind is NoticeKind.HELD
+            if role.is_downlink and is_held:
+                self._state.digests.confirm_heads(item.id.sender)
+                senders.discard(item.id.sender)
+            elif role is not Role.REPLY and isinstance(item, Entry) and item in new_items:
+                senders.add(item.id.sender)
 
     def _has_requested_rows(self, frame: Frame, news: list[RowNews]) -> bool:
         """A parent's frames have rows that nobody has asked for."""
@@ -103,6 +117,11 @@ class RoundRepair:
         is_addressed = request.server == state.context.address
         if role is Role.PASS and frame.header.route is not None:
             sender = state.neighbours.table.get(frame.header.route.root, sender)
+        if role.is_downlink and request.intervals:  # The root answers an outage.
+            self.outage.note_answer(now_us)
+            return
+        if state.can_collect and not sender.is_repeater:
+            self.outage.note_request(request, sender.address, now_us)
         if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
             self.requester.note_near_request(request, sender.address, now_us)
         if len(request.addresses) >= NEEDY_ADDRESS_COUNT:
@@ -117,5 +136,5 @@ class RoundRepair:
         self._server.answer_request(request, sender.address, role, now_us)
         if self.reply_listener is not None and state.replies.items:
             self.reply_listener(now_us)
-        if request.is_mutual:
+        if request.is_mutual or (state.router.is_root and request.intervals):
             self.requester.mutual_request = request._replace(server=sender.address)

@@ -26,10 +26,10 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_RANGE_ENTRY_COUNT = 32
 RECENT_CHANGE_US = 1800 * SECOND_US  # The last entries of such a ring are sent with its head.
-MAX_HEAD_ENTRY_COUNT = 4
+MAX_HEAD_ENTRY_COUNT = 24
 MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
-MAX_QUEUED_COUNT = 160
+MAX_QUEUED_COUNT = 240
 INTERVAL_MARGIN_US = 2 * SECOND_US  # For the rounding of an age, and the request's airtime.
 MAX_LOCAL_ROW_COUNT = 64  # In one reply; about what the polls of two rounds leave room for.
 
@@ -57,7 +57,9 @@ class Server:
             since_us = now_us - interval.start_age_us - INTERVAL_MARGIN_US
             if interval.topic is Topic.HEADS:
                 items += self._list_recent_entries(since_us, requester)
-            elif not self._absence.overlaps(range(since_us, now_us - interval.end_age_us)):
+            elif state.router.is_root or not self._absence.overlaps(
+                range(since_us, now_us - interval.end_age_us)
+            ):
                 self._queue_changed_texts(backlog, since_us, now_us)
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
@@ -137,18 +139,23 @@ class Server:
         addresses.append(self._context.address)
         return [address for address in addresses if address % len(summary.hashes) in buckets]
 
-    def _list_differing_heads(self, summary: Summary, requester: int, now_us: int) -> list[Item]:
+    def _list_differing_heads(
+        self, summary: Summary, requester: int, now_us: int
+    ) -> list[Entry | Notice]:
         state, changed_us = self._state, self._intake.ring_changed_us
         buckets = state.digests.find_differing_buckets(summary)
         senders = [each for each in state.rings.streams if each % len(summary.hashes) in buckets]
         senders.sort(key=lambda sender: -changed_us.get(sender, DISTANT_PAST_US))
-        items: list[Item] = []
+        items: list[Entry | Notice] = []
         since_us = now_us - RECENT_CHANGE_US
         for sender in senders:
             is_recent = changed_us.get(sender, DISTANT_PAST_US) > since_us
             for head in state.rings.list_heads(sender):
                 stream = state.rings.streams[sender][head.session_id]
                 items += self._describe_head(stream, is_recent, requester, since_us)
+        if requester == state.router.root:  # It has what it has broadcast.
+            get_entry_us, root_us = self._history.get_entry_us, state.router.root_since_us
+            return [each for each in items if get_entry_us(each.id) < root_us]
         if not state.router.is_root:
             return items
         # Many repeaters ask the root for the same, and each reply reaches them all.
@@ -161,7 +168,7 @@ class Server:
 
     def _describe_head(
         self, stream: Stream, is_recent: bool, requester: int, since_us: int
-    ) -> list[Item]:
+    ) -> list[Entry | Notice]:
         """A preface goes with its head, because it decides which streams count as heads."""
         preface = stream.get_entry(1) if stream.preface else None
         last = stream.entries.get(stream.entry_count) if is_recent else None
@@ -170,7 +177,7 @@ class Server:
             for _, entry in sorted(stream.entries.items())[-MAX_HEAD_ENTRY_COUNT:]
             if last and entry is not last and self._history.get_entry_us(entry.id) > since_us
         ]
-        items: list[Item] = [
+        items: list[Entry | Notice] = [
             self._prepare_entry(each, requester) for each in (preface, *earlier, last) if each
         ]
         if last is None:
