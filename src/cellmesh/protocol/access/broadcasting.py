@@ -30,6 +30,7 @@ from cellmesh.protocol.wire.frames import (
     Schedule,
     Topic,
 )
+from cellmesh.protocol.wire.header_codec import get_max_offset_us
 
 FIRST_LIVENESS_US = 60 * SECOND_US
 YOUNG_UPTIME_US = 600 * SECOND_US
@@ -43,7 +44,6 @@ NEW_TEXT_TICK_COUNT = 8
 MIN_SECOND_PASS_COUNT = 5  # Complete records that earn the second frame a second pass.
 MAX_FRAME_COUNT = 3
 MIN_ROW_FRAME_COUNT = 12  # Fewer rows wait for the next round rather than get a second frame.
-MAX_OFFSET_FRAME_COUNT = 10  # The schedule's offset holds this many of the longest frames.
 MAX_ITEM_WAIT_ROUNDS = 4  # A large entry never fits beside a schedule and rows.
 REQUEST_INTERVAL_S = 20
 REQUEST_ADDRESS_COUNT = 8
@@ -112,8 +112,11 @@ class Broadcasting:
         start_us = now_us + self._measure_frames_us(packer)
         airtime_us = radio.airtime_us[packer.size_bytes]
         packers, self._later_frames = [packer], []
-        while len(packers) < MAX_FRAME_COUNT and (
-            later := self._plan_later_frame(packers, passes, now_us, start_us)
+        last_start_us = now_us + get_max_offset_us(self._context.network)
+        while (
+            len(packers) < MAX_FRAME_COUNT
+            and (later := self._plan_later_frame(packers, passes, now_us, start_us))
+            and start_us + self._measure_frames_us(later) + GUARD_US <= last_start_us
         ):
             packers.append(later)
             self._later_frames.append((start_us, later))
@@ -121,7 +124,7 @@ class Broadcasting:
             airtime_us += radio.airtime_us[later.size_bytes]
         if not state.duty.has_reserve(now_us):  # Idle time keeps the root within its duty cycle.
             start_us += max(0, int(airtime_us / state.duty.share) - schedule.period_us)
-        start_us = min(start_us + GUARD_US, now_us + MAX_OFFSET_FRAME_COUNT * radio.airtime_us[-1])
+        start_us = min(start_us + GUARD_US, last_start_us)
         packer.sync_entries()
         sync_us = SYNC_DURATION_US if self._context.effects.records else 0
         offset_us = start_us - now_us - sync_us - radio.turnaround_us

@@ -26,7 +26,9 @@ from cellmesh.protocol.wire.frames import (
     Schedule,
 )
 from cellmesh.protocol.wire.header_codec import (
+    MAX_ROUNDS_REPEATER_COUNT,
     list_roster_repeaters,
+    trim_schedule,
 )
 
 MIN_STAR_SIZE = 13  # Nodes that the root hears directly, which must be most of the mesh.
@@ -72,6 +74,8 @@ class Conductor:
         """Rounds need a crowd, and a root that can poll most repeaters directly."""
         state, context = self._state, self._context
         if context.options.access != "rounds" or not state.can_collect:
+            return False
+        if len(self._repeaters) >= MAX_ROUNDS_REPEATER_COUNT:
             return False
         table, heard_us = state.neighbours.table, state.replica.heard_us
         if state.schedule is None and now_us < context.scale_delay_us(
@@ -148,7 +152,7 @@ class Conductor:
         has_tiers = self._round_count < 2 or self._round_count % (2 * TIER_INTERVAL_ROUNDS) == 0
         self._round_count += 1
         repair_level = math.log2(max(1, len(context.network.roster) / MEMBERS_PER_FREE_REPAIR))
-        return Schedule(
+        schedule = Schedule(
             0,
             period_us,
             round(self._inviting.cycle_us / period_us),
@@ -159,6 +163,7 @@ class Conductor:
             plan.invitations,
             tiers if has_tiers else (),
         )
+        return trim_schedule(context.network, schedule)
 
     def _choose_window_count(self) -> int:
         """Messages come in bursts, and the repeaters capture only a few in one window."""
@@ -220,7 +225,7 @@ class Conductor:
             return tuple((each,) for each in context.rng.sample(audible, min(2, len(audible))))
         if self._planner is None:
             self._planner = RelayPlanner(context.rng)
-        cell_size_m = context.network.position_tolerance_m
+        cell_size_m = float(context.network.position_tolerance_m)
         return self._planner.choose_relays(
             np.array(own.value) * cell_size_m,
             candidates,

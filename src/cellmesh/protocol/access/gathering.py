@@ -177,7 +177,7 @@ class Gathering:
         for address, task in list(rows.items()):
             if task.send_count and task.priority is not Priority.URGENT:
                 if self._is_repeat:
-                    task.due_us = now_us
+                    task.due_us, task.send_count = now_us, 0  # It may not fit into this poll.
                 elif task.forward_us == NEVER_US:
                     del rows[address]
 

@@ -14,6 +14,7 @@ GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
 SUMMONS_PER_SLOT_COUNT = 3  # With more, a round has a second open slot.
 OPEN_SIZE_BYTES = 32
+REPORT_STEP_COUNT = 9  # A poll of so many steps holds a report.
 MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
@@ -52,8 +53,10 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
     slot_count = message_slot + MESSAGE_SLOT_COUNT * schedule.window_count
     airtime_us = context.radio.airtime_us
     step_us = (airtime_us[242] - airtime_us[REPORT_SIZE_BYTES]) // 40  # 5.5 bytes.
+    # With a fast modem setting or a long preamble, the steps alone leave no room for content.
+    extension_us = max(0, airtime_us[REPORT_SIZE_BYTES] + GUARD_US - REPORT_STEP_COUNT * step_us)
     *polls_us, uplink_us = accumulate(
-        (poll.step_count * step_us for poll in schedule.polls), initial=start_us
+        (poll.step_count * step_us + extension_us for poll in schedule.polls), initial=start_us
     )
     return Layout(
         start_us,

@@ -14,6 +14,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import Entry, Header, Role, Schedule, Topic
+from cellmesh.protocol.wire.header_codec import get_max_offset_us, trim_schedule
 
 REACTION_S = 0.45
 WINDOW_SPREAD_DB = 6
@@ -199,12 +200,13 @@ class LocalReplies:
         state, requester, radio = self._state, self._replicator.requester, self._context.radio
         assert state.schedule is not None
         header = Header(Role.REPLY, self._window.power_reduction_db)
-        if self._is_parent and self._offered_us != self._round_us:
+        network, offset_us = self._context.network, now_us + radio.turnaround_us - self._round_us
+        is_due = self._is_parent and self._offered_us != self._round_us
+        if is_due and offset_us <= get_max_offset_us(network):
             self._offered_us = self._round_us
             state.router.choose_parent(now_us)
-            schedule = state.schedule._replace(
-                start_offset_us=now_us + radio.turnaround_us - self._round_us
-            )
+            schedule = state.schedule._replace(start_offset_us=offset_us, tiers=())
+            schedule = trim_schedule(network, schedule)
             header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
         size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)
         packer = Packer(state, state.replies, header, size_bytes, now_us)

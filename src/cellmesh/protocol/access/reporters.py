@@ -73,7 +73,7 @@ def get_point(state: NodeState, address: int) -> Point | None:
     record = state.replica.records[address]
     row = state.owner.row if address == state.context.address else record and record.row
     cell = row.cells[POSITION] if row else None
-    size_m = state.context.network.position_tolerance_m
+    size_m = float(state.context.network.position_tolerance_m)
     return cell and (cell.value[0] * size_m, cell.value[1] * size_m)
 
 

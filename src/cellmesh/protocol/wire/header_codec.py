@@ -44,6 +44,8 @@ POLL_MARGIN_BITS = len(POLL_MARGINS_DB).bit_length()
 MIN_POLL_STEP_COUNT = 10
 MAX_POLL_STEP_COUNT = 41
 MAX_BACKLOG_COUNT = 31
+MAX_SCHEDULE_SIZE_BITS = 8 * 200  # The rest of a frame holds the envelope, any route and passes.
+MAX_ROUNDS_REPEATER_COUNT = 400  # The tiers and the polls of so many fit into a schedule.
 
 
 @lru_cache(maxsize=4)
@@ -108,6 +110,23 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
         codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
         for address in list_roster_repeaters(network):
             writer.write_bits(codes.get(address, 0), TIER_COUNT.bit_length())
+
+
+def get_max_offset_us(network: Network) -> int:
+    return ((1 << OFFSET_BITS) - 1) * (network.radio.symbol_us // 2)
+
+
+def trim_schedule(network: Network, schedule: Schedule) -> Schedule:
+    """Drop the invitations of the last slots until `schedule` fits into a frame."""
+    while schedule.invitations:
+        _write_schedule(writer := BitWriter(), network, schedule)
+        if writer.size_bits <= MAX_SCHEDULE_SIZE_BITS:
+            break
+        last = max(schedule.invitations, key=lambda each: (each.slot != SUMMONS_SLOT, each.slot))
+        schedule = schedule._replace(
+            invitations=tuple(each for each in schedule.invitations if each is not last)
+        )
+    return schedule
 
 
 def _write_invitations(writer: BitWriter, invitations: tuple[Invitation, ...]) -> None:
