@@ -58,7 +58,6 @@ def select_lasting_content(network: Network, content: Content) -> Content:
     def is_lasting(record: Record) -> bool:
         return (
             record.is_ended
-            or bool(T("p3", 0))
             or (record.form is Form.COMPLETE and not is_large_mesh(network))
             or any(
                 (cell := record.cells[kind])

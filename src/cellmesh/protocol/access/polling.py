@@ -133,7 +133,9 @@ class Polling:
         due.sort(key=lambda each: (each.due_us or now_us - STRAY_LEAD_US, -sizes_bytes[each]))
         for collector in due[:MAX_LIST_SIZE]:
             step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
-            step_count = min(max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
+            step_count = min(
+                max(step_count + int(T("ex", 1)), MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT
+            )
             cost_bytes = (
                 step_count - 1 - EMPTY_POLL_STEP_COUNT
             ) * STEP_SIZE_BYTES + POLL_COST_BYTES

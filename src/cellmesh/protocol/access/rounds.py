@@ -30,8 +30,8 @@ SCHEDULE_TIMEOUT_ROUNDS = 16
 UPLINK_REQUEST_WEIGHT = 1.5  # A request to a repeater takes a slot that others share.
 SAME_ROUND_US = 100_000
 
-TAKEOVER_ROUNDS = 2
-TAKEOVER_SCORE_PER_ROUND = 6  # A repeater waits one round more for each such deficit in score.
+TAKEOVER_ROUNDS = 1.7
+TAKEOVER_SCORE_PER_ROUND = 12  # A repeater waits one round more for each such deficit in score.
 PERIPHERAL_TAKEOVER_ROUNDS = 3
 MAX_TAKEOVER_ROUNDS = 12
 
@@ -88,6 +88,8 @@ class RoundAccess:
                 self._member.note_frame(frame.sender, arrival_us)
         if state.can_collect and state.schedule and not state.router.is_root:
             self._gathering.note_frame(frame, state.schedule, arrival_us)
+        if state.schedule and (header.role is Role.GATHER or header.role.is_downlink):
+            self._note_activity(frame, state.schedule, arrival_us)
         schedule, route = header.schedule, header.route
         if route is None and header.role is Role.OFFER and state.router.parent is not None:
             self._repair.replies.note_direct_radio(frame.sender, arrival_us)
@@ -118,6 +120,18 @@ class RoundAccess:
             if address in relays:
                 time_us = arrival_us + PASS_GAP_US + index * (arrival_us - start_us + PASS_PITCH_US)
                 self._gathering.plan_pass(frame, index, time_us, self._start_us)
+
+    def _note_activity(self, frame: Frame, schedule: Schedule, now_us: int) -> None:
+        """A repeater that has missed a schedule does not take over while the rounds go on."""
+        state, route = self._state, frame.header.route
+        if (
+            state.can_collect
+            and not state.router.is_root
+            and (route is None or route.root == state.router.root)
+        ):
+            limit_us = self._start_us + SCHEDULE_TIMEOUT_ROUNDS * schedule.period_us
+            timeout_us = now_us + int(self._count_timeout_rounds() * schedule.period_us)
+            self._timeout_us = max(self._timeout_us, min(timeout_us, limit_us))
 
     def note_lesser_root(self, now_us: int) -> None:
         if self._state.schedule is not None:
@@ -228,7 +242,7 @@ class RoundAccess:
         deficit = max(0, state.router.root_score - state.neighbours.compute_score())
         count = TAKEOVER_ROUNDS + deficit / TAKEOVER_SCORE_PER_ROUND
         count += PERIPHERAL_TAKEOVER_ROUNDS * (not state.is_core)
-        return min(count, MAX_TAKEOVER_ROUNDS) + 1 + self._context.rng.random()
+        return min(count, MAX_TAKEOVER_ROUNDS) + self._context.rng.random()
 
     def _handle_timeout(self, now_us: int) -> None:
         state = self._state

@@ -81,7 +81,10 @@ class MessageNeeds:
         if state.can_collect or not self.is_mismatch_shared:
             return 1
         since_us = max(self._comparison.mismatches[Topic.HEADS].since_us, self._merge_end_us)
-        round_count = min(int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND), MAX_DOUBLING_COUNT)
+        round_count = min(
+            int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
+            MAX_DOUBLING_COUNT,
+        )
         return (SHARED_REQUEST_COUNT << max(0, round_count)) / len(state.context.network.roster)
 
     def list_missing_entries(self) -> list[MissingEntry]:

@@ -31,7 +31,8 @@ class Outage:
         since_us = now_us - MEMORY_ROUNDS * period_us
         starts_us = [start_us for at_us, start_us in self._absences_us.values() if at_us > since_us]
         if not starts_us or (
-            self._answered_us is not None and now_us - self._answered_us < SILENCE_ROUNDS * period_us
+            self._answered_us is not None
+            and now_us - self._answered_us < SILENCE_ROUNDS * period_us
         ):
             return None
         middle_us = median_low(starts_us)
