@@ -14,10 +14,17 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import POWER_STEP_DB, Header, Request, Role, Schedule
+from cellmesh.protocol.wire.frames import (
+    MAX_REPAIR_LEVEL,
+    POWER_STEP_DB,
+    Header,
+    Request,
+    Role,
+    Schedule,
+)
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
-NEAR_ATTEMPT_COUNT = 4  # After each such number of requests, one goes in an uplink slot.
+NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 CANDIDATE_COUNT = 4
 FAILURE_PENALTY_DB = 15
@@ -32,9 +39,9 @@ EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies
 COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
 OUTAGE_PROBABILITY = 0.6
 ROOT_MARGIN_DB = 26
-UPLINK_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
-MAX_TOKEN_COUNT = 3
-UPLINK_WEIGHT = 2
+AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
+MAX_TOKEN_COUNT = 4
+UPLINK_PROBABILITY = 0.35
 
 
 class LocalRepair:
@@ -47,12 +54,13 @@ class LocalRepair:
         self._agenda = agenda
         self.replies = LocalReplies(replicator, transmitter, agenda)
         self._plan: tuple[Neighbour, Window, Layout] | None = None
+        self._is_large = is_large_mesh(self._context.network)
         self._token_count = float(MAX_TOKEN_COUNT)
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Plan this round's reply and request. Return whether to ask in an uplink slot instead."""
         state, requester, rng = self._state, self._requester, self._context.rng
-        refill = UPLINK_REQUESTS_PER_ROUND / len(self._context.network.roster)
+        refill = AUDIBLE_REQUESTS_PER_ROUND / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self.replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
@@ -70,20 +78,22 @@ class LocalRepair:
             )
             is_planned = not needs_root and self._plan_request(layout, schedule, now_us)
             return requester.needs_root and not is_planned
-        is_near = requester.attempt_count % (NEAR_ATTEMPT_COUNT + 1) < NEAR_ATTEMPT_COUNT
-        is_rationed = self._token_count < 1 or not (
-            requester.lacks_messages
-            or requester.absence.times_us
-            or is_small_mesh(self._context.network)
+        may_use_uplink = (
+            self._token_count >= 1
+            and schedule.repair_level < MAX_REPAIR_LEVEL
+            and (
+                requester.lacks_messages
+                or bool(requester.absence.times_us)
+                or is_small_mesh(self._context.network)
+            )
         )
-        if (
-            (is_near or is_rationed) and self._plan_request(layout, schedule, now_us)
-        ) or is_rationed:
+        prefers_uplink = (
+            requester.attempt_count >= NEAR_ATTEMPT_COUNT and rng.random() < UPLINK_PROBABILITY
+        )
+        if not (may_use_uplink and prefers_uplink) and self._plan_request(layout, schedule, now_us):
             return False
-        if rng.random() * 2**schedule.repair_level >= UPLINK_WEIGHT:
-            return False
-        self._token_count -= 1
-        return True
+        self._token_count -= may_use_uplink
+        return may_use_uplink
 
     def _plan_comparison(self, layout: Layout) -> bool:
         """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
@@ -136,15 +146,12 @@ class LocalRepair:
         ]
 
         lacks_messages = self._requester.lacks_messages
-        # Only repeaters keep the body of every message.
-        prefers_repeater = lacks_messages and self._requester.attempt_count % 2 == 1
-        repeater_penalty_db = REPEATER_PENALTY_DB * (-2 if prefers_repeater else 1)
         last, parent = self._plan and self._plan[0], state.router.parent
 
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
-            penalty_db += repeater_penalty_db * server.is_repeater
+            penalty_db += REPEATER_PENALTY_DB * server.is_repeater
             penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             return (
@@ -154,6 +161,11 @@ class LocalRepair:
             )
 
         servers.sort(key=rate_server, reverse=True)
+        repeaters = [each for each in servers if each.is_repeater][:2]
+        servers = servers[:CANDIDATE_COUNT]
+        # A whole crew may lack a message, and only repeaters keep every body.
+        is_repeater_first = lacks_messages and self._requester.attempt_count % 2 == 1
+        servers = repeaters + servers if is_repeater_first else servers + repeaters
 
         message_us = layout.get_slot_start_us(layout.message_slot)
 
@@ -163,9 +175,10 @@ class LocalRepair:
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
-        for server in servers[:CANDIDATE_COUNT]:
+        for server in servers:
             windows = channel.list_slot_windows(server) + channel.list_poll_windows(server)
-            if server.is_repeater and not (windows or is_large_mesh(self._context.network)):
+            is_audible = server.is_repeater and not windows
+            if is_audible and (not self._is_large or (lacks_messages and self._token_count >= 1)):
                 windows = channel.list_message_windows(server)
             duration_us = duration_us or self._measure_request_us(server, now_us)
             windows = [each for each in windows if each.end_us - each.start_us >= duration_us]
@@ -178,6 +191,7 @@ class LocalRepair:
             window = max(
                 {each.start_us: each for each in reversed(windows)}.values(), key=rate_window
             )
+            self._token_count -= is_audible and self._is_large
             self._plan = (server, window, layout)
             self._agenda.plan_action(window.start_us, self._send_request)
             return True

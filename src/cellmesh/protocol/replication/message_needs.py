@@ -45,7 +45,7 @@ class MessageNeeds:
     def note_broadcast(self, content: Content, now_us: int) -> None:
         request = content.request
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
-        if count >= MERGE_ENTRY_COUNT or (request and (request.summaries or request.intervals)):
+        if count >= MERGE_ENTRY_COUNT or (request and request.summaries):
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property
@@ -62,12 +62,13 @@ class MessageNeeds:
     def has_mismatch(self) -> bool:
         """Whether the heads differ from the root's, and a request is worthwhile."""
         state, mismatch = self._state, self._comparison.mismatches.get(Topic.HEADS)
-        if mismatch is None or not mismatch.digest_count or self._now_us < self._merge_end_us:
+        if mismatch is None or not mismatch.digest_count:
             return False
+        if not self.is_mismatch_shared:
+            return True
         is_new_root = (self._comparison.matched_us or 0) < state.router.root_since_us
-        return (
-            not self.is_mismatch_shared
-            or (is_new_root and state.is_core)
+        return self._now_us >= self._merge_end_us and (
+            (is_new_root and state.is_core)
             or self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
         )
 
@@ -104,9 +105,17 @@ class MessageNeeds:
             for each in self.list_missing_entries()
         )
 
+    def _is_addressed(self, missing: MissingEntry) -> bool:
+        """Return whether a stub shows that the entry is a message to this radio."""
+        state, stream = self._state, self._state.rings.get_stream(missing.id)
+        has_stub = stream is not None and missing.id.number in stream.entries
+        return has_stub and not state.context.is_repeater
+
     def _is_held_nearby(self, missing: MissingEntry) -> bool:
         """Return whether the root has probably broadcast the entry."""
         now_us, period_us = self._now_us, self._period_us
+        if self._is_addressed(missing):
+            return True
         if now_us < self._merge_end_us:
             return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US

@@ -172,7 +172,8 @@ class Requester:
             self.absence.note_request(request.server)
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            mismatch.digest_count = 0
+            if topic is Topic.ROWS or mismatch.request_count >= PROMPT_ATTEMPT_COUNT:
+                mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
         factor = (self.attempt_count - PROMPT_ATTEMPT_COUNT) / (1 if is_root else 2)
