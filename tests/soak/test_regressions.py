@@ -44,6 +44,7 @@ def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mes
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 900 + 180)
     gap = mesh.read_inbox("ben")[0].event
     assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+    assert mesh.finish().violations == []
 
 
 def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh):
@@ -56,6 +57,7 @@ def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh)
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 120)
     gap = mesh.read_inbox("ben")[0].event
     assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+    assert mesh.finish().violations == []
 
 
 def test_no_message_is_acknowledged_without_the_first_entry_of_its_stream(start_mesh):
