@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.frames import (
 from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
+MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh's root has room.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 CANDIDATE_COUNT = 4
 FAILURE_PENALTY_DB = 15
@@ -48,6 +49,7 @@ class LocalRepair:
     def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
         self._requester = replicator.requester
         self._outage = replicator.repair.outage
+        self._intake = replicator.intake
         self._state = replicator.state
         self._context = replicator.state.context
         self._transmitter = transmitter
@@ -89,6 +91,9 @@ class LocalRepair:
         )
         prefers_uplink = (
             requester.attempt_count >= NEAR_ATTEMPT_COUNT and rng.random() < UPLINK_PROBABILITY
+        ) or (
+            is_small_mesh(self._context.network)
+            and len(self._intake.unresolved_us) > MAX_NEAR_ROW_COUNT
         )
         if not (may_use_uplink and prefers_uplink) and self._plan_request(layout, schedule, now_us):
             return False
