@@ -27,6 +27,7 @@ MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
 PARENT_MARGIN_DB = 14
 MIN_KEPT_MARGIN_DB = 11
+CHILD_TIMEOUT_ROUNDS = 15  # A child names its parent more often than this.
 PARTING_ROUND_COUNT = 10  # A child needs the schedule until its next parent has heard it.
 LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
 OFFER_PROBABILITY = 0.4  # In a round, without a child. Other radios may offer the schedule too.
@@ -82,7 +83,7 @@ class LocalReplies:
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> None:
         state, target = self._state, self._replicator.repair.reply_target
-        self._drop_former_children()
+        self._drop_former_children(now_us - CHILD_TIMEOUT_ROUNDS * schedule.period_us)
         has_children = bool(state.router.children) and not state.can_collect
         self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
         if not has_children:  # The requester asks again for what one round has not brought.
@@ -91,7 +92,8 @@ class LocalReplies:
                 key: each for key, each in rows.items() if each.since_us > self._round_us
             }
         if self._replicator.requester.lacks_messages and not has_children:
-            state.replies.rows.clear()  # It must listen for its own reply.
+            rows = state.replies.rows  # It must listen for its own reply.
+            state.replies.rows = {key: each for key, each in rows.items() if _is_text(each)}
         self._round_us, self._layout = layout.start_us, layout
         self._keep_parent(schedule, now_us)
         is_offering = has_children or self._context.rng.random() < OFFER_PROBABILITY
@@ -104,9 +106,7 @@ class LocalReplies:
         windows: list[Window] = []
         if self._is_parent:
             reduction_db = self._get_child_reduction_db()
-            windows = self._later_windows = [
-                each._replace(power_reduction_db=reduction_db) for each in channel.list_polls()
-            ]
+            windows = self._later_windows = channel.list_parent_windows(reduction_db)
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             windows = self._later_windows = self._list_reply_windows(channel, layout, target)
@@ -158,12 +158,13 @@ class LocalReplies:
                 if not (each is parent or each.is_repeater or each.address in router.children):
                     each.route = None
 
-    def _drop_former_children(self) -> None:
+    def _drop_former_children(self, since_us: int) -> None:
         """Radios that resume together form a tree of their own until they hear the rounds."""
         router, table = self._state.router, self._state.neighbours.table
-        for address in list(router.children):
+        for address, named_us in list(router.children.items()):
             route = table[address].route if address in table else None
-            if route is not None and not self._state.directory.is_repeater(route.root):
+            is_outside = route is not None and not self._state.directory.is_repeater(route.root)
+            if is_outside or named_us < since_us:
                 del router.children[address]
 
     def _plan_frame(self, windows: list[Window]) -> None:

@@ -16,6 +16,7 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 # The limit of one frame at the root, by the poll's margin level. Several such frames add up.
 POLL_LIMITS_DB = (-16, -7, 0, 6)
+SINGLE_FRAME_ALLOWANCE_DB = 8
 INAUDIBLE_MARGIN_DB = -6  # A repeater that locks on a frame misses those that start later.
 UNHEARD_ROOT_MARGIN_DB = -8
 REPORT_NOISE_DB = 16  # The typical margin of the reports of a slot, at a radio.
@@ -53,14 +54,21 @@ class SideChannel:
         spans_us = pairwise((*self._layout.polls_us, self._layout.uplink_us))
         return [Window(start_us, end_us - GUARD_US, 0) for start_us, end_us in spans_us]
 
+    def list_parent_windows(self, least_reduction_db: int) -> list[Window]:
+        """Return the polls, each at the power that it tolerates from one sender."""
+        windows = []
+        for window, poll in zip(self.list_polls(), self._schedule.polls, strict=True):
+            limit_db = POLL_LIMITS_DB[poll.margin_level] + SINGLE_FRAME_ALLOWANCE_DB
+            reduction_db = _round_reduction_db(self._get_root_margin_db() - limit_db)
+            excess_db = max(0, reduction_db - least_reduction_db)
+            windows.append(Window(*window[:2], least_reduction_db + excess_db, -excess_db))
+        return windows
+
     def list_poll_windows(self, target: Neighbour) -> list[Window]:
         """Return the polls, and the runs of polls, in which a frame probably reaches `target`."""
         state, polls = self._state, self.list_polls()
         gain_db = ANTENNA_GAIN_DB * (target.is_repeater - state.context.is_repeater)
-        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        root_db = (
-            UNHEARD_ROOT_MARGIN_DB if root is None else state.neighbours.get_two_way_margin_db(root)
-        )
+        root_db = self._get_root_margin_db()
         windows = []
         for first, start in enumerate(polls):
             noise_db: float = MIN_NOISE_DB
@@ -111,6 +119,12 @@ class SideChannel:
                 window = Window(layout.get_slot_start_us(first), end_us, reduction_db)
                 windows += self._fit_window(window, target, max(noises_db[first:end]))
         return windows
+
+    def _get_root_margin_db(self) -> float:
+        root, neighbours = self._state.router.root, self._state.neighbours
+        if root is None or root not in neighbours.table:
+            return UNHEARD_ROOT_MARGIN_DB
+        return neighbours.get_two_way_margin_db(neighbours.table[root])
 
     def _estimate_slot_noises_db(self, target: Neighbour) -> list[float]:
         layout, table = self._layout, self._state.neighbours.table

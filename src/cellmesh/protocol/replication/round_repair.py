@@ -17,6 +17,7 @@ from cellmesh.protocol.wire.frames import Entry, Item, Notice, NoticeKind, Reque
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
 JOIN_PROBABILITY = 0.2
+WEAK_MEMORY_ROUNDS = 8
 NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node too.
 
 
@@ -45,6 +46,9 @@ class RoundRepair:
             self._track_confirmations(frame, new_items)
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
+            for record, is_urgent in news:
+                if is_urgent and record.is_ended:
+                    self._share_shutdown(record.address, now_us)
         elif news and role is not Role.REPLY:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
@@ -88,6 +92,20 @@ class RoundRepair:
         has_own_row = any(each.address == frame.sender for each in frame.content.records)
         ends_absence = has_own_row and self.requester.absence.note_reply(frame.sender)
         return ends_absence or (bool(news) and frame.header.schedule is None)
+
+    def _share_shutdown(self, address: int, now_us: int) -> None:
+        """Where broadcasts are often missed, a near radio may miss every one with a shutdown."""
+        state, schedule = self._state, self._state.schedule
+        assert schedule is not None
+        since_us = now_us - WEAK_MEMORY_ROUNDS * schedule.period_us
+        near = [
+            each
+            for each in state.neighbours.table.values()
+            if each.margin_db >= NEAR_MARGIN_DB and not each.is_repeater
+        ]
+        if near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us):
+            self.reply_target = min(near, key=lambda each: each.margin_db)
+            state.replies.add_row(address, Form.COMPLETE, Priority.URGENT, now_us, now_us, 1)
 
     def _queue_unannounced_data(self, now_us: int) -> None:
         """A new root has overheard rows and entries that its predecessor did not broadcast."""

@@ -70,7 +70,8 @@ class Server:
             items = [each for each in items if not self._is_useless_stub(each, request, requester)]
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             is_text = isinstance(item, Entry) and item.body is not None
-            count = 2 if is_local and is_text and len(items) <= MAX_REPEATED_COUNT else 1
+            is_short = is_local and is_text and len(items) <= MAX_REPEATED_COUNT
+            count = 2 if is_short or role.is_downlink else 1  # A broadcast cancels the second.
             backlog.add_item(item, Priority.REPAIR, now_us, now_us, count)
         if role.is_downlink and items and (task := backlog.items.get(items[0])):
             task.forward_us = now_us  # A forward tells the root that a poll is worthwhile.
