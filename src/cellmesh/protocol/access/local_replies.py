@@ -13,7 +13,14 @@ from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.wire.frames import Entry, Header, Role, Schedule, Topic
+from cellmesh.protocol.wire.frames import (
+    MAX_POWER_REDUCTION_DB,
+    Entry,
+    Header,
+    Role,
+    Schedule,
+    Topic,
+)
 from cellmesh.protocol.wire.header_codec import get_max_offset_us, trim_schedule
 
 REACTION_S = 0.45
@@ -27,7 +34,7 @@ MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
 PARENT_MARGIN_DB = 14
 MIN_KEPT_MARGIN_DB = 11
-CHILD_TIMEOUT_ROUNDS = 15  # A child names its parent more often than this.
+CHILD_TIMEOUT_ROUNDS = 27  # A child names its parent twice in this time.
 PARTING_ROUND_COUNT = 10  # A child needs the schedule until its next parent has heard it.
 LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
 OFFER_PROBABILITY = 0.4  # In a round, without a child. Other radios may offer the schedule too.
@@ -105,8 +112,13 @@ class LocalReplies:
         self._later_windows = []
         windows: list[Window] = []
         if self._is_parent:
-            reduction_db = self._get_child_reduction_db()
-            windows = self._later_windows = channel.list_parent_windows(reduction_db)
+            # A child that is known to be weak is served even at the cost of a poll.
+            reduction_db = self._get_child_reduction_db(AMPLE_MARGIN_DB, 0)
+            max_db = self._get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
+            windows = self._later_windows = [
+                each._replace(power_reduction_db=min(each.power_reduction_db, max_db))
+                for each in channel.list_parent_windows(reduction_db)
+            ]
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             windows = self._later_windows = self._list_reply_windows(channel, layout, target)
@@ -186,15 +198,12 @@ class LocalReplies:
         )
         self._agenda.plan_action(self._window.start_us, self._send_frame)
 
-    def _get_child_reduction_db(self) -> int:
+    def _get_child_reduction_db(self, margin_db: int, default_db: int) -> int:
         neighbours = self._state.neighbours
-        children = map(neighbours.table.get, self._state.router.children)
+        children = filter(None, map(neighbours.table.get, self._state.router.children))
         return min(
-            (
-                neighbours.get_power_reduction_db(each, AMPLE_MARGIN_DB) if each else 0
-                for each in children
-            ),
-            default=0,
+            (neighbours.get_power_reduction_db(each, margin_db) for each in children),
+            default=default_db,
         )
 
     def _send_frame(self, now_us: int) -> None:
