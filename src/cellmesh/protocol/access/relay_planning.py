@@ -25,7 +25,7 @@ MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
 DEFICIT_SMOOTHING = 0.35
 DEFICIT_WEIGHT = 20
-REST_PROBABILITY = T("rp", 0.25)
+REST_PROBABILITY = T("rp", 0.35)
 RECIPIENT_WEIGHT = T("rw", 150)
 
 
