@@ -37,6 +37,8 @@ class LivenessTracker:
     def note_frame(self, frame: Frame, sent_us: int, now_us: int) -> None:
         if frame.content.liveness is not None:
             self._merge_liveness(frame.content.liveness, frame.header.role, sent_us, now_us)
+        if self.is_omitted and frame.header.role.is_downlink:  # Until its row is broadcast.
+            self.is_omitted = all(each.address != self._address for each in frame.content.records)
 
     def describe_evidence(self, addresses: list[int], now_us: int) -> Liveness:
         age_us = now_us - min(self._state.replica.heard_us[address] for address in addresses)
