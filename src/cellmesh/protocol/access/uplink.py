@@ -10,14 +10,13 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
+from cellmesh.protocol.replication.relaying import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     SUMMONS_SLOT,
     Entry,
     Header,
-    Notice,
-    NoticeKind,
     Role,
     Schedule,
 )
@@ -168,11 +167,10 @@ class Uplink:
             return task.priority is Priority.URGENT and self._is_repair_round  # Or in its poll.
         if task in self._deferred_tasks:
             return False
-        is_receipt = isinstance(task.item, Notice) and task.item.kind is NoticeKind.RECEIPT
         return bool(
             task.priority is Priority.URGENT
             or self._is_repair_round
-            or (is_receipt and not task.send_count)
+            or is_receipt(task.item)
             or (task.item is None and self._state.router.children)
         )
 

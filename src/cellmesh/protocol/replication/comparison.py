@@ -75,10 +75,10 @@ class Comparison:
         if context.rng.random() * crowd_size < GUARD_COUNT:
             self.offer_last_entry(sender, now_us)
 
-    def offer_last_entry(self, sender: int, now_us: int) -> None:
+    def offer_last_entry(self, sender: int, now_us: int, send_count: int = 1) -> None:
         """Queue an entry that has not been broadcast. Its sender may be dead."""
         state = self._state
         for stream in state.rings.list_streams(sender)[-1:]:
             if entry := state.rings.get_whole_entry(stream.get_id(stream.entry_count)):
                 entry = replace(entry, is_backfill=False)
-                state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, 1)
+                state.backlog.add_item(entry, Priority.URGENT, now_us, now_us, send_count)

@@ -17,6 +17,7 @@ from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
+    MAX_REPAIR_LEVEL,
     SERIAL_BITS,
     SUMMONS_SLOT,
     Correction,
@@ -37,6 +38,7 @@ MAX_NARROW_COUNT = T("nc", 16)
 SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
 CONTROL_SEND_COUNT = 2
+RECEIPT_SEND_COUNT = 4  # In rounds. No digest shows a lost receipt, and a query takes minutes.
 # Under carrier sense these are limits: `repeats.py` ends the repeats once they are redundant.
 MAX_ENTRY_SEND_COUNT = 4
 MAX_CONTROL_SEND_COUNT = 3
@@ -54,6 +56,10 @@ MIN_CONTROL_INTERVAL_S = 5
 CATCH_UP_DURATION_US = 150 * SECOND_US
 # A notice of the first kind makes a queued one of the second kind obsolete.
 ANSWERED_NOTICE_KINDS = {NoticeKind.RECEIPT: NoticeKind.QUERY, NoticeKind.LOST: NoticeKind.MISSING}
+
+
+def is_receipt(item: Item | None) -> bool:
+    return isinstance(item, Notice) and item.kind is NoticeKind.RECEIPT
 
 
 class Relaying:
@@ -95,6 +101,8 @@ class Relaying:
         is_indirect = self._state.router.parent is not None and not self._state.can_collect
         if (self._state.schedule is None or is_indirect) and not is_supply:
             count = MAX_CONTROL_SEND_COUNT
+        if self._state.schedule is not None and is_receipt(item):
+            count = RECEIPT_SEND_COUNT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
     def expire_history(self, now_us: int) -> None:
@@ -159,6 +167,8 @@ class Relaying:
         if self._state.schedule is None and self._is_destination(item):
             return True
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
+        if self._state.schedule is not None and is_receipt(item):
+            count = CONTROL_SEND_COUNT if self._state.router.is_root else RECEIPT_SEND_COUNT
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
@@ -194,6 +204,12 @@ class Relaying:
         state = self._state
         is_central = state.is_core or state.router.is_root
         return state.schedule is not None and state.can_collect and not is_central
+
+    @property
+    def _is_starting(self) -> bool:
+        """Whether the root still lacks many positions, so that it cannot aim its relays."""
+        schedule = self._state.schedule
+        return schedule is not None and schedule.repair_level == MAX_REPAIR_LEVEL
 
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
@@ -242,14 +258,14 @@ class Relaying:
     def _get_entry_send_count(self) -> int:
         if self._state.schedule is None:
             return MAX_ENTRY_SEND_COUNT
-        if not is_large_mesh(self._context.network):
+        if self._is_starting or not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
         return ENTRY_SEND_COUNT - 1
 
     def _is_narrow(self, entry: Entry) -> bool:
         """Return whether the root can aim its relays at all the recipients."""
         state = self._state
-        if state.schedule is None or entry.recipient < 0:
+        if state.schedule is None or entry.recipient < 0 or self._is_starting:
             return False
         return len(list_recipients(self._context.network, entry.recipient)) <= MAX_NARROW_COUNT
 

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 
 from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake, RowNews
@@ -17,12 +19,16 @@ from cellmesh.protocol.wire.frames import Entry, Item, Notice, NoticeKind, Reque
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
 JOIN_PROBABILITY = 0.2
+FLOODED_AGE_US = 120 * SECOND_US
+FLOODED_SEND_COUNT = 4
+MAX_FLOODED_SENDER_COUNT = 10
 NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node too.
 
 
 class RoundRepair:
     def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
+        self._intake = intake
         self._history = History()
         self.outage = Outage()
         self.requester = Requester(state, intake)
@@ -99,6 +105,15 @@ class RoundRepair:
                 state.backlog.add_row(address, Form.COMPLETE, Priority.NORMAL, now_us, now_us, 1)
         for sender in comparison.ahead_counts:
             comparison.offer_last_entry(sender, now_us)
+        if comparison.matched_us is None and is_large_mesh(state.context.network):
+            self._repeat_flooded_entries(now_us)
+
+    def _repeat_flooded_entries(self, now_us: int) -> None:
+        """The first root repeats what was flooded, since a young tree does not reach every crew."""
+        state, changed_us = self._state, self._intake.ring_changed_us
+        for sender in list(changed_us)[-MAX_FLOODED_SENDER_COUNT:]:
+            if now_us - changed_us[sender] < FLOODED_AGE_US:
+                self.requester.comparison.offer_last_entry(sender, now_us, FLOODED_SEND_COUNT)
 
     def _should_join_reply(self, role: Role, request: Request) -> bool:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
