@@ -1,7 +1,7 @@
 """Requests to neighbours in rounds, beside the scheduled frames (`side_channel.py`).
 
-A request goes in the slots of one round, and its reply in the polls of the next. If near
-neighbours do not help, a node asks a repeater in an uplink slot, which is rationed.
+A reply with entries comes in the same round if a window is left, and any other in the next.
+Requests that repeaters can hear are rationed.
 """
 
 from cellmesh.protocol.access.agenda import Action, Agenda
@@ -27,6 +27,7 @@ from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 CANDIDATE_COUNT = 4
+REPEATER_CANDIDATE_COUNT = 2
 FAILURE_PENALTY_DB = 15
 SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
 REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
@@ -52,7 +53,8 @@ class LocalRepair:
         self._context = replicator.state.context
         self._transmitter = transmitter
         self._agenda = agenda
-        self.replies = LocalReplies(replicator, transmitter, agenda)
+        self._replies = LocalReplies(replicator, transmitter, agenda)
+        self.links = self._replies.links
         self._plan: tuple[Neighbour, Window, Layout] | None = None
         self._is_large = is_large_mesh(self._context.network)
         self._token_count = float(MAX_TOKEN_COUNT)
@@ -62,7 +64,7 @@ class LocalRepair:
         state, requester, rng = self._state, self._requester, self._context.rng
         refill = AUDIBLE_REQUESTS_PER_ROUND / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
-        self.replies.begin_round(layout, schedule, now_us)
+        self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
         if state.is_core and self._plan_outage_request(layout, now_us):
             return False
@@ -137,15 +139,9 @@ class LocalRepair:
         if not packer.is_empty:
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
 
-    def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
-        """Return whether a near neighbour is within reach in this round."""
-        state, rng = self._state, self._context.rng
-        channel = SideChannel(state, layout, schedule)
-        servers = [
-            each for each in state.neighbours.table.values() if each.address != state.router.root
-        ]
-
-        lacks_messages = self._requester.lacks_messages
+    def _list_servers(self, now_us: int) -> list[Neighbour]:
+        """Return the neighbours to ask, in the order of preference."""
+        state, requester = self._state, self._requester
         last, parent = self._plan and self._plan[0], state.router.parent
 
         def rate_server(server: Neighbour) -> float:
@@ -154,19 +150,23 @@ class LocalRepair:
             penalty_db += REPEATER_PENALTY_DB * server.is_repeater
             penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
-            return (
-                min(server.margin_db, MAX_RATED_MARGIN_DB)
-                - penalty_db
-                + SERVER_SPREAD_DB * rng.random()
-            )
+            spread_db = SERVER_SPREAD_DB * self._context.rng.random()
+            return min(server.margin_db, MAX_RATED_MARGIN_DB) - penalty_db + spread_db
 
+        servers = [
+            each for each in state.neighbours.table.values() if each.address != state.router.root
+        ]
         servers.sort(key=rate_server, reverse=True)
-        repeaters = [each for each in servers if each.is_repeater][:2]
-        servers = servers[:CANDIDATE_COUNT]
+        repeaters = [each for each in servers if each.is_repeater][:REPEATER_CANDIDATE_COUNT]
         # A whole crew may lack a message, and only repeaters keep every body.
-        is_repeater_first = lacks_messages and self._requester.attempt_count % 2 == 1
-        servers = repeaters + servers if is_repeater_first else servers + repeaters
+        if requester.lacks_messages and requester.attempt_count % 2 == 1:
+            return repeaters + servers[:CANDIDATE_COUNT]
+        return servers[:CANDIDATE_COUNT] + repeaters
 
+    def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
+        """Return whether a near neighbour is within reach in this round."""
+        rng, lacks_messages = self._context.rng, self._requester.lacks_messages
+        channel = SideChannel(self._state, layout, schedule)
         message_us = layout.get_slot_start_us(layout.message_slot)
 
         def rate_window(window: Window) -> float:
@@ -175,7 +175,7 @@ class LocalRepair:
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
-        for server in servers:
+        for server in self._list_servers(now_us):
             windows = channel.list_slot_windows(server) + channel.list_poll_windows(server)
             is_audible = server.is_repeater and not windows
             if is_audible and (not self._is_large or (lacks_messages and self._token_count >= 1)):

@@ -4,6 +4,7 @@ A child is a radio that hears no repeater, so no poll drowns what its parent sen
 """
 
 from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.indirect_links import PARENT_MARGIN_DB, IndirectLinks
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -32,15 +33,7 @@ TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
 MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
-PARENT_MARGIN_DB = 14
-MIN_KEPT_MARGIN_DB = 11
-CHILD_TIMEOUT_ROUNDS = 27  # A child names its parent twice in this time.
-PARTING_ROUND_COUNT = 10  # A child needs the schedule until its next parent has heard it.
 LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
-OFFER_PROBABILITY = 0.4  # In a round, without a child. Other radios may offer the schedule too.
-DIRECT_COST = 4  # Of a typical path through a repeater.
-LESSER_ROOT_MEMORY_ROUNDS = 30
-SCHEDULE_OFFER_COUNT = 4  # Of the radios that hear a neighbour outside the rounds, so many answer.
 
 
 def _is_text(task: Task) -> bool:
@@ -55,56 +48,20 @@ class LocalReplies:
         self._transmitter = transmitter
         self._agenda = agenda
         self._round_us = 0
-        self._layout: Layout | None = None
+        self._round: tuple[Layout, Schedule] | None = None
+        self.links = IndirectLinks(replicator.state)
         replicator.repair.reply_listener = self._hasten_reply
         self._window = Window(0, 0, 0)
         self._later_windows: list[Window] = []
-        self._offer_count = 0  # The rounds, this one included, in which it may send the schedule.
         self._is_parent = False  # It sends the schedule in this round.
         self._offered_us = DISTANT_PAST_US  # The last round whose schedule it has sent.
-        self._lesser_root_us = DISTANT_PAST_US
-
-    def note_lesser_root(self, period_us: int, now_us: int) -> None:
-        """A neighbour does not follow the rounds. One that was only paused soon hears them."""
-        state, elapsed_us = self._state, now_us - self._lesser_root_us
-        if elapsed_us > LESSER_ROOT_MEMORY_ROUNDS * period_us:
-            self._lesser_root_us = now_us
-        elif elapsed_us > period_us and not state.can_collect:
-            draw = self._context.rng.random() * len(state.neighbours.table)
-            self._offer_count = max(self._offer_count, 3 * (draw < SCHEDULE_OFFER_COUNT))
-
-    def note_direct_radio(self, address: int, now_us: int) -> None:
-        """A radio that reports without a route hears a repeater, so it could be a parent."""
-        state = self._state
-        neighbour, route = state.neighbours.table[address], state.router.describe_route(now_us)
-        if state.schedule is None or route is None or neighbour.is_repeater:
-            return
-        parent = state.router.parent
-        is_silent = parent is None or now_us - parent.route_us > 2 * state.schedule.period_us
-        if neighbour is not parent and (
-            is_silent or (parent and parent.margin_db < PARENT_MARGIN_DB)
-        ):
-            is_relay = neighbour.margin_db >= PARENT_MARGIN_DB  # It is worth a further relay.
-            neighbour.route = route._replace(cost=DIRECT_COST, parent=None, is_relay=is_relay)
-            neighbour.route_us = now_us
 
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> None:
         state, target = self._state, self._replicator.repair.reply_target
-        self._drop_former_children(now_us - CHILD_TIMEOUT_ROUNDS * schedule.period_us)
-        has_children = bool(state.router.children) and not state.can_collect
-        self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * has_children)
-        if not has_children:  # The requester asks again for what one round has not brought.
-            rows = state.replies.rows
-            state.replies.rows = {
-                key: each for key, each in rows.items() if each.since_us > self._round_us
-            }
-        if self._replicator.requester.lacks_messages and not has_children:
-            rows = state.replies.rows  # It must listen for its own reply.
-            state.replies.rows = {key: each for key, each in rows.items() if _is_text(each)}
-        self._round_us, self._layout = layout.start_us, layout
-        self._keep_parent(schedule, now_us)
-        is_offering = has_children or self._context.rng.random() < OFFER_PROBABILITY
-        self._is_parent = self._offer_count > 0 and is_offering
+        self._is_parent = self.links.begin_round(schedule.period_us, now_us)
+        if not self.links.has_children:
+            self._drop_waiting_rows()
+        self._round_us, self._round = layout.start_us, (layout, schedule)
         has_reply = bool(state.replies or self._replicator.requester.mutual_request)
         if not (has_reply or self._is_parent) or state.duty.get_balance_us(now_us) < 0:
             return
@@ -113,8 +70,8 @@ class LocalReplies:
         windows: list[Window] = []
         if self._is_parent:
             # A child that is known to be weak is served even at the cost of a poll.
-            reduction_db = self._get_child_reduction_db(AMPLE_MARGIN_DB, 0)
-            max_db = self._get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
+            reduction_db = self.links.get_child_reduction_db(AMPLE_MARGIN_DB, 0)
+            max_db = self.links.get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
             windows = self._later_windows = [
                 each._replace(power_reduction_db=min(each.power_reduction_db, max_db))
                 for each in channel.list_parent_windows(reduction_db)
@@ -131,14 +88,24 @@ class LocalReplies:
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
 
+    def _drop_waiting_rows(self) -> None:
+        """A requester asks again after a round. A node that lacks a message must listen."""
+        replies, lacks_messages = self._state.replies, self._replicator.requester.lacks_messages
+        replies.rows = {
+            address: task
+            for address, task in replies.rows.items()
+            if task.since_us > self._round_us and (_is_text(task) or not lacks_messages)
+        }
+
     def _hasten_reply(self, now_us: int) -> None:
         """Supply entries in the round of the request, if a window is left."""
-        state, layout, target = self._state, self._layout, self._replicator.repair.reply_target
-        if not (layout and target and state.schedule) or self._is_parent or state.router.is_root:
+        state, target = self._state, self._replicator.repair.reply_target
+        if self._round is None or target is None or self._is_parent or state.router.is_root:
             return
+        layout, schedule = self._round
         from_us = max(self._transmitter.idle_us, now_us + self._context.scale_delay_us(REACTION_S))
         if from_us < layout.forward_us and state.duty.has_reserve(now_us):
-            channel = SideChannel(state, layout, state.schedule)
+            channel = SideChannel(state, layout, schedule)
             windows = channel.list_poll_windows(target) + channel.list_slot_windows(target)
             self._later_windows = [each for each in windows if each.start_us >= from_us]
             if self._later_windows:
@@ -154,30 +121,6 @@ class LocalReplies:
             for each in channel.list_slot_windows(target)
             if each.end_us < message_us or target.is_repeater or self._state.can_collect
         ]
-
-    def _keep_parent(self, schedule: Schedule, now_us: int) -> None:
-        """A new parent lacks the news that wait at the old one, so a good link is not given up."""
-        router = self._state.router
-        parent = router.parent
-        if parent is None or parent.is_repeater or parent.margin_db < MIN_KEPT_MARGIN_DB:
-            return
-        if (
-            parent.route
-            and parent.route.parent is not None
-            and now_us - parent.route_us < schedule.period_us * 2
-        ):
-            for each in self._state.neighbours.table.values():
-                if not (each is parent or each.is_repeater or each.address in router.children):
-                    each.route = None
-
-    def _drop_former_children(self, since_us: int) -> None:
-        """Radios that resume together form a tree of their own until they hear the rounds."""
-        router, table = self._state.router, self._state.neighbours.table
-        for address, named_us in list(router.children.items()):
-            route = table[address].route if address in table else None
-            is_outside = route is not None and not self._state.directory.is_repeater(route.root)
-            if is_outside or named_us < since_us:
-                del router.children[address]
 
     def _plan_frame(self, windows: list[Window]) -> None:
         replies, airtime_us = self._state.replies, self._context.radio.airtime_us
@@ -198,24 +141,16 @@ class LocalReplies:
         )
         self._agenda.plan_action(self._window.start_us, self._send_frame)
 
-    def _get_child_reduction_db(self, margin_db: int, default_db: int) -> int:
-        neighbours = self._state.neighbours
-        children = filter(None, map(neighbours.table.get, self._state.router.children))
-        return min(
-            (neighbours.get_power_reduction_db(each, margin_db) for each in children),
-            default=default_db,
-        )
-
     def _send_frame(self, now_us: int) -> None:
         state, requester, radio = self._state, self._replicator.requester, self._context.radio
-        assert state.schedule is not None
+        assert self._round is not None
         header = Header(Role.REPLY, self._window.power_reduction_db)
         network, offset_us = self._context.network, now_us + radio.turnaround_us - self._round_us
         is_due = self._is_parent and self._offered_us != self._round_us
         if is_due and offset_us <= get_max_offset_us(network):
             self._offered_us = self._round_us
             state.router.choose_parent(now_us)
-            schedule = state.schedule._replace(start_offset_us=offset_us, tiers=())
+            schedule = self._round[1]._replace(start_offset_us=offset_us, tiers=())
             schedule = trim_schedule(network, schedule)
             header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
         size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)

@@ -92,7 +92,7 @@ class RoundAccess:
             self._note_activity(frame, state.schedule, arrival_us)
         schedule, route = header.schedule, header.route
         if route is None and header.role is Role.OFFER and state.router.parent is not None:
-            self._repair.replies.note_direct_radio(frame.sender, arrival_us)
+            self._repair.links.note_direct_radio(frame.sender, arrival_us)
         if (
             header.role is Role.PASS
             and route
@@ -135,7 +135,7 @@ class RoundAccess:
 
     def note_lesser_root(self, now_us: int) -> None:
         if self._state.schedule is not None:
-            self._repair.replies.note_lesser_root(self._state.schedule.period_us, now_us)
+            self._repair.links.note_lesser_root(self._state.schedule.period_us, now_us)
 
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
