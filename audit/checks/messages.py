@@ -19,7 +19,15 @@ def check_inboxes(index: RecordIndex) -> Iterator[Finding]:
         findings: dict[Finding, None] = {}  # Each boot lists the same entries again.
         for connect in connects:
             items = [entry.item for entry in index.inboxes[reader, connect.connection]]
-            checker = _InboxChecker(index, reader, sends_by_text, earlier_texts, items)
+            listed_texts = {  # A later boot continues the inbox unless the disk was lost.
+                entry.item.text
+                for later in connects
+                if later.start_s >= connect.start_s
+                and not index.has_lost_disk(reader, connect.start_s, later.start_s)
+                for entry in index.inboxes[reader, later.connection]
+                if isinstance(entry.item, InboxMessage)
+            }
+            checker = _InboxChecker(index, reader, sends_by_text, earlier_texts, listed_texts)
             for item in items:
                 findings.update(dict.fromkeys(checker.check_item(item)))
             earlier_texts |= checker.texts
@@ -33,7 +41,7 @@ class _InboxChecker:
         reader: str,
         sends_by_text: dict[str, Send],
         earlier_texts: set[str],
-        items: list[InboxItem],
+        listed_texts: set[str],
     ) -> None:
         self.texts: set[str] = set()
         self._index = index
@@ -42,7 +50,7 @@ class _InboxChecker:
         self._earlier_texts = earlier_texts
         self._gaps: list[InboxGap] = []
         self._newest_send_times_s = defaultdict[str, float](lambda: -math.inf)
-        self._listed_texts = {item.text for item in items if isinstance(item, InboxMessage)}
+        self._listed_texts = listed_texts
 
     def check_item(self, item: InboxItem) -> Iterator[Finding]:
         time_s = self._index.convert_unix_time(item.received_at)

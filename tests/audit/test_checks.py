@@ -262,6 +262,20 @@ def test_reordering_across_the_senders_disk_loss_is_counted_separately(builder):
 
 
 @pytest.mark.parametrize(
+    ("disk_action", "expected"), [(None, "reordered_across_disk_loss"), ("wipe", "silent_loss")]
+)
+def test_late_message_is_no_loss_if_the_reader_kept_its_inbox(builder, disk_action, expected):
+    first = builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    builder.deliver_message(711, builder.send_message(710))
+    if disk_action:
+        builder.inbox.clear()
+    builder.restart_node("reader", 720, disk_action)
+    builder.deliver_message(730, first)
+    assert builder.get_kinds() == {expected}
+
+
+@pytest.mark.parametrize(
     ("recipient", "fields", "expected"),
     [
         ("reader", {"text": "altered"}, "message_not_sent"),
