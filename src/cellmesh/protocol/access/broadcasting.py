@@ -36,7 +36,7 @@ FIRST_LIVENESS_US = 60 * SECOND_US
 YOUNG_UPTIME_US = 600 * SECOND_US
 LIVENESS_INTERVAL_US = 17 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size, plus a little for each member.
-REPEAT_SIZE_BYTES = int(T("rs", 80))
+REPEAT_SIZE_BYTES = int(T("rs", 110))
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8
@@ -241,7 +241,6 @@ class Broadcasting:
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
 
-        member_count = len(self._context.network.roster)
         if not is_small_mesh(self._context.network):
             self._add_liveness(packer, now_us)
         packer.add_items(_is_new_message)
@@ -256,7 +255,7 @@ class Broadcasting:
         packer.add_rows(_is_unsent)
         packer.add_items(is_due)
         if packer.addresses:
-            packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES + member_count // 6)
+            packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
         is_stable = (

@@ -31,6 +31,7 @@ MIN_LACKING_COUNT = 2
 LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
+SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -150,6 +151,11 @@ class Uplink:
         )
         if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
             return True
+        if self._is_small and not publisher.is_unknown:  # It has missed an invitation.
+            return (
+                due_us + self._period_us * T("vp", 0.5) < now_us
+                and rng.random() < SMALL_PROBABILITY
+            )
         if not (is_omitted or is_overdue or publisher.is_unknown):
             return False
         heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US

@@ -110,7 +110,7 @@ class RoundRepair:
 
     def _repeat_flooded_entries(self, now_us: int) -> None:
         """The first root repeats what was flooded, since a young tree does not reach every crew."""
-        state, changed_us = self._state, self._intake.ring_changed_us
+        changed_us = self._intake.ring_changed_us
         for sender in list(changed_us)[-MAX_FLOODED_SENDER_COUNT:]:
             if now_us - changed_us[sender] < FLOODED_AGE_US:
                 self.requester.comparison.offer_last_entry(sender, now_us, FLOODED_SEND_COUNT)
