@@ -29,7 +29,7 @@ SLOW_AGE_US = 440 * SECOND_US
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260  # Rows at the root beyond these, or beyond the room, shorten the polls.
 PIPELINE_SHARE = 0.85  # Of the room: the reports that are ready for the next round's polls.
-SHORT_SLOT_COUNT = int(T("ss", 9))  # Of a round with the least room.
+SMALL_SLOT_COUNT, MEDIUM_SLOT_COUNT = 6, 9  # At most, in a round with the least room.
 STARTING_SHARE = 0.08  # Of the roster: the unknown owners of a mesh that is starting.
 MAX_EXPIRING_COUNT = 2
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
@@ -145,7 +145,8 @@ class Inviting:
         """Add slots until the next round's polls have enough to carry."""
         visiting = self._visiting
         if room_bytes <= ROOM_BYTES and not is_large_mesh(self._network):
-            max_count = min(max_count, SHORT_SLOT_COUNT - 2 * is_small_mesh(self._network))
+            is_small = is_small_mesh(self._network)
+            max_count = min(max_count, SMALL_SLOT_COUNT if is_small else MEDIUM_SLOT_COUNT)
         slots: Slots = []
         while len(slots) < max_count:
             addresses = census.fill_slot()

@@ -134,7 +134,7 @@ class Polling:
         for collector in due[:MAX_LIST_SIZE]:
             step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
             step_count = min(
-                max(step_count + int(T("ex", 1)), MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT
+                max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT
             )
             cost_bytes = (
                 step_count - 1 - EMPTY_POLL_STEP_COUNT

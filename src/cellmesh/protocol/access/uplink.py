@@ -31,6 +31,7 @@ MIN_LACKING_COUNT = 2
 LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
+PROMPT_SEND_COUNT = int(T("bo", 2))  # After so many sends, a message skips rounds at random.
 SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
@@ -153,7 +154,7 @@ class Uplink:
             return True
         if self._is_small and not publisher.is_unknown:  # It has missed an invitation.
             return (
-                due_us + self._period_us * T("vp", 0.5) < now_us
+                due_us + self._period_us // 2 < now_us
                 and rng.random() < SMALL_PROBABILITY
             )
         if not (is_omitted or is_overdue or publisher.is_unknown):
@@ -306,7 +307,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
             # With one window, two messages that collided must part at once.
-            backoff = min(max(0, task.send_count - int(T("bo", 2))), 4)
+            backoff = min(max(0, task.send_count - PROMPT_SEND_COUNT), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
