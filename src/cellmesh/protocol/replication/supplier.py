@@ -25,8 +25,7 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-REPLY_S = 1.5  # The airtime of a full reply.
-CHILD_S = 0.3
+REPLY_S = 1.5  # The airtime of a full reply. Volunteers wait for two.
 NEED_MEMORY_S = 100
 # A need is answered each time up to this count, and then less often: the answer may be useless.
 PROMPT_ANSWER_COUNT = 5
@@ -38,6 +37,7 @@ VOLUNTEER_MARGIN_DB = 2
 WEAK_VOLUNTEER_NEED_COUNT = 4
 SERVICE_S = 40  # A volunteer that has served a neighbour answers it at once for this long.
 MAX_RANGE_ENTRY_COUNT = 32
+MAX_GUESS_COUNT = 2  # The newest entries are what is missing, unless the streams differ.
 MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
 MIN_PROOF_TICK = 2  # A reader with an earlier row cannot prove the session of a short record.
@@ -61,7 +61,7 @@ class Supplier:
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
     def begin_answer(self, requester: Neighbour, is_responsible: bool, now_us: int) -> None:
-        """The requester's parent answers first, because its children may be hidden from it."""
+        """The requester's parent answers first, then its children, then volunteers."""
         context = self._context
         served_us = self._served_us.get(requester.address, DISTANT_PAST_US)
         self._requester, self._now_us = requester, now_us
@@ -80,7 +80,7 @@ class Supplier:
         elif requester.route is not None and requester.route.parent == context.address:
             delay_us = context.draw_delay_us(0.02, 0.1)
         else:
-            delay_us = context.draw_delay_us(CHILD_S, CHILD_S + 0.3)
+            delay_us = context.draw_delay_us(0.3, 0.6)
         self._due_us, self.reply_us = now_us + delay_us, NEVER_US
 
     def supply_row(self, address: int, form: Form) -> None:
@@ -181,11 +181,11 @@ class Supplier:
         if (entry_count := difference.own_counter) is None:
             return False
         rings, sender, lead = self._state.rings, difference.address, difference.lead
-        count = self._admit_need(Topic.HEADS, sender, difference.other_counter, lead < 0)
+        count = self._admit_need(Topic.HEADS, sender, entry_count)
         if difference.other_counter is None and entry_count <= MAX_GUESSED_ENTRY_COUNT:
             lead = entry_count
         items: list[Item] = []
-        if lead > 0 and count:
+        if lead > 0 and 0 < count <= MAX_GUESS_COUNT:
             for stream in rings.list_streams(sender)[::-1]:
                 if lead > 0:
                     items[:0] = stream.list_entries(max(1, stream.entry_count - lead + 1), 0)
