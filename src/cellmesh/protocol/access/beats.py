@@ -9,15 +9,14 @@ import math
 from cellmesh.protocol.access.reporters import Candidate
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.tune import T
 
-BEAT_AGE_US = T("ba", 520) * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+BEAT_AGE_US = 520 * SECOND_US  # Of the evidence of an owner that is asked for a beat.
 # After a cold start, the visits reach the owners in another order than the census did.
-EARLY_BEAT_AGE_US = T("eb", 400) * SECOND_US
-EARLY_UPTIME_US = T("eu", 1000) * SECOND_US
-RETRY_US = T("bt", 130) * SECOND_US
-LANES_PER_ROOT_REPEATER_COUNT = T("bl", 0.8)
-MIN_LATE_COUNT = T("bc", 35)  # Visits reach fewer such owners in time.
+EARLY_BEAT_AGE_US = 400 * SECOND_US
+EARLY_UPTIME_US = 1000 * SECOND_US
+RETRY_US = 130 * SECOND_US
+LANES_PER_ROOT_REPEATER_COUNT = 0.8
+MIN_LATE_COUNT = 35  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 10
 SPREAD_ROUNDS = 3

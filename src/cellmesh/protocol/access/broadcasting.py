@@ -18,7 +18,6 @@ from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
     Content,

@@ -8,11 +8,10 @@ import math
 from cellmesh.protocol.access.polling import MIN_STRAY_BYTES, Collector
 from cellmesh.protocol.access.reporters import COMPLETE_SIZE_BYTES, Reporter
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.header_codec import MAX_LIST_SIZE
 
-LANES_PER_ROOT_REPEATER_COUNT = T("ul", 0.65)
-OUTSTANDING_PER_REPEATER_COUNT = T("oc", 3.5)  # Reports that may wait for a poll.
+LANES_PER_ROOT_REPEATER_COUNT = 0.65
+OUTSTANDING_PER_REPEATER_COUNT = 3.5  # Reports that may wait for a poll.
 MIN_OUTSTANDING_COUNT = 14
 RETRY_ROUNDS_PER_REPEATER = 0.2
 MAX_STRAGGLER_COUNT = 25

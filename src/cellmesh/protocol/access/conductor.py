@@ -14,7 +14,6 @@ from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
@@ -46,9 +45,9 @@ INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.2
 
 TIER_INTERVAL_ROUNDS = 6
-SENDERS_PER_ROOT_REPEATER_COUNT = T("wc", 0.42)
+SENDERS_PER_ROOT_REPEATER_COUNT = 0.42
 BURST_DECAY = 0.7
-BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
+BURST_ROOM_SHARE = 0.7  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 MIN_CORE_MARGIN_DB = 6
 CORE_HYSTERESIS_DB = 3

@@ -11,7 +11,6 @@ from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES, Frame
 from cellmesh.protocol.wire.frames import (
@@ -28,7 +27,7 @@ FORWARD_SIZE_BYTES = 110
 
 POLL_ITEM_BYTES = 26  # Of other items than new messages, before the rows that the poll is for.
 ROW_RETRY_ROUNDS = 3
-EVIDENCE_TIMEOUT_US = int(T("et", 240)) * SECOND_US
+EVIDENCE_TIMEOUT_US = 240 * SECOND_US
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.

@@ -15,16 +15,15 @@ from cellmesh.protocol.access.visiting import Visiting
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Invitation, Poll
 
 # The bytes of reports in one round. More room carries more rows, but delays messages.
-ROOM_BYTES = T("sroom", 130)
-LARGE_ROOM_BYTES = T("room", 170)
+ROOM_BYTES = 130
+LARGE_ROOM_BYTES = 170
 CENSUS_ROOM_BYTES = 560  # From `FULL_CENSUS_COUNT` unknown owners on.
 FULL_CENSUS_COUNT = 60
-SLOW_ROOM_BYTES = T("slr", 340)  # From `MAX_SLOW_COUNT` owners of `SLOW_AGE_US` on.
+SLOW_ROOM_BYTES = 340  # From `MAX_SLOW_COUNT` owners of `SLOW_AGE_US` on.
 SLOW_AGE_US = 440 * SECOND_US
 MAX_SLOW_COUNT = 100
 MAX_QUEUED_BYTES = 260  # Rows at the root beyond these, or beyond the room, shorten the polls.
@@ -33,7 +32,7 @@ SMALL_SLOT_COUNT, MEDIUM_SLOT_COUNT = 6, 9  # At most, in a round with the least
 STARTING_SHARE = 0.08  # Of the roster: the unknown owners of a mesh that is starting.
 MAX_EXPIRING_COUNT = 2
 REFERENCE_QUANTILE = 0.85  # Of the ages of the reports.
-MIN_AGE_SHARE = T("th", 0.5)  # Of the age at that quantile: a younger owner is not invited.
+MIN_AGE_SHARE = 0.5  # Of the age at that quantile: a younger owner is not invited.
 SILENCE_PENALTY_DB = 1.5  # A margin is learnt from the frames that arrive, which overstates it.
 CYCLE_SMOOTHING = 0.1
 MAX_CYCLE_US = 400 * SECOND_US

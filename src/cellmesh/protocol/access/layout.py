@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import SUMMONS_SLOT, Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
@@ -15,7 +14,7 @@ GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 SUMMONS_PER_SLOT_COUNT = 3  # With more, a round has a second open slot.
 OPEN_SIZE_BYTES = 32
 REPORT_STEP_COUNT = 9  # A poll of so many steps holds a report.
-MESSAGE_SLOT_COUNT = int(T("mw", 2))  # Most messages fit these.
+MESSAGE_SLOT_COUNT = 2  # Most messages fit these.
 PASS_GAP_US = 30_000  # From the end of the broadcast to the request for its pass.
 PASS_PITCH_US = 45_000  # From the end of one downlink frame to the first symbol of the next.
 MAX_LATENESS_US = 25_000  # A frame that would start later than this after its slot is not sent.

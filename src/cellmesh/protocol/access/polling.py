@@ -9,7 +9,6 @@ from cellmesh.protocol.access.reporters import (
     Reporter,
 )
 from cellmesh.protocol.access.visits import Visit
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Poll
 from cellmesh.protocol.wire.header_codec import (
@@ -19,17 +18,17 @@ from cellmesh.protocol.wire.header_codec import (
 )
 
 STEP_SIZE_BYTES = 5.5
-EMPTY_POLL_STEP_COUNT = int(T("es", 9))
+EMPTY_POLL_STEP_COUNT = 9
 POLL_COST_BYTES = 12  # Beside its content, for the budget of a round.
 MAX_CREDIT_BYTES = 80
 MIN_FORWARDED_BACKLOG_COUNT = 20  # A forward that leaves so much behind earns a poll.
 MAX_ATTEMPT_COUNT = 3
 MIN_STRAY_BYTES = 60  # Rows that earn a poll without a visit.
 STRAY_LEAD_US = 30_000_000  # They go before a visit that has waited for less than this.
-MAX_BLIND_BYTES = T("bb", 110)  # For rows that a repeater has not confirmed.
+MAX_BLIND_BYTES = 110  # For rows that a repeater has not confirmed.
 MAX_BEAT_BYTES = 16
 UNDELIVERED_SHARE = 0.4  # Of the beats that a repeater hears, others deliver the rest.
-HEARING_COUNT = T("hc", 3.5)  # The repeaters that capture one report.
+HEARING_COUNT = 3.5  # The repeaters that capture one report.
 
 
 def _count_unknown(reporters: list[Reporter]) -> float:
@@ -133,9 +132,7 @@ class Polling:
         due.sort(key=lambda each: (each.due_us or now_us - STRAY_LEAD_US, -sizes_bytes[each]))
         for collector in due[:MAX_LIST_SIZE]:
             step_count = EMPTY_POLL_STEP_COUNT + round(sizes_bytes[collector] / STEP_SIZE_BYTES)
-            step_count = min(
-                max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT
-            )
+            step_count = min(max(step_count + 1, MIN_POLL_STEP_COUNT), MAX_POLL_STEP_COUNT)
             cost_bytes = (
                 step_count - 1 - EMPTY_POLL_STEP_COUNT
             ) * STEP_SIZE_BYTES + POLL_COST_BYTES

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.header_codec import MAX_PASS_COUNT
 
 NOMINAL_RANGE_M = 7_500  # Where a repeater's mean power meets a radio's sensitivity.
@@ -25,8 +24,8 @@ MAX_RELAY_COUNT = 4
 MIN_GAIN_SHARE = 0.04  # Of the readers still missing; a relay that gains less is not listed.
 DEFICIT_SMOOTHING = 0.35
 DEFICIT_WEIGHT = 20
-REST_PROBABILITY = T("rp", 0.35)
-RECIPIENT_WEIGHT = T("rw", 150)
+REST_PROBABILITY = 0.35
+RECIPIENT_WEIGHT = 150
 
 
 Powers = NDArray[np.float64]  # Mean power over sensitivity, by transmitter and reader.

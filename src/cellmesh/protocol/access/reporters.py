@@ -8,18 +8,17 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, OwnerRecord
 from cellmesh.protocol.cells.rows import POSITION, SUBTICK_BITS, TICK_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 
 Point = tuple[float, float]  # Metres east and north of the reference point.
 
 MIN_AGE_S = 10
 MOVING_TICK_COUNT = 3  # An owner moves if its last row had a position of so recent a tick.
 # Urgency has a pole shortly before an owner seems gone, so that even a lone one earns a poll.
-POLE_AGE_US = int(T("po", 740)) * SECOND_US
+POLE_AGE_US = 740 * SECOND_US
 MAX_RATED_AGE_US = POLE_AGE_US - 70 * SECOND_US
 MAX_AGE_US = 1200 * SECOND_US
 VISIT_FAILURE_COUNT = 3  # After this many failed visits, an owner is summoned instead.
-SUMMONS_AGE_US = T("sa", 670) * SECOND_US  # As is one of this age.
+SUMMONS_AGE_US = 670 * SECOND_US  # As is one of this age.
 ABSENT_FAILURE_COUNT = 7  # After this many failures, an owner is probably away.
 MIN_CUT_OFF_COUNT = 5
 CUT_OFF_RATIO = 4
@@ -27,7 +26,7 @@ CUT_OFF_RATIO = 4
 SUMMONS_ROUNDS = (2, 2, 2, 2, 2, 2, 2, 4, 4, 8, 8, 8, 16)
 RETURN_DISTANCE_M = 3000  # When an absent owner reports, those this near may have returned too.
 MAX_DRIFT_M = 2000
-DRIFT_SHARE = T("dr", 0.8)
+DRIFT_SHARE = 0.8
 # The typical bytes that an owner takes in a poll.
 EVIDENCE_SIZE_BYTES, FIX_SIZE_BYTES, BRIEF_SIZE_BYTES, COMPLETE_SIZE_BYTES = 1.6, 3.8, 6.3, 12.5
 

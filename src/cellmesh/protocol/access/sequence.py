@@ -9,12 +9,11 @@ from collections.abc import Callable
 
 from cellmesh.protocol.access.agenda import Action, Agenda
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import MAX_REGION_COUNT
 
 Order = tuple[int, ...]
 
-MAX_REGION_SIZE = int(T("rg", 24))
+MAX_REGION_SIZE = 24
 SENSE_COUNT = 2
 CLOCK_ERROR_US = 5_000
 RESTART_GAP_US = 15_000  # After a frame, for a disk sync and the turnaround.

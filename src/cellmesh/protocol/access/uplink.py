@@ -12,7 +12,6 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.relaying import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     SUMMONS_SLOT,
     Entry,
@@ -31,7 +30,7 @@ MIN_LACKING_COUNT = 2
 LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
-PROMPT_SEND_COUNT = int(T("bo", 2))  # After so many sends, a message skips rounds at random.
+PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
 SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
@@ -153,10 +152,7 @@ class Uplink:
         if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
             return True
         if self._is_small and not publisher.is_unknown:  # It has missed an invitation.
-            return (
-                due_us + self._period_us // 2 < now_us
-                and rng.random() < SMALL_PROBABILITY
-            )
+            return due_us + self._period_us // 2 < now_us and rng.random() < SMALL_PROBABILITY
         if not (is_omitted or is_overdue or publisher.is_unknown):
             return False
         heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US

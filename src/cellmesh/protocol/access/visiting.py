@@ -7,14 +7,13 @@ from cellmesh.protocol.access.visits import Site, Visit, propose_visits
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mesh_size import is_small_mesh
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 
 MAX_VISIT_COUNT = 8
 MAX_VISIT_ROUNDS = 4
 MIN_MERIT_SHARE = 0.4  # Of the best proposal's merit: a lesser visit does not start.
 MIN_MEMBER_SHARE = 0.7  # A proposal is dropped if other visits take the rest of its members.
 MAX_POLL_COST = 6
-MEMBERS_PER_POLL_COST = T("mp", 35)  # A smaller mesh can better afford a poll for few reports.
+MEMBERS_PER_POLL_COST = 35  # A smaller mesh can better afford a poll for few reports.
 POWER_RATIO = 10**0.8  # Of a report to the others of its slot.
 ROOT_DISTANCE_FACTOR = 0.6
 # In a small mesh, failures and polls cost more than sharing slots gains.

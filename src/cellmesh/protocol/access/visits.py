@@ -9,13 +9,12 @@ from typing import NamedTuple
 import numpy as np
 
 from cellmesh.protocol.access.reporters import Candidate, Point, Reporter
-from cellmesh.protocol.tune import T
 
-MAX_MEMBER_COUNT = int(T("mc", 26))
+MAX_MEMBER_COUNT = 26
 MIN_DISTANCE_M = 300
 # An owner can join the visit of a repeater that is at most this much farther than its nearest.
-DETOUR_FACTOR = T("df", 1.4)
-DETOUR_M = T("dm", 1000)
+DETOUR_FACTOR = 1.4
+DETOUR_M = 1000
 SOURCE_FACTOR = 0.8  # Scales the distance to the repeater that last received the owner.
 FAILED_SOURCE_FACTOR = 40
 

@@ -13,7 +13,6 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
@@ -33,7 +32,7 @@ from cellmesh.protocol.wire.frames import (
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
 TEXT_SEND_COUNT = 3
-MAX_NARROW_COUNT = T("nc", 16)
+MAX_NARROW_COUNT = 16
 
 SHUTDOWN_GUARD_COUNT = 30  # With more neighbours, a radio guards a shutdown less often.
 SHUTDOWN_SEND_COUNT = 8
@@ -47,7 +46,7 @@ ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 5
 UNCOLLECTED_WAIT_ROUNDS = 20
 FORWARD_WAIT_ROUNDS = 4.5
-SURE_MARGIN_DB = T("sm", 14)
+SURE_MARGIN_DB = 14
 MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
 SERIAL_MEMORY_S = 150
