@@ -28,10 +28,5 @@ def airtime_share():
     return airtime_us / 1e6 / DURATION_S
 
 
-def test_unconfirmed_backlog_leaves_most_of_the_channel_free(airtime_share):
-    assert 0 < airtime_share < 1 / 4  # 0.49 without a ration for retries.
-
-
-@pytest.mark.xfail(strict=True, reason="offers of the own row still carry unrationed retries")
 def test_unconfirmed_backlog_takes_at_most_twice_a_fair_share(airtime_share):
-    assert airtime_share < 2 / 32
+    assert 0 < airtime_share < 2 / 32

@@ -31,6 +31,10 @@ LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
 PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
+# A sender with a backlog whose oldest entry stays unacknowledged is probably unheard.
+MIN_BACKLOG_COUNT = 8
+UNHEARD_SEND_COUNT = 6
+UNHEARD_PROBABILITY = 0.2  # That it sends its entries in a round.
 SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
@@ -118,6 +122,10 @@ class Uplink:
             for task in self._state.backlog.items.values()
             if self._should_defer(task, schedule, now_us)
         }
+        tasks = self._state.backlog.list_unacknowledged_tasks()
+        is_unheard = len(tasks) >= MIN_BACKLOG_COUNT and tasks[0].send_count >= UNHEARD_SEND_COUNT
+        if is_unheard and rng.random() > UNHEARD_PROBABILITY:
+            self._deferred_tasks.update(tasks)
         slot = schedule.find_slot(self._context.address)
         self._is_volunteering = (
             self._should_volunteer(now_us) if slot is None else slot == SUMMONS_SLOT

@@ -8,7 +8,6 @@ from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.cells.rows import TICK_US, Row
 from cellmesh.protocol.context import SECOND_US, NodeContext
 
-MAX_COMPLETE_ROSTER_SIZE = 0  # In a mesh this small, short records save too little.
 MAX_SHORT_AGE_US = 700 * SECOND_US
 # The age of a short record, plus this, must be within the uptime that a reader has evidence of.
 PROOF_MARGIN_US = 30 * SECOND_US
@@ -28,7 +27,6 @@ class Announcements:
         self._context = context
         self._owner = owner
         self._replica = replica
-        self._is_small = len(context.network.roster) <= MAX_COMPLETE_ROSTER_SIZE
         self.table: dict[int, Announcement] = {}
 
     def note_record(self, record: Record) -> None:
@@ -65,8 +63,7 @@ class Announcements:
             whole_row, whole_age_us = held.whole_row, now_us - held.whole_evidence_us
         announcement = self.table.get(address)
         if (
-            self._is_small
-            or row.is_ended
+            row.is_ended
             or announcement is None
             or announcement.session_id != row.session_id
             or announcement.complete_count < complete_count
