@@ -34,8 +34,8 @@ from cellmesh.protocol.wire.header_codec import get_max_offset_us
 FIRST_LIVENESS_US = 60 * SECOND_US
 YOUNG_UPTIME_US = 600 * SECOND_US
 LIVENESS_INTERVAL_US = 17 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
-# Beside new rows, repeats fill a frame up to this size, plus a little for each member.
-REPEAT_SIZE_BYTES = int(100)
+# Beside new rows, repeats fill a frame up to this size.
+REPEAT_SIZE_BYTES = 100
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8

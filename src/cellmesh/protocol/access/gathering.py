@@ -223,8 +223,7 @@ class Gathering:
                 if task.forward_us != NEVER_US:
                     task.forward_us = now_us + delay_us
                 return delay_us
-            # Forwards that collided twice must not meet again.
-            return period_us // 2 + period_us * self._context.rng.randint(0, task.send_count > 1)
+            return period_us // 2
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
 

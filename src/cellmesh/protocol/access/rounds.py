@@ -60,6 +60,7 @@ class RoundAccess:
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
         self._timeout_us = NEVER_US  # When to give up on the root.
+        self._timeout_round_count = 0.0
 
     @property
     def is_sensing(self) -> bool:
@@ -130,7 +131,7 @@ class RoundAccess:
             and (route is None or route.root == state.router.root)
         ):
             limit_us = self._start_us + SCHEDULE_TIMEOUT_ROUNDS * schedule.period_us
-            timeout_us = now_us + int(self._count_timeout_rounds() * schedule.period_us)
+            timeout_us = now_us + int(self._timeout_round_count * schedule.period_us)
             self._timeout_us = max(self._timeout_us, min(timeout_us, limit_us))
 
     def note_lesser_root(self, now_us: int) -> None:
@@ -150,9 +151,8 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        (self._member if self._member.is_sensing else self._monitor).handle_carrier_sense(
-            now_us, is_busy
-        )
+        sensor = self._member if self._member.is_sensing else self._monitor
+        sensor.handle_carrier_sense(now_us, is_busy)
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
@@ -165,7 +165,8 @@ class RoundAccess:
         self._next_round_us = self._start_us = start_us
         forward_us = compute_layout(self._context, schedule, start_us).forward_us
         round_us = max(schedule.period_us, forward_us - now_us)
-        self._timeout_us = forward_us + int(self._count_timeout_rounds() * round_us)
+        self._timeout_round_count = self._count_timeout_rounds()
+        self._timeout_us = forward_us + int(self._timeout_round_count * round_us)
         state.publisher.report_delay_us = schedule.cycle_round_count * schedule.period_us
         state.publisher.uses_fixes = is_large_mesh(self._context.network)
 

@@ -5,6 +5,7 @@ import math
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
+from cellmesh.protocol.access.volunteering import should_volunteer
 from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
@@ -25,13 +26,7 @@ REPEATER_MEMORY_S = 300
 MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
-VOLUNTEER_COUNT = 1.5  # Uninvited reports in one round, of all the owners that the root lacks.
-MIN_LACKING_COUNT = 2
-LACKING_AGE_US = 600 * SECOND_US
-WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
-OVERDUE_CYCLES = 1.5
 PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
-SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -120,7 +115,11 @@ class Uplink:
         }
         slot = schedule.find_slot(self._context.address)
         self._is_volunteering = (
-            self._should_volunteer(now_us) if slot is None else slot == SUMMONS_SLOT
+            should_volunteer(
+                self._replicator, self.find_repeater(now_us) is None, self._invited_us, now_us
+            )
+            if slot is None
+            else slot == SUMMONS_SLOT
         )
 
     def _should_defer(self, task: Task, schedule: Schedule, now_us: int) -> bool:
@@ -135,34 +134,6 @@ class Uplink:
             self._context.rng.random() * len(self._context.network.roster)
             > SUPPLY_GROWTH**round_count
         )
-
-    def _should_volunteer(self, now_us: int) -> bool:
-        """Return whether to report uninvited. The more owners the root lacks, the fewer do."""
-        state, publisher, rng = self._state, self._state.publisher, self._context.rng
-        roster, due_us = self._context.network.roster, publisher.get_due_us()
-        if publisher.attempt_count and due_us > now_us:
-            return False
-        is_omitted = self._replicator.liveness.is_omitted
-        is_overdue = (
-            max(due_us, self._invited_us)
-            + OVERDUE_CYCLES * publisher.report_delay_us
-            + self._period_us
-            < now_us
-        )
-        if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
-            return True
-        if self._is_small and not publisher.is_unknown:  # It has missed an invitation.
-            return due_us + self._period_us // 2 < now_us and rng.random() < SMALL_PROBABILITY
-        if not (is_omitted or is_overdue or publisher.is_unknown):
-            return False
-        heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US
-        lacking_count = sum(heard_us[address] < since_us for address in roster)
-        probability = VOLUNTEER_COUNT / max(lacking_count, MIN_LACKING_COUNT)
-        if not self._is_small:  # After a cold start, invitations are cheaper.
-            probability *= (1 - lacking_count / len(roster)) ** 2
-        if self._context.address not in roster:
-            probability = max(probability, WALK_IN_PROBABILITY)
-        return rng.random() < probability / (1 if is_omitted or publisher.is_unknown else 4)
 
     def _is_admitted(self, task: Task) -> bool:
         """Return whether `task` may use this round. Unlimited retries collapse the uplink."""
