@@ -14,7 +14,6 @@ from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
@@ -37,6 +36,7 @@ CENSUS_S = 400
 MIN_MEMBER_COUNT = 44
 MIN_AUDIBLE_REPEATER_COUNT = 4
 MIN_AUDIBLE_REPEATER_SHARE = 0.55
+PRESUMED_ALIVE_SHARE = 0.7
 MIN_AUDIBLE_NODE_COUNT = 90  # A root that hears this many needs no other repeaters.
 
 # Repeaters first beacon under carrier sense, so that they can compare their links.
@@ -45,9 +45,9 @@ INITIAL_PERIOD_S = 7
 PERIOD_SMOOTHING = 0.2
 
 TIER_INTERVAL_ROUNDS = 6
-SENDERS_PER_ROOT_REPEATER_COUNT = T("wc", 0.42)
+SENDERS_PER_ROOT_REPEATER_COUNT = 0.42
 BURST_DECAY = 0.7
-BURST_ROOM_SHARE = T("br", 0.7)  # For each further window, a round carries fewer rows.
+BURST_ROOM_SHARE = 0.7  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
 MIN_CORE_MARGIN_DB = 6
 CORE_HYSTERESIS_DB = 3
@@ -91,6 +91,9 @@ class Conductor:
         # In a deep mesh, which never had rounds, the evidence of far repeaters is often old.
         alive_us = 400 * SECOND_US if self._planned_us or state.schedule else GONE_TIMEOUT_US
         alive_count = sum(now_us - heard_us[each] < alive_us for each in self._repeaters)
+        if alive_us == GONE_TIMEOUT_US and now_us < context.scale_delay_us(CENSUS_S):
+            # It cannot yet have heard of the far repeaters of a deep mesh.
+            alive_count = max(alive_count, round(PRESUMED_ALIVE_SHARE * len(self._repeaters)))
         return audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_SHARE * alive_count and (
             audible_count >= hysteresis * MIN_AUDIBLE_REPEATER_COUNT
             or len(table) >= hysteresis * MIN_AUDIBLE_NODE_COUNT

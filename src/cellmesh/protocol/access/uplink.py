@@ -12,7 +12,6 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.relaying import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.tune import T
 from cellmesh.protocol.wire.frames import (
     SUMMONS_SLOT,
     Entry,
@@ -31,6 +30,8 @@ MIN_LACKING_COUNT = 2
 LACKING_AGE_US = 600 * SECOND_US
 WALK_IN_PROBABILITY = 0.3  # The root cannot invite an owner of which it knows nothing.
 OVERDUE_CYCLES = 1.5
+PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
+SMALL_PROBABILITY = 0.7
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -150,6 +151,8 @@ class Uplink:
         )
         if due_us <= now_us and state.router.parent and self.find_repeater(now_us) is None:
             return True
+        if self._is_small and not publisher.is_unknown:  # It has missed an invitation.
+            return due_us + self._period_us // 2 < now_us and rng.random() < SMALL_PROBABILITY
         if not (is_omitted or is_overdue or publisher.is_unknown):
             return False
         heard_us, since_us = state.replica.heard_us, now_us - LACKING_AGE_US
@@ -300,7 +303,7 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
             # With one window, two messages that collided must part at once.
-            backoff = min(max(0, task.send_count - int(T("bo", 2))), 4)
+            backoff = min(max(0, task.send_count - PROMPT_SEND_COUNT), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
