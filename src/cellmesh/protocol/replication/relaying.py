@@ -16,7 +16,6 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
-    MAX_REPAIR_LEVEL,
     SERIAL_BITS,
     SUMMONS_SLOT,
     Correction,
@@ -204,12 +203,6 @@ class Relaying:
         is_central = state.is_core or state.router.is_root
         return state.schedule is not None and state.can_collect and not is_central
 
-    @property
-    def _is_starting(self) -> bool:
-        """Whether the root still lacks many positions, so that it cannot aim its relays."""
-        schedule = self._state.schedule
-        return schedule is not None and schedule.repair_level == MAX_REPAIR_LEVEL
-
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
         if not isinstance(item, Notice):
@@ -257,14 +250,14 @@ class Relaying:
     def _get_entry_send_count(self) -> int:
         if self._state.schedule is None:
             return MAX_ENTRY_SEND_COUNT
-        if self._is_starting or not is_large_mesh(self._context.network):
+        if not is_large_mesh(self._context.network):
             return ENTRY_SEND_COUNT
         return ENTRY_SEND_COUNT - 1
 
     def _is_narrow(self, entry: Entry) -> bool:
         """Return whether the root can aim its relays at all the recipients."""
         state = self._state
-        if state.schedule is None or entry.recipient < 0 or self._is_starting:
+        if state.schedule is None or entry.recipient < 0:
             return False
         return len(list_recipients(self._context.network, entry.recipient)) <= MAX_NARROW_COUNT
 
