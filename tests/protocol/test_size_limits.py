@@ -160,3 +160,26 @@ def test_largest_content_of_the_longest_scenario_fits_a_frame(network, role, nam
         0, header, create_largest_contents(network)[name]
     )
     assert len(payload) <= frames.MAX_FRAME_SIZE_BYTES
+
+
+@pytest.mark.slow
+def test_largest_messages_of_both_sides_of_a_partition_arrive_after_the_heal():
+    """They fit neither a poll nor a broadcast beside a schedule and rows."""
+    scenario = generate_valley(80, 7, duration_s=2000)
+    mesh = start_valley(scenario)
+    radios = list_nodes(mesh, is_repeater=False)
+    nodes = sorted(range(len(scenario.nodes)), key=lambda each: scenario.nodes[each].longitude)
+    mesh.apply_action("partition", nodes[: len(nodes) // 2])
+    mesh.advance(150)
+    senders = [each for each in nodes if each in radios][::14]
+    texts = {each: create_raw_text(MAX_MESSAGE_SIZE_BYTES - i) for i, each in enumerate(senders)}
+    for sender, text in texts.items():
+        mesh.send_message(sender, "#all", text)
+        mesh.advance(10)
+    mesh.advance(90)
+    mesh.apply_action("heal")
+
+    def has_texts(reader):
+        return {*read_texts(mesh, reader), texts.get(reader)} >= set(texts.values())
+
+    mesh.wait_until(lambda: all(map(has_texts, radios)), 450, step_s=10)
