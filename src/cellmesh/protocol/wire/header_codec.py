@@ -45,7 +45,7 @@ MIN_POLL_STEP_COUNT = 10
 MAX_POLL_STEP_COUNT = 41
 MAX_BACKLOG_COUNT = 31
 MAX_SCHEDULE_SIZE_BITS = 8 * 200  # The rest of a frame holds the envelope, any route and passes.
-MAX_ROUNDS_REPEATER_COUNT = 400  # The tiers and the polls of so many fit into a schedule.
+MAX_ROUNDS_REPEATER_COUNT = 300  # Their tiers leave a schedule room for polls and invitations.
 
 
 @lru_cache(maxsize=4)
