@@ -64,15 +64,21 @@ def test_lost_poll_is_repeated_with_its_rows(monkeypatch):
     assert (repeater, True) in ((poll.address, poll.is_repeat) for poll in polls)
     held = get_node_state(mesh.get_node(root)).replica.records
 
-    def count_missing_rows():
-        return sum(
-            held[each.address] is None or held[each.address].row.tick < each.tick
+    def list_missing_addresses():
+        return [
+            each.address
             for each in records
-        )
+            if held[each.address] is None or held[each.address].row.tick < each.tick
+        ]
 
-    assert count_missing_rows() >= 3
+    missing_count = len(list_missing_addresses())
+    assert missing_count >= 3
     log.finish_round()
-    assert count_missing_rows() == 0
+    assert len(list_missing_addresses()) <= missing_count // 2
+    # The root estimates a poll's length, so some rows may have to wait for the next one.
+    tasks = get_node_state(mesh.get_node(repeater)).backlog.rows
+    assert all(tasks[address].send_count == 0 for address in list_missing_addresses())
+    mesh.wait_until(lambda: not list_missing_addresses(), 60)
 
 
 def test_lost_forward_is_often_recovered_in_the_same_round(monkeypatch):
