@@ -80,7 +80,7 @@ def test_absent_owners_take_no_report_slots_and_return_after_a_heal():
 
 
 def test_beats_keep_owners_alive_without_rows(monkeypatch):
-    """The modem setting is so slow that summons alone cannot reach every owner in time."""
+    """Without visits and beats, summons and uninvited reports would renew nearly every row."""
     mesh, _ = start_rounds(spreading_factor=12, bandwidth_khz=125)
     monkeypatch.setattr(visiting, "propose_visits", lambda *arguments: [])
     mesh.advance(GONE_TIMEOUT_US / 1e6 + 60)
@@ -89,4 +89,4 @@ def test_beats_keep_owners_alive_without_rows(monkeypatch):
     records = get_node_state(mesh.get_node(root)).replica.known_records
     for reader in (root, list_nodes(mesh, is_repeater=False)[0]):
         assert {view.state for view in mesh.list_owners(reader)} == {OwnerState.ALIVE}
-    assert sum(now_us - each.evidence_us > GONE_TIMEOUT_US for each in records) > 10
+    assert sum(now_us - each.evidence_us > GONE_TIMEOUT_US for each in records) > 20

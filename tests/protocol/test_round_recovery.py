@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from cellmesh.protocol.access import polling
 from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.wire.frames import Entry, Role
 from tests.support.round_log import RoundLog
@@ -49,12 +50,16 @@ def find_schedule_senders(mesh, log):
     return {each.sender for each in log.take_frames() if each.starts_round}
 
 
-def test_lost_poll_is_repeated_with_its_rows(monkeypatch):
+def test_lost_poll_is_repeated_and_rows_that_do_not_fit_the_repeat_follow(monkeypatch):
     mesh, log = start_rounds(80, 7)
+    mesh.advance(150)  # In the census, several repeaters deliver the same rows.
     root = find_root(mesh)
 
     def is_first_full_poll(body):
-        return not lost and body.header.role is Role.GATHER and len(body.content.records) >= 5
+        if lost or body.header.role is not Role.GATHER or len(body.content.records) < 6:
+            return False
+        monkeypatch.setattr(polling, "MAX_POLL_STEP_COUNT", 13)  # About three rows.
+        return True
 
     lost = drop_frames(monkeypatch, root, is_first_full_poll)
     frames = next(each for each in log.iterate_rounds(timeout_s=120) if lost)
@@ -71,11 +76,10 @@ def test_lost_poll_is_repeated_with_its_rows(monkeypatch):
             if held[each.address] is None or held[each.address].row.tick < each.tick
         ]
 
+    monkeypatch.undo()
     missing_count = len(list_missing_addresses())
-    assert missing_count >= 3
     log.finish_round()
-    assert len(list_missing_addresses()) <= missing_count // 2
-    # The root estimates a poll's length, so some rows may have to wait for the next one.
+    assert 0 < len(list_missing_addresses()) < missing_count
     tasks = get_node_state(mesh.get_node(repeater)).backlog.rows
     assert all(tasks[address].send_count == 0 for address in list_missing_addresses())
     mesh.wait_until(lambda: not list_missing_addresses(), 60)
@@ -122,12 +126,12 @@ def test_root_with_weak_reception_hands_over_without_a_pause(monkeypatch):
     assert find_schedule_senders(mesh, log) == {first.sender}
 
 
-def test_dead_root_is_replaced_by_one_repeater_before_the_radios_leave_rounds():
+def test_dead_root_is_replaced_by_one_repeater_before_any_node_leaves_rounds():
     mesh, log = start_rounds()
     last = log.finish_round()[-1]
     mesh.apply_action("crash", [last.sender])
-    first = log.finish_round()[-1]
-    assert first.end_us - last.end_us < 15 * last.header.schedule.period_us
-    assert get_scheduled_share(mesh) > 0.9
+    mesh.wait_until(lambda: find_root(mesh) != last.sender or get_scheduled_share(mesh) < 1, 300)
+    assert get_scheduled_share(mesh) == 1
+    assert mesh.now_us - last.end_us < 10 * last.header.schedule.period_us
     mesh.advance(30)
     assert find_schedule_senders(mesh, log) == {find_root(mesh)} != {last.sender}
