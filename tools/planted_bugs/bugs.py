@@ -123,9 +123,21 @@ PLANTED_BUGS = (
         "False",
     ),
     PlantedBug(
-        "ignore a difference between digests",
+        "ignore a difference between digests in rounds",
         "replication/comparison.py",
         "if self._is_matched(topic, digest, now_us):",
+        "if True:",
+    ),
+    PlantedBug(
+        "ignore a difference between version vectors",
+        "replication/inventory.py",
+        "if own != other:",
+        "if False:",
+    ),
+    PlantedBug(
+        "accept a message before the first entry of its stream",
+        "mail/rings.py",
+        "if entry.body is None or (stream is not None and stream.preface is not None):",
         "if True:",
     ),
 )
