@@ -1,7 +1,8 @@
 # Rounds: the uplink and the gather
 
-**Decision.** Owners report in turns, several to a slot. The root polls repeaters for rows, and
-messages reach it through a carrier-sensed sequence. All figures are single seeds from the design
+**Decision.** Owners report several to a slot. The root polls repeaters for rows, and messages reach
+it through a carrier-sensed sequence. The turns by address below were later replaced
+(invitations.md). All figures are single seeds from the design
 work; docs/benchmarks.md has the current ones. Rows of one table differ in other small ways too, so
 they rank the options and no more.
 
@@ -94,11 +95,3 @@ Rows get about 1.8 a second, and a 90 s p95 needs more than 5.
 - Rows alone cannot keep 640 owners alive. With ranges from the root, false gone reports on the whole
   run were 120,490. Three retry slots and forwarded evidence brought them to 26,761, and a root that
   tracks its own round length from the start to 11,742. Most of the rest fall in the cold start.
-
-## What to try next
-
-1. Aggregation within a crew. Crew links have 65 dB of margin, so one member can collect ten rows at
-   almost no power, and send them as one poll. By estimate a row then costs 110 ms instead of 265.
-2. A forward path without contention, such as a reservation in the sender's own frame. Forward
-   collisions and the 20 s round set the message tail.
-3. Second sends of direct and crew messages only through the relays near their recipients.
