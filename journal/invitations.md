@@ -30,13 +30,13 @@ The first 3,000 s or less, so the cold start weighs more than in a whole run.
 |---|---|---|---|---|---|
 | Visits, unknown owners invited at a steady pace | 13 s | 1.3 | 42 s | 1,770 s | 2,276 |
 | Rounds that grow while owners are late | 23 s | 1.7 | 64 s | 955 s | 22,724 |
-| A census, and empty reports when nothing changed | 13 s | 1.5 | | | about 1,000 |
+| A census, and empty reports when nothing changed | 13 s | 1.5 | not run | not run | not run |
 | Summonses, shorter records | 14 s | 1.6 | 48 to 65 s | 814 to 880 s | 1,352 to 4,869 |
 | All reports without rows while owners are late | 19 s | 1.0 | 43 to 166 s | 800 to 1,381 s | 1,808 to 22,322 |
 | Beats instead, no handover during the census (whole runs) | 21 s | 1.5 | 64 to 95 s | 681 to 734 s | 103 to 466 |
 | Younger liveness ranges, urgent repeats in every frame (whole runs) | 21 s | 1.4 | 66 to 92 s | 744 to 849 s | 0 to 338, once 15,140 |
 
-The last 15,140 followed a handover to a worse root, which a higher threshold now prevents.
+The run with 15,140 changed its root several times, so a handover now needs a larger lead.
 
 ## Liveness
 
@@ -55,8 +55,8 @@ Forwards of about 2,400 s, by cause of loss at the root.
 
 | Option | Lost to hidden repeaters | To the adjacent rank | Alone | Of all |
 |---|---|---|---|---|
-| One sequence in the order of the map, with restarts | 87 | 23 | 32 | 464 |
-| Two regions, each started by the root (chosen) | 22 | 21 | 36 | 556 |
+| One sequence in the order of the map, with restarts | 87 | 23 | 32 | 481 |
+| Two regions, each started by the root (chosen) | 22 | 21 | 36 | 553 |
 
 Only repeaters that hear the sender well forward at first. Thresholds from 0 to 20 dB made no
 measurable difference. More message windows (one for 1.5 senders instead of 2.7) gave p99 51 to 80 s
@@ -66,7 +66,7 @@ against 51 to 72 s, and position p95 60 s more.
 
 | Option | Result |
 |---|---|
-| A session's first record with two passes | The census takes a third longer. |
+| A session's first record with two passes | 560 to 570 owners known at 700 s, against 610 to 620 with one pass. |
 | Its first two records complete, one pass each | Rounds of 30 s until 1,300 s; message p99 63 to 81 s. |
 | One complete record, and repair from neighbours (chosen) | Message p99 49 to 106 s; 50 to 120 low-power requests a round until 1,700 s. |
 | Two passes for all rows | Position p95 unchanged (762 to 789 s), worst reader 1,050 to 1,400 s instead of 2,200 to 2,700 s, message p50 21 s instead of 17 s. |
