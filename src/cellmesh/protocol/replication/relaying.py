@@ -1,4 +1,4 @@
-"""Decides what a node passes on or acknowledges, and drops what it overhears from others.
+"""Decides what a node passes on or acknowledges.
 
 Under carrier sense, a node with children repeats all that is new to it. In rounds, repeaters hold
 what they collect until the root has broadcast it.
@@ -12,6 +12,7 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
+from cellmesh.protocol.replication.overhearing import drop_overheard_item, drop_overheard_rows
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
@@ -52,8 +53,6 @@ SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
 # A node that started this recently catches up on old data, which others need not hear again.
 CATCH_UP_DURATION_US = 150 * SECOND_US
-# A notice of the first kind makes a queued one of the second kind obsolete.
-ANSWERED_NOTICE_KINDS = {NoticeKind.RECEIPT: NoticeKind.QUERY, NoticeKind.LOST: NoticeKind.MISSING}
 
 
 def is_receipt(item: Item | None) -> bool:
@@ -111,7 +110,7 @@ class Relaying:
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
         if state.backlog.rows or state.replies.rows:
-            self._drop_overheard_rows(frame, now_us)
+            drop_overheard_rows(self._state, frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
             for record in content.records:
                 state.announcements.note_record(record)
@@ -140,7 +139,7 @@ class Relaying:
 
     def note_item(self, frame: Frame, item: Item, is_new: bool, now_us: int) -> bool:
         """Return whether `item` is a control item that this node has not yet heard."""
-        self._drop_overheard_item(frame, item, now_us)
+        drop_overheard_item(self._state, frame, item, now_us)
         is_unheard = self._queue_item(frame, item, is_new, now_us)
         state = self._state
         if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
@@ -356,63 +355,3 @@ class Relaying:
         ):
             return 0
         return state.schedule.period_us // 2
-
-    def _drop_overheard_rows(self, frame: Frame, now_us: int) -> None:
-        state, role = self._state, frame.header.role
-        is_taken = (
-            state.schedule is not None
-            and not state.router.is_root
-            and (role.is_downlink or role is Role.GATHER)
-        )
-        for record in frame.content.records:
-            held = state.replica.records[record.address]
-            for backlog in (state.backlog, state.replies):
-                task = backlog.rows.get(record.address)
-                if task is None or held is None or record.form < task.form:
-                    continue
-                row = held.row if task.form is Form.FIX else held.whole_row
-                if record.tick < row.tick or record.is_ended != row.is_ended:
-                    continue
-                if (
-                    task.priority is Priority.URGENT
-                    and role is Role.GATHER
-                    and state.schedule
-                    and is_taken
-                ):
-                    task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)
-                elif task.priority is Priority.REPAIR:
-                    if record.session == (row.epoch, row.session_id) and state.schedule is not None:
-                        del backlog.rows[record.address]
-                elif is_taken and backlog is state.backlog:
-                    del backlog.rows[record.address]
-
-    def _drop_overheard_item(self, frame: Frame, item: Item, now_us: int) -> None:
-        state, role = self._state, frame.header.role
-        if state.schedule is None and isinstance(item, Entry) and item.body is not None:
-            for kind in (NoticeKind.MISSING, NoticeKind.LOST):
-                state.backlog.items.pop(Notice(kind, item.id), None)
-        if isinstance(item, Notice) and item.kind in ANSWERED_NOTICE_KINDS:
-            state.backlog.items.pop(Notice(ANSWERED_NOTICE_KINDS[item.kind], item.id), None)
-        if state.schedule is None or state.router.is_root:
-            task = state.backlog.items.get(item)
-            is_needed = state.router.is_relay or (
-                isinstance(item, Notice) and item.kind is NoticeKind.HELD
-            )
-            if task is not None and not (is_needed or task.awaits_acknowledgement):
-                del state.backlog.items[item]
-            return
-        if isinstance(item, Notice) and item.kind is NoticeKind.HELD and role.is_downlink:
-            item = state.rings.get_whole_entry(item.id) or item
-        task = state.replies.items.get(item)
-        if task is not None and task.priority is Priority.REPAIR:
-            del state.replies.items[item]
-        task = state.backlog.items.get(item)
-        if task is None or task.remaining_count > ENTRY_GATHER_COUNT:
-            return
-        is_held_notice = isinstance(item, Notice) and item.kind is NoticeKind.HELD
-        if role.is_downlink or (
-            role is Role.GATHER and (is_held_notice or task.priority is not Priority.URGENT)
-        ):
-            del state.backlog.items[item]
-        elif role is Role.GATHER:  # It is forwarded again in the next round if the root missed it.
-            task.due_us = max(task.due_us, now_us + state.schedule.period_us // 2)
