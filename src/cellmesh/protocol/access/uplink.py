@@ -27,6 +27,10 @@ MARGIN_DECAY_DB_PER_S = 0.05
 MIN_DIRECT_MARGIN_DB = 2
 REPEATER_REDUCTION_DB = 4  # At full power, a repeater would drown every radio in its slot.
 PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
+# A sender with a backlog whose oldest entry stays unacknowledged is probably unheard.
+MIN_BACKLOG_COUNT = 8
+UNHEARD_SEND_COUNT = 6
+UNHEARD_PROBABILITY = 0.2  # That it sends its entries in a round.
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -113,6 +117,10 @@ class Uplink:
             for task in self._state.backlog.items.values()
             if self._should_defer(task, schedule, now_us)
         }
+        tasks = self._state.backlog.list_unacknowledged_tasks()
+        is_unheard = len(tasks) >= MIN_BACKLOG_COUNT and tasks[0].send_count >= UNHEARD_SEND_COUNT
+        if is_unheard and rng.random() > UNHEARD_PROBABILITY:
+            self._deferred_tasks.update(tasks)
         slot = schedule.find_slot(self._context.address)
         self._is_volunteering = (
             should_volunteer(
