@@ -1,5 +1,23 @@
 # What the live audit found
 
+## With the record protocol
+
+**A false `silent_loss`.** The audit excused an overtaken message only if it arrived during the same
+boot of the reader. Two that arrived after a plain restart, in the same inbox, counted as lost. It now
+looks at every boot with that disk. A reader that is wiped before the late message arrives still counts
+as a `silent_loss`, although the message reached its next disk in most of the traced cases.
+
+**Why such messages are late.** With no other fault, a partitioned reader of `crew` gets a wiped
+sender's acknowledged message 5 to 145 s after the heal (40 trials, median 20 s). In the audit it took
+up to half an hour, presumably because it shares repair with the backlog of 128 messages and 90 boots.
+
+**An unheard sender** with 128 pending messages took 13% of the air in rounds, because some entry was
+due in every round. A pause after each frame, by the total of unacknowledged sends, did not end when
+the sender was heard again. It now uses one round in five while its oldest entry has failed six times,
+and takes 3.6 to 6.1% (six senders).
+
+## With the earlier log design
+
 **Problem.** Every `make audit` run on `crew` (4 of 4 at speed 12) ended in congestion collapse: after
 one sender's backlog of 128 messages and a few restarts, 692 to 831 of 1,024 copies had not
 converged after 8 quiet minutes, with 20 to 197 false gone reports. In virtual time the same load

@@ -21,6 +21,20 @@ burst of requests. With a limit of 70 s of demand, 2 of the 6 runs without fault
 some time, and one had a message p99 of 18 s instead of 8 s; the last column is from that limit. It is
 now 90 s, which also gives 6 failures. Carrier sense alone remains the more robust of the two.
 
+With invitations, on the 133 valleys of the fault search that have 15 to 70 nodes (tuning seeds):
+
+| Rule | Failed |
+|---|---|
+| Never suspend rounds | 86 |
+| Limit of 90 s, requests only | 50 |
+| Limit of 90 s, returning nodes too | 45 |
+| Limit of 45 s | 37 |
+| No rounds | 33 |
+| Later code: limit of 70 s (chosen), and of 45 s | 51, 39 |
+
+45 s was rejected because the repair of one rebooted radio then suspends rounds for everyone. Eight
+live audits of `crew` with each limit showed no clear difference.
+
 ## The earlier log design: `v0.1.0`
 
 `v0.1.0` is commit `22a654f`. It has no rounds. Every later version is measured against it.

@@ -1,6 +1,44 @@
 # Deep meshes: a routing tree with rationed airtime
 
-## With the record protocol
+## Version vectors and open requests
+
+**Problem.** A request went to one named neighbour with hashes of buckets. A hash does not say which
+side is ahead, so each difference cost three or four frames, over links that lose half of them.
+
+**Chosen.** One byte for each address, in a request that any neighbour may answer. The table gives
+failed seeds of the fault search and mean convergence, with no convergence counted as 300 s. "Chains"
+are its chains and canyons of 6 to 12 nodes; "medium" are 128 cases of 13 to 80 nodes under carrier
+sense. These are tuning seeds, the sets grew over time, and each row includes those above it.
+
+| Step | Chains | Medium |
+|---|---|---|
+| Start (42 medium cases, on both protocols) | 16 of 208, 31.6 s | 31 of 42, 211 s |
+| Cautious link estimates and new link costs | 13 of 208, 30.6 s | |
+| Version vectors and open requests | 28 of 621, 21.2 s | 68, 159 s |
+| Short records in tiny meshes too | 23 of 621, 18.2 s | 66, 152 s |
+| Replies at once; receipts and searches wait for repair | 16 of 621, 15.2 s | 61, 146 s |
+| Rations by measured load; near relays suppress each other | 7 of 418 | 63, 139 s |
+| Larger rations | | 53, 123 s |
+| Only two sends of a message bypass the ration | 16 of 1,004, 14.7 s (20, 16.5 s without) | |
+
+Vectors did not replace liveness ranges: without the ranges, 27 medium cases had false gone reports
+instead of 5.
+
+**Rejected.** Time slots by depth in the tree, against hidden terminals. For routine frames only,
+chains went from 12 to 5 of 418 failures at the same mean, and medium cases from 55 to 52: too little
+for a second clock. For all frames, chains had 19 failures and a mean of 26.7 s, and the canyon's tree
+fragmented. No gain either: a hold-off after a request, frames of 100 bytes, one complete record
+instead of two, and deferring to a sibling's request.
+
+**A wrong guess** was that the generated canyon ran under carrier sense. Early in a run its root knew
+so few repeaters that it heard most of them, and started rounds. For its first 400 s the root now
+presumes that 70% of the roster's repeaters are alive.
+
+**Still open: capacity.** Under carrier sense, the share of failed medium cases rises with size: 11%
+at 13 to 19 nodes, 33% in the thirties, 58% in the forties and 92% from 60. Most of the traced ones
+converge in 40 to 200 s without faults. A busy relay's parent receives 20 to 55% of its frames.
+
+## The record protocol before version vectors
 
 A generated canyon of 106 nodes and a handheld chain of 83, seeds 1 and 2, `--in-process`. These are
 the seeds that were tuned on. The first chain row ran in rounds; the others with `cells-contention`.

@@ -8,6 +8,15 @@ conflict. A held message must arrive within 2 minutes of quiet, and a gap notice
 a connected node holds is a safety violation. A reader cannot tell "nobody has it" from "the holder
 has not answered yet". The fault search found every case below.
 
+## Order without a preface, and holders that answer late
+
+| Observed | Change |
+|---|---|
+| A message was acknowledged while its preface was still only on the sender's disk. After a wipe, its stream had no place in the order. | No node stores, acknowledges or relays a message before entry 1 of its stream. It waits in memory. |
+| A whole stream was lost with its preface, which was the only link between its neighbours. The checker excused the reordering. | A preface names up to six earlier streams, and the exemption is removed. |
+| A holder's answer of several entries was still queued when the reader gave up. | The holder first sends a FOUND notice of a few bytes, which restarts the timeouts. The timeout is at least 50 s, and does not end within 15 s of repair. |
+| A wiped sender reported messages lost that its neighbours held. | Outside large meshes, it fetches its own entries back. |
+
 ## With the record protocol
 
 The chosen rule below still holds, with the root in the sequencer's role and flooded notices in place
@@ -25,9 +34,7 @@ searches themselves became the main cause of congestion. These changes were meas
 | A reader abandoned a preface and delivered its stream before an older stream that it held (`message_reordered`). | A stream with a lost preface goes after the others, except that of the sender's latest known session. |
 
 Still open: a gap notice rests on silence. If the only link to the holder loses nearly every frame for
-a minute while the checker counts it as connected, the notice is avoidable. Two streams that have both
-lost their prefaces can also be delivered in the wrong order. Both were seen only in chains and
-canyons whose repair had stalled.
+a minute while the checker counts it as connected, the notice is avoidable.
 
 ## With the earlier log design
 
