@@ -40,6 +40,7 @@ EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies
 COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
 OUTAGE_PROBABILITY = 0.6
 ROOT_MARGIN_DB = 26
+MIN_ROOT_MARGIN_DB = 6
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 MAX_TOKEN_COUNT = 4
 UPLINK_PROBABILITY = 0.35
@@ -68,7 +69,7 @@ class LocalRepair:
         requester.begin_round(layout.uplink_us, now_us)
         if state.is_core and self._plan_outage_request(layout, now_us):
             return False
-        if state.is_core and requester.needs_comparison and self._plan_comparison(layout):
+        if state.can_collect and requester.needs_comparison and self._plan_comparison(layout):
             return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
@@ -114,7 +115,7 @@ class LocalRepair:
     def _plan_root_frame(self, layout: Layout, action: Action) -> bool:
         state = self._state
         root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        if root is None or not state.is_core:
+        if root is None or root.margin_db < MIN_ROOT_MARGIN_DB:
             return False
         reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
         start_us = layout.get_slot_start_us(layout.message_slot)

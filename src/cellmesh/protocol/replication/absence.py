@@ -16,7 +16,9 @@ class Absence:
         self._heard_us: int | None = None  # The last broadcast.
         self._root: int | None = None  # Its origin.
         self._missed_us = 0  # The end of the last silence.
-        self._return_us = 0  # The end of the last absence.
+        self.root_changed_us = (
+            0  # When a broadcast last came from another root than the one before.
+        )
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
 
@@ -27,8 +29,9 @@ class Absence:
                 self._missed_us = now_us
             if round_count > MIN_ABSENCE_ROUNDS and self._heard_us is not None:
                 start_us = self.times_us.start if self.times_us else self._heard_us
-                self._return_us = now_us
                 self.times_us, self._request_count, self._server = range(start_us, now_us), 0, None
+        if self._root not in (None, root):
+            self.root_changed_us = now_us
         self._heard_us, self._root = now_us, root
 
     def has_missed_since(self, since_us: int, period_us: int, now_us: int) -> bool:
@@ -38,9 +41,6 @@ class Absence:
             or now_us - self._heard_us > MISSED_ROUNDS * period_us
             or self._missed_us > since_us
         )
-
-    def has_been_absent_since(self, since_us: int) -> bool:
-        return self._heard_us is None or self._return_us > since_us
 
     def overlaps(self, times_us: range) -> bool:
         own_us = self.times_us

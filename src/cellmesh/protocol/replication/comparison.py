@@ -6,6 +6,7 @@ from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import Topic
 
+MAX_ROWLESS_COUNT = 3  # The root withholds its digest of the rows while any row waits.
 GUARD_DIGEST_COUNT = 5  # Of the root, which lack an entry that this node holds.
 GUARD_REQUEST_COUNT = 4
 GUARD_COUNT = 1.5  # Of the nodes in one neighbourhood, so many offer such an entry in a round.
@@ -27,14 +28,19 @@ class Comparison:
         self.early_addresses: set[int] = set()  # Owners overheard since their last broadcast.
         # Senders whose last entry is own or overheard, and has been in no broadcast.
         self.unconfirmed_senders = {state.context.address}
+        self._rowless_count = 0
         self._digests: tuple[int | None, int | None] = (None, None)
 
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         if digests == (None, None):
             return
-        if digests[Topic.ROWS] != self._digests[Topic.ROWS]:
+        heads_digest, rows_digest = digests
+        self._rowless_count = (self._rowless_count + 1) * (rows_digest is None)
+        if rows_digest is None and self._rowless_count <= MAX_ROWLESS_COUNT:
+            rows_digest = self._digests[Topic.ROWS]
+        if rows_digest != self._digests[Topic.ROWS]:
             self.mismatches.pop(Topic.ROWS, None)  # The root is still collecting.
-        self._digests = digests
+        self._digests = (heads_digest, rows_digest)
         for topic, digest in zip(Topic, digests, strict=True):
             if digest is None:
                 continue

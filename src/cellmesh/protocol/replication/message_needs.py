@@ -53,10 +53,19 @@ class MessageNeeds:
         """Whether the heads differ from the root's although no missed broadcast explains it."""
         if Topic.HEADS not in self._comparison.mismatches:
             return False
+        return self._has_new_root or not self._absence.has_missed_since(
+            self._comparison.matched_us or 0, self._period_us, self._now_us
+        )
+
+    @property
+    def has_shared_range(self) -> bool:
+        return not all(map(self._is_own_need, self.list_missing_entries()))
+
+    @property
+    def _has_new_root(self) -> bool:
+        """Whether the root has changed since the heads last matched, as after a heal."""
         matched_us = self._comparison.matched_us
-        if matched_us is not None and matched_us < self._state.router.root_since_us:
-            return not self._absence.has_been_absent_since(matched_us)  # As after a heal.
-        return not self._absence.has_missed_since(matched_us or 0, self._period_us, self._now_us)
+        return matched_us is not None and matched_us < self._absence.root_changed_us
 
     @property
     def has_mismatch(self) -> bool:
@@ -66,22 +75,23 @@ class MessageNeeds:
             return False
         if not self.is_mismatch_shared:
             return True
-        is_new_root = (self._comparison.matched_us or 0) < state.router.root_since_us
         return self._now_us >= self._merge_end_us and (
-            (is_new_root and state.is_core)
+            (self._has_new_root and state.can_collect)
             or self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
         )
 
     def get_urgency(self) -> float:
         """Return the probability of a request in this round."""
-        state = self._state
-        if self.list_missing_entries():
-            return 1
-        if not self.has_mismatch:
+        state, entries = self._state, self.list_missing_entries()
+        times_us = [each.since_us + SHARED_RANGE_ROUNDS * self._period_us for each in entries]
+        if self.has_mismatch:
+            times_us.append(self._comparison.mismatches[Topic.HEADS].since_us)
+        if not times_us:
             return 0
-        if state.can_collect or not self.is_mismatch_shared:
+        is_own = self.has_mismatch and not self.is_mismatch_shared
+        if is_own or state.can_collect or any(map(self._is_own_need, entries)):
             return 1
-        since_us = max(self._comparison.mismatches[Topic.HEADS].since_us, self._merge_end_us)
+        since_us = max(min(times_us), self._merge_end_us)
         round_count = min(
             int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
             MAX_DOUBLING_COUNT,
@@ -116,7 +126,7 @@ class MessageNeeds:
 
     def _is_held_nearby(self, missing: MissingEntry) -> bool:
         """Return whether the root has probably broadcast the entry."""
-        now_us, period_us = self._now_us, self._period_us
+        now_us = self._now_us
         if self._is_addressed(missing):
             return True
         if now_us < self._merge_end_us:
@@ -126,9 +136,14 @@ class MessageNeeds:
             return missing.is_blocking and missing.is_lost
         if missing.id.sender in self._comparison.ahead_counts:
             return False
-        wait_us = SHARED_RANGE_ROUNDS * period_us
-        return (
+        return self._is_own_need(missing) or now_us - missing.since_us > SHARED_RANGE_ROUNDS * self._period_us
+
+    def _is_own_need(self, missing: MissingEntry) -> bool:
+        """Return whether this node probably lacks an entry that its neighbours have."""
+        if self._is_addressed(missing):
+            return True
+        since_us = missing.since_us - SHARED_RANGE_ROUNDS * self._period_us
+        return not self._has_new_root and (
             missing.since_us <= self.progress_us
-            or now_us - missing.since_us > wait_us
-            or self._absence.has_missed_since(missing.since_us - wait_us, period_us, now_us)
+            or self._absence.has_missed_since(since_us, self._period_us, self._now_us)
         )

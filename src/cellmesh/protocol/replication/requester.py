@@ -14,8 +14,8 @@ MAX_BUCKET_COUNTS = (32, 48)  # By topic.
 MAX_NEAR_BUCKET_COUNTS = (48, 96)
 OWNERS_PER_BUCKET = (3, 1)
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
-ROWS_URGENCY = 0.6  # Hashes of the rows fill several slots.
-AHEAD_URGENCY = 0.15  # A row that was only overheard probably explains the mismatch.
+ROWS_URGENCY = 0.8  # Hashes of the rows fill several slots.
+AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mismatch.
 CROWD_MEMORY_ROUNDS = 6
 PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and start no search.
 INTERVAL_ATTEMPT_COUNT = 3  # After each such number of requests for a mismatch, one has hashes.
@@ -52,7 +52,7 @@ class Requester:
     def needs_comparison(self) -> bool:
         """Whether the neighbours probably lack the same messages, so that the root must help."""
         needs = self.message_needs
-        if needs.has_mismatch and needs.is_mismatch_shared:
+        if (needs.has_mismatch and needs.is_mismatch_shared) or needs.has_shared_range:
             return True
         return self.attempt_count >= PROMPT_ATTEMPT_COUNT and bool(needs)
 
@@ -172,7 +172,7 @@ class Requester:
             self.absence.note_request(request.server)
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            if topic is Topic.ROWS or mismatch.request_count >= PROMPT_ATTEMPT_COUNT:
+            if mismatch.request_count >= PROMPT_ATTEMPT_COUNT:
                 mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
@@ -194,10 +194,8 @@ class Requester:
     @property
     def _has_row_mismatch(self) -> bool:
         mismatch = self.comparison.mismatches.get(Topic.ROWS)
-        return bool(
-            mismatch
-            and mismatch.digest_count
-            and self._reviewed_us - mismatch.since_us >= self._grace_us
+        return (
+            mismatch is not None and self._reviewed_us - mismatch.since_us >= self._period_us // 2
         )
 
     def _note_time(self, now_us: int) -> None:

@@ -30,6 +30,7 @@ class RoundRepair:
     def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
         self._intake = intake
+        self._intake = intake
         self._history = History()
         self.outage = Outage()
         self.requester = Requester(state, intake)
@@ -55,7 +56,7 @@ class RoundRepair:
             for record, is_urgent in news:
                 if is_urgent and record.is_ended:
                     self._share_shutdown(record.address, now_us)
-        elif news and role is not Role.REPLY:
+        elif news and role is not Role.REPLY and self._intake.row_changed_us == now_us:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
         if (role is Role.REPLY and self._has_requested_rows(frame, news)) or has_entries:
