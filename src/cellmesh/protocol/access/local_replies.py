@@ -31,9 +31,9 @@ DELAY_PENALTY_DB = 5  # For each frame's time that a reply of several frames lea
 SLOT_PENALTY_DB = 4  # The interference in a slot is harder to predict than in a poll.
 TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
+LIVENESS_SIZE_BYTES = 40
 MIN_LATER_SIZE_BYTES = 70  # A shorter window is not worth a further frame.
 AMPLE_MARGIN_DB = 26  # Above most reports of radios of other crews.
-LIVENESS_INTERVAL_ROUNDS = 4  # A parent's duty cycle is too low for every row of a large mesh.
 
 
 def _is_text(task: Task) -> bool:
@@ -62,7 +62,10 @@ class LocalReplies:
         if not self.links.has_children:
             self._drop_waiting_rows()
         self._round_us, self._round = layout.start_us, (layout, schedule)
-        has_reply = bool(state.replies or self._replicator.requester.mutual_request)
+        repair = self._replicator.repair
+        has_reply = bool(
+            state.replies or repair.requester.mutual_request or repair.pending_liveness
+        )
         if not (has_reply or self._is_parent) or state.duty.get_balance_us(now_us) < 0:
             return
         channel, reduction_db = SideChannel(state, layout, schedule), 0
@@ -83,6 +86,7 @@ class LocalReplies:
             # Only a message or a status is worth the reports that such a frame drowns.
             replies = state.replies
             replies.rows = {key: each for key, each in replies.rows.items() if _is_text(each)}
+            repair.pending_liveness = None
             if not (replies.rows or any(isinstance(each, Entry) for each in replies.items)):
                 return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
@@ -125,6 +129,7 @@ class LocalReplies:
     def _plan_frame(self, windows: list[Window]) -> None:
         replies, airtime_us = self._state.replies, self._context.radio.airtime_us
         size_bytes = EMPTY_SIZE_BYTES + TASK_SIZE_BYTES * (len(replies.rows) + len(replies.items))
+        size_bytes += LIVENESS_SIZE_BYTES * (self._replicator.repair.pending_liveness is not None)
         duration_us = airtime_us[min(size_bytes, len(airtime_us) - 1)]
         delay_penalty = DELAY_PENALTY_DB / airtime_us[-1] * (size_bytes >= len(airtime_us))
         spreads_db = {
@@ -155,8 +160,8 @@ class LocalReplies:
             header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
         size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
-        if header.route is not None and self._context.rng.random() * LIVENESS_INTERVAL_ROUNDS < 1:
-            packer.add_fields(liveness=self._replicator.liveness.describe_mesh(now_us))
+        if (liveness := self._replicator.repair.take_liveness(now_us)) is not None:
+            packer.add_fields(can_overflow=True, liveness=liveness)
         if not self._is_parent:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
@@ -170,7 +175,7 @@ class LocalReplies:
             packer.add_rows(lambda task: True)
         if header.route is not None:
             packer.add_digests([Topic.HEADS])
-        elif packer.is_empty:
+        elif packer.is_empty and packer.content.liveness is None:
             return
         self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
         self._plan_later_frame(now_us)

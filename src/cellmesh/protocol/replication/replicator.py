@@ -45,6 +45,8 @@ class Replicator:
             self.relaying.release_acknowledged_entries(now_us)
         if state.schedule is not None:
             self.repair.note_frame(frame, sender, news, new_items, now_us)
+            if content.liveness is not None:
+                self.repair.note_liveness(frame, sender, sent_us, now_us)
         elif state.backlog:
             drop_redundant_tasks(state, now_us)
         self.liveness.note_frame(frame, sent_us, now_us)

@@ -14,12 +14,13 @@ from cellmesh.protocol.replication.requester import Requester
 from cellmesh.protocol.replication.server import Server
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.envelope import Frame
-from cellmesh.protocol.wire.frames import Entry, Item, Notice, NoticeKind, Request, Role
+from cellmesh.protocol.wire.frames import Entry, Item, Liveness, Notice, NoticeKind, Request, Role
 
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
 JOIN_PROBABILITY = 0.2
-WEAK_MEMORY_ROUNDS = 8
+WEAK_MEMORY_ROUNDS = 6
+LIVENESS_INTERVAL_US = 80 * SECOND_US
 FLOODED_AGE_US = 120 * SECOND_US
 FLOODED_SEND_COUNT = 4
 MAX_FLOODED_SENDER_COUNT = 10
@@ -37,6 +38,8 @@ class RoundRepair:
         self._server = Server(state, intake, self._history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
         self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
+        self.pending_liveness: tuple[Liveness, int] | None = None  # With the end of its age.
+        self._liveness_shared_us = 0
         self._root_us: int | None = None  # The last time at which this node became the root.
 
     def note_frame(
@@ -54,8 +57,9 @@ class RoundRepair:
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
             for record, is_urgent in news:
-                if is_urgent and record.is_ended:
-                    self._share_shutdown(record.address, now_us)
+                if is_urgent and record.is_ended and self._target_weak_crew(now_us):
+                    form, priority = Form.COMPLETE, Priority.URGENT
+                    state.replies.add_row(record.address, form, priority, now_us, now_us, 1)
         elif news and role is not Role.REPLY and self._intake.row_changed_us == now_us:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
@@ -71,6 +75,28 @@ class RoundRepair:
         if state.router.is_root and self._root_us != state.router.root_since_us:
             self._root_us = state.router.root_since_us
             self._queue_unannounced_data(now_us)
+
+    def note_liveness(self, frame: Frame, sender: Neighbour, sent_us: int, now_us: int) -> None:
+        """Keep the root's ranges for a child or a weak crew, unless a near radio has sent them."""
+        liveness, role = frame.content.liveness, frame.header.role
+        assert liveness is not None
+        if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
+            self._liveness_shared_us, self.pending_liveness = now_us, None
+        is_from_parent = role is Role.REPLY and sender is self._state.router.parent
+        if (
+            (role.is_downlink or is_from_parent)
+            and now_us - self._liveness_shared_us > LIVENESS_INTERVAL_US
+            and not self._state.can_collect
+            and (self._state.router.children or self._target_weak_crew(now_us))
+        ):
+            self.pending_liveness = (liveness, sent_us)
+
+    def take_liveness(self, now_us: int) -> Liveness | None:
+        if self.pending_liveness is None:
+            return None
+        (liveness, sent_us), self.pending_liveness = self.pending_liveness, None
+        self._liveness_shared_us = now_us
+        return liveness._replace(age_us=liveness.age_us + now_us - sent_us)
 
     def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         role = frame.header.role
@@ -100,8 +126,11 @@ class RoundRepair:
         ends_absence = has_own_row and self.requester.absence.note_reply(frame.sender)
         return ends_absence or (bool(news) and frame.header.schedule is None)
 
-    def _share_shutdown(self, address: int, now_us: int) -> None:
-        """Where broadcasts are often missed, a near radio may miss every one with a shutdown."""
+    def _target_weak_crew(self, now_us: int) -> bool:
+        """Where broadcasts are often missed, a near radio may miss every one with some content.
+
+        Return whether that is so here, and if it is, aim the next reply at the near radios.
+        """
         state, schedule = self._state, self._state.schedule
         assert schedule is not None
         since_us = now_us - WEAK_MEMORY_ROUNDS * schedule.period_us
@@ -110,9 +139,10 @@ class RoundRepair:
             for each in state.neighbours.table.values()
             if each.margin_db >= NEAR_MARGIN_DB and not each.is_repeater
         ]
-        if near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us):
-            self.reply_target = min(near, key=lambda each: each.margin_db)
-            state.replies.add_row(address, Form.COMPLETE, Priority.URGENT, now_us, now_us, 1)
+        if not (near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us)):
+            return False
+        self.reply_target = min(near, key=lambda each: each.margin_db)
+        return True
 
     def _queue_unannounced_data(self, now_us: int) -> None:
         """A new root has overheard rows and entries that its predecessor did not broadcast."""
@@ -122,7 +152,7 @@ class RoundRepair:
             last = state.announcements.table.get(address)
             if record.is_shown and not (last and last.session_id == record.row.session_id):
                 state.backlog.add_row(address, Form.COMPLETE, Priority.NORMAL, now_us, now_us, 1)
-        for sender in comparison.ahead_counts:
+        for sender in sorted(comparison.unconfirmed_senders):
             comparison.offer_last_entry(sender, now_us)
         if comparison.matched_us is None and is_large_mesh(state.context.network):
             self._repeat_flooded_entries(now_us)
