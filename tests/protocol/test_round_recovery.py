@@ -95,14 +95,14 @@ def test_lost_forward_is_often_recovered_in_the_same_round(monkeypatch):
         return is_first and message_id in list_entry_ids(body.content)
 
     lost = drop_frames(monkeypatch, root, is_offer_or_first_forward)
-    for sender in list_nodes(mesh, is_repeater=False)[::6]:
+    for sender in list_nodes(mesh, is_repeater=False)[::2]:
         log.finish_round()
         lost.clear()
         message_id = mesh.send_message(sender, "#all", "smoke on the east ridge")
         frames = log.finish_round()
         has_lost_forward = any(each.header.role is Role.GATHER for each in lost)
         recovered_count += has_lost_forward and message_id in list_entry_ids(frames[-1].content)
-    assert recovered_count >= 3
+    assert recovered_count >= 12  # Of 21.
 
 
 def test_root_with_weak_reception_hands_over_without_a_pause(monkeypatch):
