@@ -177,6 +177,7 @@ class Gathering:
             if task.send_count and task.priority is not Priority.URGENT:
                 if self._is_repeat:
                     task.due_us, task.send_count = now_us, 0  # It may not fit into this poll.
+                    task.remaining_count += 1  # The lost send does not count.
                 elif task.forward_us == NEVER_US:
                     del rows[address]
 

@@ -136,7 +136,10 @@ class MessageNeeds:
             return missing.is_blocking and missing.is_lost
         if missing.id.sender in self._comparison.ahead_counts:
             return False
-        return self._is_own_need(missing) or now_us - missing.since_us > SHARED_RANGE_ROUNDS * self._period_us
+        return (
+            self._is_own_need(missing)
+            or now_us - missing.since_us > SHARED_RANGE_ROUNDS * self._period_us
+        )
 
     def _is_own_need(self, missing: MissingEntry) -> bool:
         """Return whether this node probably lacks an entry that its neighbours have."""

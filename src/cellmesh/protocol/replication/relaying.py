@@ -226,9 +226,7 @@ class Relaying:
         if held is not None and (held.row.session_id, held.row.tick) == (session_id, record.tick):
             due_us = now_us + self._draw_hold_us(Priority.NORMAL)
             form = min(record.form, Form.BRIEF)
-            state = self._state  # A poll may be lost, and is then repeated.
-            count = ROW_GATHER_COUNT if state.schedule and not state.router.is_root else 1
-            state.backlog.add_row(record.address, form, Priority.NORMAL, due_us, now_us, count)
+            self._state.backlog.add_row(record.address, form, Priority.NORMAL, due_us, now_us, 1)
 
     def _list_backlogs(self, frame: Frame) -> list[Backlog]:
         """Return the backlogs that take what is new in `frame`."""

@@ -139,7 +139,9 @@ class RoundRepair:
             for each in state.neighbours.table.values()
             if each.margin_db >= NEAR_MARGIN_DB and not each.is_repeater
         ]
-        if not (near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us)):
+        if not (
+            near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us)
+        ):
             return False
         self.reply_target = min(near, key=lambda each: each.margin_db)
         return True
