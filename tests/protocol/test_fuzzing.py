@@ -29,7 +29,7 @@ FRAMES_PER_CASE = 25
 MESHES = {
     "rounds": (42, 6, 300, "rounds"),
     "contention": (18, 3, 200, "contention"),
-    "lanes": (122, 6, 400, "rounds"),
+    "shared-slots": (122, 6, 400, "rounds"),
 }
 
 
@@ -126,7 +126,7 @@ def run_case(target, seed):
     return accepted_count
 
 
-MESH_NAMES = ["rounds", "contention", pytest.param("lanes", marks=pytest.mark.slow)]
+MESH_NAMES = ["rounds", "contention", pytest.param("shared-slots", marks=pytest.mark.slow)]
 
 
 def check_malformed_frames(target):

@@ -3,20 +3,25 @@
 import struct
 import zlib
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
+from cellmesh.channel.airtime import compute_radio_timing
+from cellmesh.protocol.access.layout import compute_layout
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Stamp
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE
 from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.replication.inventory import Inventory
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import MessageId, pack_telemetry
 from cellmesh.protocol.wire import frames
 from cellmesh.protocol.wire.frame_codec import Body, decode_body
 from cellmesh.protocol.wire.frames import Content, Header, Notice, NoticeKind, Role, Topic
+from cellmesh.scenario.model import RadioConfig
 from tests.support.valley import Sender, get_author, get_node_state
 
 ADDRESS, SESSION_ID, EPOCH, COUNTER = 5, 0xDEADBEEF, 2, 1000
@@ -208,3 +213,26 @@ def test_digests(start_mesh):
         totals[address % 2] += zlib.crc32(struct.pack(">HI4q", address, session_id, *sequences))
     expected = tuple(total * 0x9E3779B1**4 % 2**32 >> 24 for total in totals)
     assert state.digests.summarize(Topic.ROWS, salt=3, bucket_count=2).hashes == expected
+
+
+def test_version_vector(start_mesh):
+    mesh = start_mesh()
+    address, session_id, _ = mesh.send_message("ana", "#all", TEXT)
+    inventory = Inventory(get_node_state(mesh.get_node("ana")))
+    _, salt, hashes = inventory.describe_page(Topic.HEADS, 0, set(), mesh.now_us)
+    bits = f"{zlib.crc32(struct.pack('>II', session_id, 1)):032b}"
+    rotated = bits[32 - 2 * salt :] + bits[: 32 - 2 * salt]
+    assert hashes[0] % 32 == 0
+    assert hashes[1:] == (*[0] * address, int("00010" + rotated[-3:], 2))
+
+
+@pytest.mark.parametrize(("summons_count", "message_slot"), [(3, 3), (4, 4)])
+def test_round_layout(summons_count, message_slot):
+    summons = (frames.Invitation(20 + index, 15) for index in range(summons_count))
+    schedule = BROADCAST[0].schedule._replace(invitations=(frames.Invitation(1, 1), *summons))
+    context = SimpleNamespace(radio=compute_radio_timing(RadioConfig()))
+    layout = compute_layout(context, schedule, 0)
+    starts_us = [12 * 40_960 + index * 349_824 for index in range(message_slot + 5)]
+    starts_us[message_slot:] = [each + 81_920 for each in starts_us[message_slot:]]
+    assert [layout.get_slot_start_us(index) for index in range(len(starts_us))] == starts_us
+    assert layout.forward_us == starts_us[-1]
