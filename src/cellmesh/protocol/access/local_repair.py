@@ -38,11 +38,11 @@ SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random with
 WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
-COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
+COMPARISON_COUNT = 2  # In one round, if all repeaters differ from the root.
 OUTAGE_PROBABILITY = 0.6
 ROOT_MARGIN_DB = 26
 MIN_ROOT_MARGIN_DB = 6
-AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
+AUDIBLE_REQUESTS_PER_ROUND = 6  # Of all radios together, in the long run.
 MAX_TOKEN_COUNT = 4
 UPLINK_PROBABILITY = 0.35
 
@@ -172,7 +172,7 @@ class LocalRepair:
     def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Return whether a near neighbour is within reach in this round."""
         rng, lacks_messages = self._context.rng, self._requester.lacks_messages
-        channel = SideChannel(self._state, layout, schedule)
+        channel, needs = SideChannel(self._state, layout, schedule), self._requester.message_needs
         message_us = layout.get_slot_start_us(layout.message_slot)
 
         def rate_window(window: Window) -> float:
@@ -182,10 +182,13 @@ class LocalRepair:
 
         duration_us = 0
         for server in self._list_servers(now_us):
-            windows = channel.list_slot_windows(server) + channel.list_poll_windows(server)
-            is_audible = server.is_repeater and not windows
-            if is_audible and (not self._is_large or (lacks_messages and self._token_count >= 1)):
-                windows = channel.list_message_windows(server)
+            windows = channel.list_poll_windows(server)
+            is_rationed = server.is_repeater and self._is_large
+            # Many requests to repeaters in the message slots would drown the messages.
+            if not is_rationed or (self._token_count >= 1 and needs.has_own_need):
+                windows = channel.list_slot_windows(server) + windows
+                if server.is_repeater and not windows:
+                    windows = channel.list_message_windows(server)
             duration_us = duration_us or self._measure_request_us(server, now_us)
             windows = [each for each in windows if each.end_us - each.start_us >= duration_us]
             if not windows:
@@ -197,7 +200,7 @@ class LocalRepair:
             window = max(
                 {each.start_us: each for each in reversed(windows)}.values(), key=rate_window
             )
-            self._token_count -= is_audible and self._is_large
+            self._token_count -= is_rationed and window.start_us >= layout.uplink_us
             self._plan = (server, window, layout)
             self._agenda.plan_action(window.start_us, self._send_request)
             return True

@@ -58,6 +58,12 @@ class MessageNeeds:
         )
 
     @property
+    def has_own_need(self) -> bool:
+        """Whether this node probably lacks a message that its neighbours have."""
+        is_own_mismatch = self.has_mismatch and not self.is_mismatch_shared
+        return is_own_mismatch or any(map(self._is_own_need, self.list_missing_entries()))
+
+    @property
     def has_shared_range(self) -> bool:
         return not all(map(self._is_own_need, self.list_missing_entries()))
 
@@ -88,8 +94,7 @@ class MessageNeeds:
             times_us.append(self._comparison.mismatches[Topic.HEADS].since_us)
         if not times_us:
             return 0
-        is_own = self.has_mismatch and not self.is_mismatch_shared
-        if is_own or state.can_collect or any(map(self._is_own_need, entries)):
+        if state.can_collect or self.has_own_need:
             return 1
         since_us = max(min(times_us), self._merge_end_us)
         round_count = min(
