@@ -216,7 +216,7 @@ class RoundAccess:
                     return
         elif (
             needs_server
-            and self._context.rng.random() * 2**schedule.repair_level < UPLINK_REQUEST_WEIGHT
+            and self._context.rng.random() * 4**schedule.repair_level < UPLINK_REQUEST_WEIGHT
         ):
             self._uplink.request_server = (
                 self._uplink.find_repeater(now_us, router.root)

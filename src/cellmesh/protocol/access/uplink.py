@@ -31,6 +31,8 @@ PROMPT_SEND_COUNT = 3  # After so many sends, a message skips rounds at random.
 MIN_BACKLOG_COUNT = 8
 UNHEARD_SEND_COUNT = 6
 UNHEARD_PROBABILITY = 0.2  # That it sends its entries in a round.
+SPREAD_SEND_COUNT = 2  # After so many sends, a message may use any slot.
+SPREAD_PROBABILITY = 0.5
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -200,7 +202,8 @@ class Uplink:
             )
             return
         if self._is_message or is_leaf:
-            first = max(first, min(last, layout.message_slot))
+            if is_leaf or not self._should_spread_retry(packer):
+                first = max(first, min(last, layout.message_slot))
         else:
             last = max(0, layout.message_slot - width)
             first = max(first, min(last, self._turn_count))
@@ -212,6 +215,11 @@ class Uplink:
         # Frames of one width start on one grid, because a frame that starts first blocks others.
         index = rng.choice(range(last, first - 1, -width))
         self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
+
+    def _should_spread_retry(self, packer: Packer) -> bool:
+        """The root adds windows only for messages that arrive, so a full one would stay full."""
+        has_failed = any(task.send_count >= SPREAD_SEND_COUNT for task in packer.tasks)
+        return self._is_large and has_failed and self._context.rng.random() < SPREAD_PROBABILITY
 
     def _can_send_twice(self, packer: Packer, layout: Layout, first_index: int) -> bool:
         """Where few repeaters listen, a new message also goes in the open slot, or just before."""
