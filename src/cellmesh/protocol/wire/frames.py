@@ -143,7 +143,7 @@ class Schedule(NamedTuple):
     start_offset_us: int  # After the first symbol of this frame; in a reply, before it.
     period_us: int  # The recent mean length of a round.
     cycle_round_count: int  # Between two invitations of an owner that moves.
-    repair_level: int  # A node that needs repair asks in one of 2 ** level rounds.
+    repair_level: int  # Repair uses the shared slots in one of 2 ** level rounds, or fewer.
     window_count: int  # For messages.
     beat_slot_count: int  # In the first slots, the invited owners send empty frames.
     polls: tuple[Poll, ...]
