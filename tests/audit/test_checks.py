@@ -226,6 +226,12 @@ def test_acknowledged_message_must_outlive_the_senders_disk(builder, state, expe
     assert builder.get_kinds() == expected
 
 
+def test_message_to_a_channel_without_other_subscribers_is_not_lost(builder):
+    builder.send_message(690, recipient="#unused")
+    builder.restart_node("owner", 700, "wipe")
+    assert builder.get_kinds() == set()
+
+
 def test_receipt_before_delivery_is_reported(builder):
     builder.deliver_message(705, builder.send_message(700, "delivered"))
     assert builder.get_kinds() == {"receipt_without_delivery"}
