@@ -7,7 +7,14 @@ boot of the reader. Two that arrived after a plain restart, in the same inbox, c
 looks at every boot with that disk. A reader that is wiped before the late message arrives still counts
 as a `silent_loss`, although the message reached its next disk in most of the traced cases.
 
-**Why such messages are late.** With no other fault, a partitioned reader of `crew` gets a wiped
+**A false `acknowledged_message_lost`.** `crew` has a channel with one subscriber, whose own message
+to it reaches no inbox. The check now requires a recipient.
+
+**Open.** In one run, a reader ended the quiet period with a message held behind an entry that
+no disk had, without a gap notice. The sender had been wiped and was running. The cause is not known;
+the suspects are the shared budget of searches, and the rule that repair postpones the timeout.
+
+**Why overtaken messages are late.** With no other fault, a partitioned reader of `crew` gets a wiped
 sender's acknowledged message 5 to 145 s after the heal (40 trials, median 20 s). In the audit it took
 up to half an hour, presumably because it shares repair with the backlog of 128 messages and 90 boots.
 

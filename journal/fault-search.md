@@ -15,7 +15,7 @@ because a new position every 30 s hides a repair that does not work.
 
 ## Planted bugs
 
-`python -m tools.planted_bugs.search --seeds 80`, at commit `545305f`. A seed that fails without the
+`python -m tools.planted_bugs.search --seeds 300`, at commit `a9d3f3b`. A seed that fails without the
 bug does not count.
 
 | Planted bug | Seeds to find it | Found as |
@@ -23,35 +23,49 @@ bug does not count.
 | acknowledge a message before the second holder syncs it | 1 | `ack_without_second_holder` |
 | acknowledge a cell that no other node holds | 1 | `ack_without_second_holder` |
 | forget the version floor within a session | 2 | `version_regression` |
-| show a copy from before the reader's boot | 17 | `false_gone` |
-| let a fix vouch for the whole row after the reader's boot | not in 80 | |
-| use a short record without proof of its session | not in 80 | |
-| trust a higher epoch without proof of order | 51 | `slow_convergence` |
+| show a copy from before the reader's boot | 1 | `version_regression` |
+| let a fix vouch for the whole row after the reader's boot | 38 | `version_regression` |
+| use a short record without proof of its session | 8 | `unstored_value`, `unwritten_value` |
+| trust a higher epoch without proof of order | not in 300 | |
 | refresh the age of a relayed row | 10 | `late_gone` |
 | report an owner gone one minute late | 10 | `late_gone` |
 | never raise the epoch after a wipe | 3 | `false_gone`, `no_convergence` |
 | republish a stored value as a new write | 15 | `unwritten_value` |
-| let a republished value displace a later write | 3 | `no_convergence` |
-| store an inbox cursor that is one message behind | 4 | `message_duplicated` |
+| let a republished value displace a later write | 7 | `no_convergence` |
+| store an inbox cursor that is one message behind | 1 | `message_duplicated` |
 | skip a gap without a notice | 11 | `loss_without_gap_notice`, `no_convergence` |
 | overwrite an unacknowledged message | 49 | `unacknowledged_message_evicted` |
-| do not link a session's messages to the previous session's | 3 | `message_reordered` |
+| do not link a session's messages to the previous session's | 4 | `message_reordered` |
 | accept a replayed frame | 5 | `replay_accepted` |
-| ignore a difference between digests | 1 | `no_convergence` |
+| ignore a difference between digests in rounds | not in 300 | |
+| ignore a difference between version vectors | 1 | `no_convergence` |
+| accept a message before the first entry of its stream | 36 | `slow_convergence` |
 
-**Three of these finds are doubtful.** Any change to the protocol can tip a marginal seed into slow
-convergence or a false gone report, and the copy from before the boot, the higher epoch and the
-republished value were found only that way. Two bugs in short records survive: 94% of the cases have
-at most 12 nodes, and up to 20 relays send only complete records. `tests/protocol/test_short_records.py`
-fails on the fix that vouches for a row, on the higher epoch, and on the removal of any one condition
-of the session proof.
+**Two of these finds are doubtful.** Any change to the protocol can tip a marginal seed into late
+convergence, and the republished value and the early message were found only that way. The digests of
+rounds probably survive because few cases run in rounds. `tests/protocol/test_short_records.py` fails
+on the higher epoch, `tests/protocol/test_repair.py` on the digests, and
+`tests/soak/test_regressions.py` on the early message. Two bugs in short records
+survived as long as tiny meshes sent only complete records.
 
 With the log design, at `359bcab`, 16 of 17 bugs were found within 175 seeds. The skipped gap and the
 overwritten message first survived 40 seeds. Rings rarely overflowed, and never at a sender that was
 cut off, so `wrap_counter` now does both more often. An unauthenticated frame type survived 1,000
 seeds; the envelope no longer has such a field.
 
-## With the record protocol
+## With version vectors
+
+Seeds 1 to 10,000 were the tuning set; [deep-meshes.md](deep-meshes.md) has the steps, and
+[missing-messages.md](missing-messages.md) the fixes to message order. Before them, 16 of 930 tiny and
+31 of 42 medium seeds failed. On fresh seeds it is now 48 of 9,443 and 147 of 312.
+
+- **One replayed frame gave a wrong version.** Its false age made an old session seem to start with the
+  current one. A frame's evidence now counts only if its counter has kept time with the previous
+  frame's. Two replayed frames at their original interval still pass (seed 4515, at the time).
+- **The exemption for replays** covered every owner. It now covers the sender, unless a second replay
+  follows on the same link.
+
+## With the record protocol, before version vectors
 
 Seeds 1 to 500 (468 tiny, 21 medium) were the tuning set. Each row includes those above it. Changes
 within a row were made together, so none has a figure of its own.
@@ -106,7 +120,6 @@ earlier one was acknowledged, which go-back-N prevents. It now makes the hole by
 other holder. Its assertions and timeout are unchanged.
 
 The test of 1,000 identities, an expected failure under the log, now passes.
-The planted bugs above were not run again on this protocol.
 
 ## With the earlier log design
 
