@@ -47,7 +47,18 @@ The run with 15,140 changed its root several times, so a handover now needs a la
 | Beats from an age of 430 s, always | They displace rows, which makes more owners late: 21 beats a round for good. |
 | Beats only while 35 owners are late (chosen) | 7 to 11 a round. With 80 instead of 35, position p95 was 50 s lower and false gone 49 to 593. |
 | Ranges of one age, 700 s | The remaining false gone reports were all at 6 readers in coverage holes, which missed the ranges for 200 s. |
-| Ranges of the youngest age that stays compact, in turn (chosen) | 0 to 6 on most seeds. |
+| Ranges of the youngest age that stays compact, in turn (chosen) | 0 to 6 in most runs of 3,300 s. |
+
+What remains is mostly one to four weak owners in a run, whose beats and summonses all fail. Whole
+runs, seeds 1 to 3:
+
+| Summons | False gone, `millbrook` | `storm` | Position p95, `millbrook` |
+|---|---|---|---|
+| From 670 s, every second round (chosen) | 1,434, 142, 0 | 110, 835, 636 | 743 to 855 s |
+| From 610 s, every round | 475, 0, 0 | 837, 0, 835 | 828 to 849 s |
+| From 640 s, every round, before unknown owners | 592, 433, 33 | 7,057, 0, 1 | 797 to 874 s |
+
+One lost owner counts about 600 times, so these do not differ measurably.
 
 ## The forward sequence
 
@@ -102,11 +113,22 @@ costs alone are 4 s.
   own score, which weighs weak links.
 - The first frame was always full, so the repeats of a shutdown never went out. That, and a slow
   takeover, caused most late gone reports.
+- The root adds message windows by the senders that it hears. In `churn`, 12 senders filled one window
+  for minutes and none was heard. A third attempt may now use any slot; p99 there is still 284 to 551 s.
 - After a partition the root spent its slots on absent owners, each until it had failed three times.
+
+## What it cost
+
+Against the log at `d84844e` (replication-log.md), messages and false gone reports are far better and
+positions are not. On generated valleys, position p95 rose from 59 to 103 s at 160 radios and from 94 to
+136 s at 200, and the largest mesh with no copy over 60 s stale fell from 32 radios to 20. Against
+`v0.1.0`, `millbrook` went from a message p99 of 324 to 500 s and a position p95 of about 4,200 s to
+58 to 84 s and 743 to 855 s, on other seeds.
 
 ## What to try next
 
 1. Rows that cost the root no slot: a crew's rows in one frame, sent straight to the root.
 2. Slots before the polls in the same round, which takes one round out of every row's delay.
 3. A second opening for messages in a long round, with a forward sequence of the best repeaters only.
-4. Relays chosen from measured links. The nominal model does not know which crews are in holes.
+4. A slot of its own for a summoned owner that has failed before.
+5. Relays chosen from measured links. The nominal model does not know which crews are in holes.
