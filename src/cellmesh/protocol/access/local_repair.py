@@ -42,7 +42,8 @@ COMPARISON_COUNT = 2  # In one round, if all repeaters differ from the root.
 OUTAGE_PROBABILITY = 0.6
 ROOT_MARGIN_DB = 26
 MIN_ROOT_MARGIN_DB = 6
-AUDIBLE_REQUESTS_PER_ROUND = 6  # Of all radios together, in the long run.
+AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
+LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
 UPLINK_PROBABILITY = 0.35
 
@@ -65,7 +66,8 @@ class LocalRepair:
     def begin_round(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Plan this round's reply and request. Return whether to ask in an uplink slot instead."""
         state, requester, rng = self._state, self._requester, self._context.rng
-        refill = AUDIBLE_REQUESTS_PER_ROUND / len(self._context.network.roster)
+        count = LARGE_AUDIBLE_REQUESTS_PER_ROUND if self._is_large else AUDIBLE_REQUESTS_PER_ROUND
+        refill = count / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)

@@ -200,9 +200,11 @@ class RoundAccess:
         if router.is_root:
             self._monitor.join_sequence(order, layout.forward_us)
             return
-        # A frame for a neighbour could occupy the radio in the slot of its own message.
-        is_sending = bool(state.backlog.list_unacknowledged_tasks()) and not (
-            state.can_collect or router.children
+        # In a large mesh, frames for neighbours would often occupy the slot of its own message.
+        is_sending = (
+            is_large_mesh(self._context.network)
+            and bool(state.backlog.list_unacknowledged_tasks())
+            and not (state.can_collect or router.children)
         )
         needs_server = not is_sending and self._repair.begin_round(layout, schedule, now_us)
         self._uplink.request_server = None
