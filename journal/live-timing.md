@@ -83,3 +83,21 @@ frame is on the air.
 - With 0.7 writes a second on `crew`, which is beyond its capacity, and restarts of the whole mesh, no
   confirmed write was lost, but about a third of the copies of display names were still missing after
   20 quiet minutes. Virtual time gives the same result, so the cause is in the protocol's repair.
+
+## Messages during a cold start
+
+The Millbrook test sends a direct message between the ends of the valley seconds after boot, and its
+first run got no receipt in 180 s. Virtual time gave the same, so the cause was not live timing. The
+probe was 42 such messages, sent from 6 to 400 s on six seeds and read at 640 s.
+
+| Variant | Not received | No receipt |
+|---|---|---|
+| One broadcast of a receipt | 1 | 22 |
+| Four sends of a receipt on each hop (kept, with two at the root) | 3 | 6 |
+| That, and a request to a repeater after two rounds without a message | 3 | 11 |
+| Four sends, the first root repeats flooded entries (kept), and a third send while the mesh starts | 1 | 4 |
+
+The third send lengthened the cold start. Without it, on three seeds of 900 s, position p95 went from
+670 to 689 s down to 642 to 653 s and false gone reports from 0, 3 and 5 to none, while the slowest
+message went from 104 to 229 s up to 303 to 379 s. It was removed. Most receipts between the ends
+still take 100 to 300 s in a cold start.

@@ -128,6 +128,26 @@ the same simulator goes from 111 MB in the second repetition to 136 MB in the te
   That miss was not profiled. Its first 600 s had 307 grants and 10.4 rounds a second, against 260
   and 8.3 in the log protocol's first 1,200 s, and a reaction delay of 0.4 s instead of 1.5 s.
 
+## The reaction delay in rounds
+
+With invitations, three quarters of the grants are still in rounds of 128 nodes or more. A longer
+`ROUND_RADIO_REACTION_US` lets a radio take several frames in one grant. `millbrook --duration 900`,
+in-process, one seed:
+
+| Delay | Grants/s | Rounds/s | Message p99 | Position p95 |
+|---|---|---|---|---|
+| 0.4 s (kept) | 345 | 8.4 | 95 s | 656 s |
+| 0.8 s | 306 | 8.4 | 55 s | 656 s |
+| 1.2 s | 282 | 8.0 | 97 s | 632 s |
+| 2 s | 245 | 8.3 | 69 s | 644 s |
+
+At 33 µs a grant, 1.2 s would save about 2 ms of 30; that is an estimate, not a timed run. Each value
+gives another history, and a neighbour's reply is planned 0.45 s after its request, so a longer delay
+can make it miss its window. One seed cannot show that this is harmless, so the value stays.
+
+The rounds of fewer than 32 nodes have 11% of the grants and take 9 of the 30 ms. Building the root's
+broadcast was about 3% of an in-process profile, or 2 ms, and no other node can run beside it.
+
 ## Not tried
 
 - Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
