@@ -92,9 +92,9 @@ probe was 42 such messages, sent from 6 to 400 s on six seeds and read at 640 s.
 
 | Variant | Not received | No receipt |
 |---|---|---|
-| One broadcast of a receipt | 1 | 22 |
+| One broadcast of a receipt | 1 | 24 |
 | Four sends of a receipt on each hop (kept, with two at the root) | 3 | 6 |
-| That, and a request to a repeater after two rounds without a message | 3 | 11 |
+| That, and a request to a repeater after two rounds without a message | 3 | 13 |
 | Four sends, the first root repeats flooded entries (kept), and a third send while the mesh starts | 1 | 4 |
 
 The third send lengthened the cold start. Without it, on three seeds of 900 s, position p95 went from
