@@ -121,7 +121,7 @@ costs alone are 4 s.
 
 Against the log at `d84844e` (replication-log.md), messages and false gone reports are far better and
 positions are not. On generated valleys, position p95 rose from 59 to 103 s at 160 radios and from 94 to
-136 s at 200, and the largest mesh with no copy over 60 s stale fell from 32 radios to 20. Against
+136 s at 200, and the largest mesh with no copy over 60 s stale fell from 32 radios to 10 or 20, by the run. Against
 `v0.1.0`, `millbrook` went from a message p99 of 324 to 500 s and a position p95 of about 4,200 s to
 58 to 84 s and 743 to 855 s, on other seeds.
 
