@@ -136,14 +136,14 @@ GATHER = (
         items=(
             Notice(NoticeKind.HELD, MessageId(ADDRESS, SESSION_ID, 1)),
             Notice(NoticeKind.RECEIPT, MessageId(ADDRESS, SESSION_ID, 3), serial=5),
-            frames.EpochFloor(6, 2, SESSION_ID, serial=6),
+            frames.EpochFloor(6, 2, SESSION_ID, 6, (frames.StreamHead(SESSION_ID, 2),)),
             frames.Correction(6, 2, Stamp(1, SESSION_ID, 1), pack_telemetry(80, 21), serial=7),
         )
     ),
     "0100 010 0 0 1 01001 10001100  0 0 0"
     "001 001 1 10"
     "001 01 1 0100 000101"
-    f"0001 0000000110 011 {SESSION_BITS} 000110"
+    f"0001 0000000110 011 {SESSION_BITS} 000110  11 {SESSION_BITS} 11"
     f"00001 0000000110 10 010 {SESSION_BITS} 10000 010 1010000 10001 000111  1",
 )
 POSITION_CELL, TELEMETRY_CELL = create_cell(0, (2, -1)), create_cell(0, pack_telemetry(80, 21))

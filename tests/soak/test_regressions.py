@@ -144,6 +144,24 @@ def test_message_follows_those_that_its_wiped_sender_has_since_heard_of(start_me
     assert read_texts(mesh, "cho") == ["first", "last"]
 
 
+@pytest.mark.parametrize("disk_action", ["wipe", "restore"])
+def test_message_from_a_lost_disk_is_not_overtaken_at_a_returning_reader(start_mesh, disk_action):
+    mesh = start_mesh()
+    mesh.apply_action("snapshot", ["ana"])
+    restart_node(mesh, "ana")
+    mesh.apply_action("partition", ["cho"])
+    restart_node(mesh, "cho")  # It forgets the epoch of "ana", and so accepts her next session.
+    send_until_acknowledged(mesh, "ana", "cho", "first")
+    mesh.advance(30)
+    mesh.apply_action("partition", ["ana"])
+    restart_node(mesh, "ana", disk_action)
+    mesh.send_message("ana", "cho", "second")
+    mesh.advance(30)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
+    assert read_texts(mesh, "cho") == ["first", "second"]
+
+
 def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("partition", ["ana", "ben"])

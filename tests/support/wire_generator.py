@@ -149,7 +149,8 @@ class WireGenerator:
                 lambda: encode_preface(self._network, self.draw_preface(session[0])), 0.8
             )
             recipient = frames.EVICTED_RECIPIENT if body is None else frames.PREFACE_RECIPIENT
-            return frames.Entry(MessageId(*session, 1), recipient, body, is_backfill)
+            heads = self.draw_heads()
+            return frames.Entry(MessageId(*session, 1), recipient, body, is_backfill, heads)
         recipient = self._rng.choice(
             (self.draw_address(), FIRST_CHANNEL_CODE + self.draw_integer(), FIRST_HASHED_CODE + 7)
         )
@@ -162,7 +163,8 @@ class WireGenerator:
         (address, session_id), serial = self.draw_session(), self.draw_bits(frames.SERIAL_BITS)
         match self._rng.randrange(7):
             case 0:
-                return frames.EpochFloor(address, self.draw_integer(), session_id, serial)
+                epoch, heads = self.draw_integer(), self.draw_heads()
+                return frames.EpochFloor(address, epoch, session_id, serial, heads)
             case 1:
                 kind, stamp = self._rng.choice(CELL_KINDS), self.draw_stamp()
                 return frames.Correction(address, kind, stamp, self.draw_value(kind), serial)

@@ -17,6 +17,7 @@ MIN_SUPPLY_TIMEOUT_US = 50 * SECOND_US
 SUPPLY_TIMEOUT_US = 30 * SECOND_US
 SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
 MAX_SUPPLY_TIMEOUT_US = 300 * SECOND_US
+ORDER_TIMEOUT_S = 15  # How long a stream waits for a holder to name its unlinked predecessors.
 
 
 class Inbox:
@@ -32,6 +33,7 @@ class Inbox:
         self._supply_timeout_us = min(max(MIN_SUPPLY_TIMEOUT_US, timeout_us), MAX_SUPPLY_TIMEOUT_US)
         self.missing_entries: dict[MessageId, MissingEntry] = {}
         self._missing_ids: dict[int, list[MessageId]] = {}  # By sender.
+        self._order_deadlines_us: dict[MessageId, int] = {}  # By the id of a stream's entry 1.
         self.receipts: list[Notice] = []  # To be sent.
         for sender in list(rings.streams):
             self.deliver_entries(sender, 0)
@@ -56,6 +58,22 @@ class Inbox:
         if not all(map(self._advance_cursor, streams)) or sender in self._missing_ids:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
+
+    def defer_stream(self, first_id: MessageId, now_us: int) -> None:
+        """Deliver nothing of a new stream until `release_stream` or a timeout."""
+        stream = self._rings.get_stream(first_id)
+        if stream is None or stream.preface is None:
+            timeout_us = self._context.scale_delay_us(ORDER_TIMEOUT_S)
+            self._order_deadlines_us[first_id] = now_us + timeout_us
+
+    def release_stream(self, first_id: MessageId, now_us: int) -> None:
+        if self._order_deadlines_us.pop(first_id, None) is not None:
+            self.deliver_entries(first_id.sender, now_us)
+
+    def release_overdue_streams(self, now_us: int) -> None:
+        for first_id, deadline_us in list(self._order_deadlines_us.items()):
+            if deadline_us <= now_us:
+                self.release_stream(first_id, now_us)
 
     def track_own_entries(self, now_us: int) -> None:
         """A node that lost its disk fetches its own entries again, to pass them on."""
@@ -147,6 +165,8 @@ class Inbox:
 
     def _advance_cursor(self, stream: Stream) -> bool:
         """Return whether the cursor has reached the end of the stream."""
+        if not stream.cursor and stream.get_id(1) in self._order_deadlines_us:
+            return False
         while stream.cursor < stream.entry_count:
             number = stream.cursor + 1
             if (entry := self._get_sufficient_entry(stream, number)) is not None:

@@ -55,6 +55,7 @@ class Outbox:
         if key is not None:
             body = encrypt_data(key, *message_id, body, b"")
         entries.append(Entry(message_id, recipient, body))
+        self._rings.open_own_stream(row.session_id)
         for entry in entries:
             self._rings.add_entry(entry)
             self._rings.sync_entry(entry.id)

@@ -2,9 +2,12 @@
 
 A sender's ring is a chain of streams, one for each session that sent. A stream's preface links to
 the streams before it, so the order spans epochs, and an old disk can never reuse a message id.
+
+A sender that lost its disk cannot link to all its earlier streams. Each holder therefore names
+them whenever it sends entry 1 of the later stream, and an epoch floor names them to the sender.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.mail.directory import Directory
@@ -13,13 +16,16 @@ from cellmesh.protocol.wire.frames import (
     EVICTED_RECIPIENT,
     PREFACE_RECIPIENT,
     Entry,
+    EpochFloor,
     Heads,
+    Item,
     StreamHead,
 )
 from cellmesh.protocol.wire.item_codec import decode_preface
 
 STREAMS_KEY_PREFIX = "streams/"
 ENTRY_KEY_PREFIX = "entry/"
+MAX_ATTACHED_HEAD_COUNT = 2  # More would not fit into a frame beside the longest entry.
 
 
 @dataclass(slots=True, eq=False)
@@ -31,6 +37,7 @@ class Stream:
     last_gap_number: int = 0
     preface: bytes | None = None  # Empty if entry 1 is a message; None if that is not yet known.
     links: Heads = ()
+    unlinked_heads: Heads = ()  # The streams that holders have named as earlier ones.
     later_count: int = 0  # A lower bound of the number of messages in later streams.
     entries: dict[int, Entry] = field(default_factory=dict)
     synced_numbers: set[int] = field(default_factory=set)
@@ -103,10 +110,37 @@ class Rings:
 
     def note_head(self, sender: int, head: StreamHead) -> bool:
         """Return whether `head` told of entries that were not known to exist."""
+        streams = self.streams.get(sender, {})
+        if sender == self._context.address and head.session_id not in streams:
+            # The stream is from a lost disk, and so precedes those that were opened since.
+            self.streams[sender] = {head.session_id: Stream(sender, head.session_id), **streams}
         is_new = self._extend_stream(sender, head)
         if is_new:
             self._order_streams(sender)
         return is_new
+
+    def open_own_stream(self, session_id: int) -> None:
+        address = self._context.address
+        self.streams.setdefault(address, {}).setdefault(session_id, Stream(address, session_id))
+
+    def note_heads(self, sender: int, heads: Heads) -> bool:
+        """Like `note_head`, for `heads` in ring order."""
+        is_own = sender == self._context.address  # Each new own stream is inserted at the front.
+        return sum(self.note_head(sender, head) for head in heads[:: -1 if is_own else 1]) > 0
+
+    def attach_heads(self, item: Item) -> Item:
+        """Return `item` with the heads that its receivers need to order the sender's streams."""
+        if isinstance(item, EpochFloor):
+            return replace(item, heads=self.list_heads(item.address)[-MAX_ATTACHED_HEAD_COUNT:])
+        if not isinstance(item, Entry) or item.id.number != 1:
+            return item
+        heads: list[StreamHead] = []
+        for stream in self.list_streams(item.id.sender):
+            heads = [head for head in heads if head not in stream.links]
+            if stream.session_id == item.id.session_id:
+                break
+            heads.append(StreamHead(stream.session_id, stream.entry_count))
+        return replace(item, unlinked_heads=tuple(heads[-MAX_ATTACHED_HEAD_COUNT:]))
 
     def defer_entry(self, entry: Entry) -> bool:
         """Set `entry` aside if it precedes the first of its stream; return whether it does."""
@@ -144,8 +178,10 @@ class Rings:
     def add_entry(self, entry: Entry) -> bool:
         """Return whether `entry` told anything new."""
         sender, session_id, number = entry.id
-        is_new = self._extend_stream(sender, StreamHead(session_id, number))
+        is_new = self.note_head(sender, StreamHead(session_id, number))
         stream = self.streams[sender][session_id]
+        if entry.unlinked_heads:
+            is_new |= self._note_unlinked_heads(stream, entry.unlinked_heads)
         if number == 1 and stream.preface is None:
             stream.preface = entry.body if entry.recipient == PREFACE_RECIPIENT else b""
             self._read_preface(stream)
@@ -207,9 +243,24 @@ class Rings:
         """Order `stream` and its successors last, because its lost preface may name any other."""
         streams, session_ids = self.streams[stream.sender], {stream.session_id}
         for each in list(streams.values()):
-            if each is stream or any(link.session_id in session_ids for link in each.links):
+            links = (*each.links, *each.unlinked_heads)
+            if each is stream or any(link.session_id in session_ids for link in links):
                 session_ids.add(each.session_id)
                 streams[each.session_id] = streams.pop(each.session_id)
+
+    def _note_unlinked_heads(self, stream: Stream, heads: Heads) -> bool:
+        """Return whether `heads` extended a stream. Of two opposite orders, the first stays."""
+        is_new = self.note_heads(stream.sender, heads)
+        is_contradicted = any(
+            earlier.session_id == stream.session_id
+            for head in heads
+            for earlier in self.streams[stream.sender][head.session_id].unlinked_heads
+        )
+        if not (is_contradicted or stream.cursor or stream.sender == self._context.address):
+            stream.unlinked_heads = heads
+            self.postpone_stream(stream)
+            self._order_streams(stream.sender)
+        return is_new
 
     def _extend_stream(self, sender: int, head: StreamHead) -> bool:
         streams = self.streams.setdefault(sender, {})

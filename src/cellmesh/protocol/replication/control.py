@@ -56,6 +56,7 @@ class Control:
 
     def review_state(self, now_us: int) -> None:
         state = self._state
+        state.inbox.release_overdue_streams(now_us)
         stalled_us = now_us - self._context.scale_delay_us(BACKFILL_STALL_S)
         overdue = [
             missing

@@ -79,6 +79,9 @@ class Intake:
                 items.append(item)
             elif item.id.number == 1:
                 opened_streams.add(item.id[:2])
+                if item.id.sender == frame.sender and not self._is_session_known(frame):
+                    # Its sender may have lost a disk. A relay's copy names the earlier streams.
+                    self._state.inbox.defer_stream(item.id, now_us)
                 items += (item, *rings.take_early_entries(item.id))
             elif item.id[:2] in opened_streams or not rings.defer_entry(item):
                 items.append(item)
@@ -93,6 +96,8 @@ class Intake:
         is_new = False
         if isinstance(item, Entry):
             is_new = state.rings.add_entry(item)
+            if source != item.id.sender:
+                state.inbox.release_stream(item.id, now_us)
             if item.is_backfill:
                 self.backfill_heard_us = now_us
                 if is_new:
@@ -116,6 +121,8 @@ class Intake:
             elif item.stamp.session_id != state.owner.row.session_id:
                 state.owner.note_session(now_us, item.stamp.epoch, item.stamp.session_id)
                 state.owner.adopt_write(now_us, item.kind, item.stamp, item.value)
+        if isinstance(item, EpochFloor) and state.rings.note_heads(item.address, item.heads):
+            self.settle_ring(item.address, now_us)
         if is_new and isinstance(item, Entry | Notice):
             self.head_sources[item.id.sender] = source
             self.settle_ring(item.id.sender, now_us)
@@ -132,6 +139,10 @@ class Intake:
             state.rings.evict_entries(sender)
         state.digests.update_heads(sender)
         self.ring_changed_us[sender] = now_us
+
+    def _is_session_known(self, frame: Frame) -> bool:
+        held = self._state.replica.records[frame.sender]
+        return held is not None and held.row.session_id == frame.session[1]
 
     def _acknowledge_entry(self, item: Entry | Notice) -> None:
         if self._state.outbox.is_pending(item.id):

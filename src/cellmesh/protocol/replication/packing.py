@@ -94,9 +94,9 @@ class Packer:
                 ranked.append((key, task.item))
         refusal_count = 0
         for _, item in sorted(ranked, key=lambda pair: pair[0]):
-            task, sent = self._backlog.items[item], item
-            if task.ends_with_stub and task.remaining_count == 1 and isinstance(item, Entry):
-                sent = replace(item, body=None)
+            task, sent = self._backlog.items[item], self._state.rings.attach_heads(item)
+            if task.ends_with_stub and task.remaining_count == 1 and isinstance(sent, Entry):
+                sent = replace(sent, body=None)
             if self.add_fields(can_overflow=True, items=(*self.content.items, sent)):
                 self._items.append(item)
                 self.tasks.append(task)

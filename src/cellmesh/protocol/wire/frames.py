@@ -58,6 +58,8 @@ class Entry:
     recipient: int
     body: bytes | None
     is_backfill: bool = field(default=False, compare=False)  # Sent again, as repair.
+    # With entry 1: earlier streams that it does not link to, because its sender lost a disk.
+    unlinked_heads: Heads = field(default=(), compare=False)
 
 
 class NoticeKind(IntEnum):
@@ -88,6 +90,7 @@ class EpochFloor:
     epoch: int
     session_id: int
     serial: int = field(default=0, compare=False)
+    heads: Heads = field(default=(), compare=False)  # Of the owner's ring.
 
 
 @dataclass(frozen=True, slots=True)

@@ -133,7 +133,8 @@ def _read_entry(reader: BitReader, network: Network, implied: ImpliedStream) -> 
             raise MalformedFrameError(f"invalid first entry: number={message_id.number}")
         if body is not None:
             decode_preface(network, message_id.sender, body)
-    return Entry(message_id, recipient, body, is_backfill)
+    has_heads = message_id.number == 1 and reader.read_flag()
+    return Entry(message_id, recipient, body, is_backfill, read_heads(reader) if has_heads else ())
 
 
 def get_next_implied_stream(item: Item, implied: ImpliedStream) -> ImpliedStream:
@@ -152,6 +153,8 @@ def encode_item(item: Item, implied: ImpliedStream) -> BitWriter:
         writer.write_flag(item.body is not None)
         if item.body is not None:
             writer.write_sized_bytes(item.body)
+        if item.id.number == 1 and writer.write_flag(bool(item.unlinked_heads)):
+            write_heads(writer, item.unlinked_heads)
     elif isinstance(item, Notice):
         writer.write_rice(NOTICE_CODE, 0)
         writer.write_rice(item.kind, 0)
@@ -165,6 +168,7 @@ def encode_item(item: Item, implied: ImpliedStream) -> BitWriter:
         writer.write_unsigned(item.epoch)
         writer.write_bits(item.session_id, SESSION_ID_BITS)
         writer.write_bits(item.serial, SERIAL_BITS)
+        write_heads(writer, item.heads)
     else:
         purpose = Purpose.REPAIR
         writer.write_rice(CORRECTION_CODE, 0)
@@ -190,9 +194,8 @@ def read_item(reader: BitReader, network: Network, code: int, implied: ImpliedSt
     address = reader.read_bits(ADDRESS_BITS)
     if code == EPOCH_FLOOR_CODE:
         epoch = reader.read_unsigned(0, MAX_WIRE_EPOCH)
-        return EpochFloor(
-            address, epoch, reader.read_bits(SESSION_ID_BITS), reader.read_bits(SERIAL_BITS)
-        )
+        session_id, serial = reader.read_bits(SESSION_ID_BITS), reader.read_bits(SERIAL_BITS)
+        return EpochFloor(address, epoch, session_id, serial, read_heads(reader))
     if code == CORRECTION_CODE:
         kind = reader.read_bits(2)
         return Correction(
