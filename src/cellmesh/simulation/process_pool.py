@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 import struct
@@ -64,8 +65,12 @@ def _serve_grants(
     store = SqliteStore(database_directory / str(provisioning.member.address), use_fsync=False)
     recorder = NodeRecorder(sink)
     worker = NodeWorker(settings, provisioning, store, recorder)
+    # Linux also wakes a process in `recv` when its peer reads the last report, which would cost
+    # the scheduler a second wake-up for each grant. `poll` returns for input only.
+    poller = select.poll()
+    poller.register(stream, select.POLLIN)
     with contextlib.suppress(ConnectionError):
-        while True:
+        while poller.poll():
             grant = _decode_grant(_receive_message(stream))
             try:
                 report = worker.run(grant)
