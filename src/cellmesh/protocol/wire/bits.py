@@ -79,13 +79,24 @@ class BitReader:
         return result
 
     def read_flag(self) -> bool:
-        return self.read_bits(1) == 1
+        if not self.remaining_bits:
+            raise MalformedFrameError("width=1 exceeds remaining=0")
+        self.remaining_bits = remaining_bits = self.remaining_bits - 1
+        if self.value.bit_length() <= remaining_bits:
+            return False
+        self.value ^= 1 << remaining_bits
+        return True
 
     def read_unsigned(self, order: int = 0, maximum: int = MAX_UNSIGNED) -> int:
-        zero_count = self.remaining_bits - self.value.bit_length()
-        if zero_count > MAX_GOLOMB_PREFIX_BITS:
-            raise MalformedFrameError(f"Exp-Golomb prefix has zero_count={zero_count}")
-        value = self.read_bits(2 * zero_count + 1 + order) - (1 << order)
+        significant_bits = self.value.bit_length()
+        zero_count = self.remaining_bits - significant_bits
+        remaining_bits = significant_bits - zero_count - 1 - order
+        if zero_count > MAX_GOLOMB_PREFIX_BITS or remaining_bits < 0:
+            raise MalformedFrameError(f"Exp-Golomb code has {zero_count=} and {significant_bits=}")
+        self.remaining_bits = remaining_bits
+        code = self.value >> remaining_bits
+        self.value ^= code << remaining_bits
+        value = code - (1 << order)
         if value > maximum:
             raise MalformedFrameError(f"value={value} exceeds maximum={maximum}")
         return value
