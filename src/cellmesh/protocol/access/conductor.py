@@ -6,6 +6,7 @@ from bisect import bisect
 import numpy as np
 
 from cellmesh.protocol.access.inviting import Inviting
+from cellmesh.protocol.access.message_windows import WindowMonitor
 from cellmesh.protocol.access.relay_planning import RelayPlanner
 from cellmesh.protocol.access.reporters import get_point
 from cellmesh.protocol.access.succession import Succession
@@ -46,6 +47,7 @@ PERIOD_SMOOTHING = 0.2
 
 TIER_INTERVAL_ROUNDS = 6
 SENDERS_PER_ROOT_REPEATER_COUNT = 0.42
+SENDERS_PER_COLLISION = 2.4  # The mean in a slotted ALOHA collision at the best load.
 BURST_DECAY = 0.7
 BURST_ROOM_SHARE = 0.7  # For each further window, a round carries fewer rows.
 MEMBERS_PER_FREE_REPAIR = 160  # In a larger mesh, repair waits for one of several rounds.
@@ -56,8 +58,9 @@ RELAY_MEMORY_S = 400
 
 
 class Conductor:
-    def __init__(self, state: NodeState) -> None:
+    def __init__(self, state: NodeState, windows: WindowMonitor) -> None:
         self._state = state
+        self._windows = windows
         self._context = context = state.context
         repeaters = list_roster_repeaters(context.network)
         self._repeaters = [each for each in repeaters if each != context.address]
@@ -175,7 +178,8 @@ class Conductor:
             for item, task in self._state.backlog.items.items()
             if isinstance(item, Entry) and task.priority is Priority.URGENT and not task.send_count
         }
-        self._sender_count = max(len(senders), BURST_DECAY * self._sender_count)
+        count = max(len(senders), SENDERS_PER_COLLISION * self._windows.collision_count)
+        self._sender_count = max(count, BURST_DECAY * self._sender_count)
         capacity = max(1, SENDERS_PER_ROOT_REPEATER_COUNT * math.sqrt(len(self._repeaters) + 1))
         return min(max(1, math.ceil(self._sender_count / capacity)), MAX_WINDOW_COUNT)
 

@@ -15,6 +15,7 @@ from cellmesh.protocol.access.layout import (
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
+from cellmesh.protocol.access.message_windows import WindowMonitor
 from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
@@ -45,7 +46,8 @@ class RoundAccess:
         self._context = replicator.state.context
         self._transmitter = transmitter
         self._agenda = Agenda(transmitter)
-        self.conductor = Conductor(self._state)
+        self.windows = WindowMonitor(self._context, self._agenda)
+        self.conductor = Conductor(self._state, self.windows)
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
@@ -64,7 +66,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._member.is_sensing or self._monitor.is_sensing
+        return self._member.is_sensing or self._monitor.is_sensing or self.windows.is_sensing
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -78,6 +80,7 @@ class RoundAccess:
         if state.router.is_root:
             self.conductor.note_frame(frame, arrival_us)
             self._monitor.note_frame(frame.sender, start_us, arrival_us)
+            self.windows.note_frame(start_us, arrival_us)
         elif header.role.is_downlink:
             self._member.leave_sequence()
             self._monitor.leave_sequence()
@@ -151,7 +154,7 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        sensor = self._member if self._member.is_sensing else self._monitor
+        sensor = next(s for s in (self._member, self._monitor, self.windows) if s.is_sensing)
         sensor.handle_carrier_sense(now_us, is_busy)
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
@@ -199,6 +202,7 @@ class RoundAccess:
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
             self._monitor.join_sequence(order, layout.forward_us)
+            self.windows.begin_round(layout)
             return
         # In a large mesh, frames for neighbours would often occupy the slot of its own message.
         is_sending = (

@@ -17,6 +17,7 @@ STALE_ROOT_ROUNDS = 2.5
 # Each request that the root hears adds its weight to a demand that falls by one in each second.
 REQUEST_WEIGHT_S = 25
 RETURN_WEIGHT_S = 35  # A node that is back, and so has much to repair.
+COLLISION_WEIGHT_S = 10  # A message window in which the root has decoded nothing.
 ABSENCE_S = 150  # It was unheard for this long,
 PARTITION_S = 60  # or for this long, and follows another root.
 MAX_REPAIR_DEMAND_S = 70
@@ -154,4 +155,8 @@ class Access:
         absence_us = state.context.scale_delay_us(PARTITION_S if has_other_root else ABSENCE_S)
         heard_us = state.replica.heard_us[frame.sender]
         has_returned = heard_us > 0 and max(heard_us, self._resumed_us) < now_us - absence_us
-        return REQUEST_WEIGHT_S * is_repair + RETURN_WEIGHT_S * has_returned
+        return (
+            REQUEST_WEIGHT_S * is_repair
+            + RETURN_WEIGHT_S * has_returned
+            + COLLISION_WEIGHT_S * self._rounds.windows.take_past_collision_count()
+        )

@@ -1,6 +1,7 @@
 """Frames in the uplink slots, where many radios send at once and repeaters capture the nearest."""
 
 import math
+from itertools import accumulate
 
 from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, Layout
@@ -13,6 +14,7 @@ from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.relaying import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     SUMMONS_SLOT,
     Entry,
@@ -37,6 +39,8 @@ SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
 OFFER_SIZE_BYTES = 66
+ENTRY_OVERHEAD_BYTES = 5
+MIN_WINDOW_COUNT = 2  # A new message need not wait for one whose acknowledgement was missed.
 REQUEST_ADDRESS_COUNT = 14
 MESSAGE_REQUEST_INTERVAL_S = 20
 ROW_REQUEST_INTERVAL_S = 60
@@ -120,6 +124,7 @@ class Uplink:
             if self._should_defer(task, schedule, now_us)
         }
         tasks = self._state.backlog.list_unacknowledged_tasks()
+        self._deferred_tasks.update(self._list_later_tasks(tasks))
         is_unheard = len(tasks) >= MIN_BACKLOG_COUNT and tasks[0].send_count >= UNHEARD_SEND_COUNT
         if is_unheard and rng.random() > UNHEARD_PROBABILITY:
             self._deferred_tasks.update(tasks)
@@ -131,6 +136,17 @@ class Uplink:
             if slot is None
             else slot == SUMMONS_SLOT
         )
+
+    @staticmethod
+    def _list_later_tasks(tasks: list[Task]) -> list[Task]:
+        """Go-back-N: entries beyond one frame wait, or each lost frame would leave a hole."""
+        sizes_bytes = accumulate(
+            ENTRY_OVERHEAD_BYTES + len(task.item.body or b"")
+            for task in tasks
+            if isinstance(task.item, Entry)
+        )
+        count = sum(size_bytes <= OFFER_SIZE_BYTES - OVERHEAD_SIZE_BYTES for size_bytes in sizes_bytes)
+        return tasks[max(MIN_WINDOW_COUNT, count) :]
 
     def _should_defer(self, task: Task, schedule: Schedule, now_us: int) -> bool:
         """Hundreds of radios may hold an entry that is searched for, so at first few supply it."""

@@ -1,6 +1,6 @@
 """Delivery of each sender's messages in order, once each, with notices for the gaps."""
 
-from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.missing import MissingEntry
@@ -90,15 +90,17 @@ class Inbox:
                     missing.forget_announcements()
 
     def note_announcement(
-        self, notice: Notice, latest_session_id: int | None, can_abandon: bool, now_us: int
+        self, notice: Notice, latest_session_id: int | None, extension_us: int, now_us: int
     ) -> None:
-        """Take a MISSING or LOST notice. `latest_session_id` is that of its sender's row."""
+        """Take a MISSING or LOST notice.
+
+        `latest_session_id` is that of its sender's row, and `extension_us` is added to the timeout.
+        """
         missing = self.missing_entries.get(notice.id)
         if missing is not None:
             missing.announced_us = now_us
             is_lost = notice.kind is NoticeKind.LOST
-            timeout_us = self._supply_timeout_us if can_abandon else NEVER_US
-            missing.note_announcement(is_lost, timeout_us, now_us)
+            missing.note_announcement(is_lost, self._supply_timeout_us + extension_us, now_us)
             stream = self._rings.get_stream(notice.id)
             if missing.is_lost and stream is not None and notice.id.number == 1:
                 self._rings.postpone_stream(stream)

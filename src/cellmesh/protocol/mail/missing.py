@@ -80,7 +80,11 @@ class MissingEntry:
                 and now_us - self.first_blocking_announcement_us >= supply_timeout_us
             )
 
-    def forget_announcements(self) -> None:
-        self.announcement_count = self.blocking_announcement_count = 0
+    def restart_timeout(self) -> None:
+        self.blocking_announcement_count = 0
         self.first_blocking_announcement_us = NEVER_US
+
+    def forget_announcements(self) -> None:
+        self.restart_timeout()
+        self.announcement_count = 0
         self.is_lost = self.is_abandoned = False

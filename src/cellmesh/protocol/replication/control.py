@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mesh_size import is_small_mesh
@@ -12,6 +12,7 @@ from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
+from cellmesh.protocol.replication.repair_lag import RepairLag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
@@ -38,6 +39,7 @@ class Control:
         self._context = state.context
         self._intake = intake
         self._relaying = relaying
+        self._lag = RepairLag(state, intake)
         self._correction_us = 0
         self._query_us = 0
         self._search_cost_us = self._context.scale_delay_us(
@@ -57,6 +59,7 @@ class Control:
     def review_state(self, now_us: int) -> None:
         state = self._state
         state.inbox.release_overdue_streams(now_us)
+        self._lag.review_repair(now_us)
         stalled_us = now_us - self._context.scale_delay_us(BACKFILL_STALL_S)
         overdue = [
             missing
@@ -114,12 +117,11 @@ class Control:
                 notice = lost
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
-            # Repair that is still under way may follow a heal, and bring a holder with it.
-            calm_us = self._intake.repaired_us + self._context.scale_delay_us(SEARCH_DELAY_S)
-            can_abandon = now_us >= calm_us or not self._is_open
+            can_abandon = self._can_abandon(notice.id, now_us)
+            extension_us = self._lag.get_path_delay_us() if can_abandon else NEVER_US
             held = state.replica.records[notice.id.sender]
             state.inbox.note_announcement(
-                notice, None if held is None else held.row.session_id, can_abandon, now_us
+                notice, None if held is None else held.row.session_id, extension_us, now_us
             )
 
     @property
@@ -127,10 +129,26 @@ class Control:
         """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
         return self._state.schedule is None or is_small_mesh(self._context.network)
 
+    def _can_abandon(self, message_id: MessageId, now_us: int) -> bool:
+        missing = self._state.inbox.missing_entries.get(message_id)
+        if missing is None:
+            return False
+        if self._lag.is_search_inconclusive(message_id.sender, now_us):
+            missing.restart_timeout()
+            return False
+        # Repair that is still under way may follow a heal, and bring a holder with it.
+        calm_us = self._intake.repaired_us + self._context.scale_delay_us(SEARCH_DELAY_S)
+        is_calm = now_us >= calm_us and not self._lag.is_repair_active(missing, now_us)
+        return is_calm or not self._is_open
+
     def _needs_search(self, missing: MissingEntry, now_us: int) -> bool:
         """Under carrier sense, open requests find held entries, so a search is the last resort."""
         since_us = now_us - self._context.scale_delay_us(SEARCH_DELAY_S)
-        return missing.is_blocking and max(missing.since_us, self._intake.repaired_us) < since_us
+        return (
+            missing.is_blocking
+            and max(missing.since_us, self._intake.repaired_us) < since_us
+            and not self._lag.is_repair_active(missing, now_us)
+        )
 
     def _reserve_search(self, is_blocking: bool, now_us: int) -> bool:
         """Every search floods the mesh, so all nodes' searches draw on one budget."""
@@ -218,7 +236,8 @@ class Control:
         is_lost = notice.kind is NoticeKind.LOST
         if is_lost and entries and self._is_open:
             # A short notice crosses a weak or busy link long before a long entry does.
-            self._volunteer_item(Notice(NoticeKind.FOUND, entries[0].id), now_us, True)
+            found = Notice(NoticeKind.FOUND, entries[0].id)
+            self._volunteer_item(found, now_us, True, Priority.URGENT if is_held else Priority.NORMAL)
         for entry in entries:
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
@@ -235,4 +254,9 @@ class Control:
         state = self._state
         missing = state.inbox.missing_entries.get(message_id)
         is_gone = state.replica.get_state(message_id.sender, now_us) is OwnerState.GONE
-        return state.router.is_root and is_gone and (missing is None or missing.is_unanswered)
+        return (
+            state.router.is_root
+            and is_gone
+            and (missing is None or missing.is_unanswered)
+            and not self._lag.is_search_inconclusive(message_id.sender, now_us)
+        )

@@ -166,12 +166,21 @@ class Relaying:
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         if self._state.schedule is not None and is_receipt(item):
             count = CONTROL_SEND_COUNT if self._state.router.is_root else RECEIPT_SEND_COUNT
+        priority = Priority.URGENT if self._answers_loss(item) else Priority.NORMAL
         for backlog in self._list_backlogs(frame):
-            due_us = now_us + self._draw_hold_us(Priority.NORMAL)
+            due_us = now_us + self._draw_hold_us(priority)
             send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
-            backlog.add_item(item, Priority.NORMAL, due_us, now_us, send_count)
+            backlog.add_item(item, priority, due_us, now_us, send_count)
             self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _answers_loss(self, item: Item) -> bool:
+        """Return whether `item` reports as found an entry that was lately reported lost."""
+        return (
+            isinstance(item, Notice)
+            and item.kind is NoticeKind.FOUND
+            and Notice(NoticeKind.LOST, item.id) in self._control_us
+        )
 
     def _limit_wait(self, task: Task | None, now_us: int, is_due: bool = False) -> None:
         """The root does not know of an uninvited frame, so no poll may come for a long time."""
