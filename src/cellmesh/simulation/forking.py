@@ -54,6 +54,13 @@ def fill_heap_gaps() -> object:
     ]
 
 
+def disable_wakeup_preemption() -> None:
+    """Keep this node process from preempting the parent that has more nodes to wake."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # A container may deny it, which only costs speed.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
 def fork_process(run: Callable[[], object], kept_descriptors: Collection[int] = ()) -> int:
     """Call `run` in a child process, and return its process id.
 

@@ -17,6 +17,7 @@ import msgspec
 from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.simulation.forking import (
+    disable_wakeup_preemption,
     fill_heap_gaps,
     fork_process,
     kill_processes,
@@ -60,6 +61,7 @@ def _serve_grants(
     sink: ChunkSink,
 ) -> None:
     """The node process. It ends when the scheduler closes the socket."""
+    disable_wakeup_preemption()
     database_directory = output_directory / DATABASES_DIRECTORY_NAME
     # Power loss is simulated above SQLite, so a real fsync would cost time and change nothing.
     store = SqliteStore(database_directory / str(provisioning.member.address), use_fsync=False)
