@@ -23,6 +23,7 @@ from cellmesh.live.node_store import NodeStore
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
 from cellmesh.node.protocols import get_node_factory
+from cellmesh.simulation.forking import disable_wakeup_preemption
 
 
 async def run_node(
@@ -59,6 +60,7 @@ async def run_node(
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
 
+    disable_wakeup_preemption()
     store = NodeStore(directory.get_store_directory(address))
     link = Link(handle_message)
     await link.open(agent_socket)
