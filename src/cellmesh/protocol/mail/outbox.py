@@ -15,7 +15,8 @@ from cellmesh.protocol.wire.frames import MAX_HEAD_COUNT, PREFACE_RECIPIENT, Ent
 from cellmesh.protocol.wire.item_codec import encode_preface
 
 STATE_KEY_PREFIX = "sent/"
-FIRST_QUERY_DELAY_US = 60 * SECOND_US
+QUERY_BACKOFF = 1.5
+MAX_QUERY_FACTOR = 10
 MAX_QUERY_DELAY_US = 600 * SECOND_US
 
 
@@ -31,7 +32,8 @@ class Outbox:
             MessageId(context.address, *map(int, key.split("/"))): WriteState(state)
             for key, state in context.load_records(STATE_KEY_PREFIX)
         }
-        self._query_times_us: dict[MessageId, tuple[int, int]] = {}  # (next query, its delay)
+        # (start of the wait for the receipt, factor of its timeout)
+        self._query_times_us: dict[MessageId, tuple[int, float]] = {}
 
     def send_message(self, now_us: int, recipient_name: str, text: str) -> list[Entry]:
         """Return the new entries: the message, after a preface if it opens a stream."""
@@ -97,7 +99,7 @@ class Outbox:
             self._set_state(message_id, WriteState.DELIVERED)
             self._context.emit_event(ReceiptReceived(message_id))
 
-    def list_unconfirmed_entries(self, now_us: int) -> list[Entry]:
+    def list_unconfirmed_entries(self, timeout_us: int, now_us: int) -> list[Entry]:
         """Return the acknowledged direct messages whose receipt is overdue, longest first."""
         entries = []
         for message_id, state in self.states.items():
@@ -105,16 +107,15 @@ class Outbox:
                 continue
             entry = self._rings.get_whole_entry(message_id)
             if entry is not None and is_direct(entry.recipient):
-                delay_us = FIRST_QUERY_DELAY_US + len(self._context.network.roster) * SECOND_US // 2
-                first_query = (now_us + delay_us, delay_us)
-                if self._query_times_us.setdefault(message_id, first_query)[0] <= now_us:
+                since_us, factor = self._query_times_us.setdefault(message_id, (now_us, 1))
+                if now_us >= since_us + min(factor * timeout_us, MAX_QUERY_DELAY_US):
                     entries.append(entry)
         return sorted(entries, key=lambda entry: self._query_times_us[entry.id])
 
     def note_query(self, message_id: MessageId, now_us: int) -> None:
         if message_id in self._query_times_us:
-            delay_us = min(self._query_times_us[message_id][1] * 3 // 2, MAX_QUERY_DELAY_US)
-            self._query_times_us[message_id] = (now_us + delay_us, delay_us)
+            factor = min(self._query_times_us[message_id][1] * QUERY_BACKOFF, MAX_QUERY_FACTOR)
+            self._query_times_us[message_id] = (now_us, factor)
 
     def _renew_unlinked_session(self, now_us: int) -> None:
         """Only a new stream can link to own entries that came back after a wipe or restore.

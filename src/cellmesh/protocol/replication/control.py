@@ -1,5 +1,6 @@
 """Originates and answers control items: receipts, searches for lost entries, and corrections."""
 
+from collections import deque
 from dataclasses import replace
 
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
@@ -28,6 +29,9 @@ QUERY_CALM_S = 30
 MAX_QUERY_DEFERRAL_S = 180
 MAX_QUERY_COUNT = 4  # In one query interval.
 QUERY_INTERVAL_S = 30
+RECEIPT_TIMEOUT_US = 60 * SECOND_US  # From the acknowledgement to the first query.
+RECEIPT_TIMEOUT_ROUNDS = 5
+MAX_RECEIPT_COUNT = 256  # That a repeater remembers.
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
 STABLE_ROOT_US = 20 * SECOND_US
@@ -42,6 +46,7 @@ class Control:
         self._lag = RepairLag(state, intake)
         self._correction_us = 0
         self._query_us = 0
+        self._receipt_ids: deque[MessageId] = deque(maxlen=MAX_RECEIPT_COUNT)
         self._search_cost_us = self._context.scale_delay_us(
             SEARCH_COST_PER_MEMBER_S * len(self._context.network.roster)
         )
@@ -87,8 +92,13 @@ class Control:
     def answer_notice(self, notice: Notice, now_us: int, source: Neighbour | None = None) -> None:
         """`source` is the neighbour that sent the notice; None if this node originates it."""
         state = self._state
-        if notice.kind is NoticeKind.QUERY:
+        if notice.kind is NoticeKind.RECEIPT and state.can_collect:
+            self._receipt_ids.append(notice.id)
+        elif notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
+            if state.schedule and state.router.is_root and notice.id in self._receipt_ids:
+                state.backlog.items.pop(notice, None)  # Only its sender has missed the receipt.
+                state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, notice.id))
             if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
                 delay_us = self._context.draw_delay_us(interval_s, 2 * interval_s)
@@ -162,7 +172,7 @@ class Control:
     def _send_queries(self, now_us: int) -> None:
         """A receipt is the least urgent data, so its queries wait while other items are queued."""
         state = self._state
-        entries = state.outbox.list_unconfirmed_entries(now_us)
+        entries = state.outbox.list_unconfirmed_entries(self._get_receipt_timeout_us(), now_us)
         if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
             return
         scale_delay_us = self._context.scale_delay_us
@@ -175,11 +185,23 @@ class Control:
             return
         if not entries:
             self._query_us = now_us
-        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        entries = [entry for entry in entries if self._may_answer(entry.recipient, now_us)]
         for entry in entries[:MAX_QUERY_COUNT]:
             state.outbox.note_query(entry.id, now_us)
             self._relaying.originate_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
             self._query_us = now_us + self._context.scale_delay_us(QUERY_INTERVAL_S)
+
+    def _get_receipt_timeout_us(self) -> int:
+        if (schedule := self._state.schedule) is not None:
+            return max(RECEIPT_TIMEOUT_US, RECEIPT_TIMEOUT_ROUNDS * schedule.period_us)
+        return RECEIPT_TIMEOUT_US + len(self._context.network.roster) * SECOND_US // 2
+
+    def _may_answer(self, address: int, now_us: int) -> bool:
+        """Rounds bring the rows slowly, so there an owner that is not yet shown counts too."""
+        replica = self._state.replica
+        if self._state.schedule is None:
+            return replica.is_alive(address)
+        return replica.get_state(address, now_us) is not OwnerState.GONE
 
     def _send_corrections(self, now_us: int) -> None:
         state = self._state

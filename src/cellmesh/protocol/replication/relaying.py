@@ -46,6 +46,7 @@ ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 7
 UNCOLLECTED_WAIT_ROUNDS = 20
 FORWARD_WAIT_ROUNDS = 4.5
+RECEIPT_WAIT_ROUNDS = 0.5
 SURE_MARGIN_DB = 14
 MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
@@ -56,7 +57,8 @@ CATCH_UP_DURATION_US = 150 * SECOND_US
 
 
 def is_receipt(item: Item | None) -> bool:
-    return isinstance(item, Notice) and item.kind is NoticeKind.RECEIPT
+    """Return whether `item` is a receipt, or the query for one."""
+    return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
 
 
 class Relaying:
@@ -100,6 +102,8 @@ class Relaying:
             count = MAX_CONTROL_SEND_COUNT
         if self._state.schedule is not None and is_receipt(item):
             count = RECEIPT_SEND_COUNT
+            if not self._state.can_collect:  # The open slot loses most frames.
+                priority = Priority.URGENT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
     def expire_history(self, now_us: int) -> None:
@@ -187,6 +191,8 @@ class Relaying:
         state = self._state
         if task and state.schedule and state.is_core and not state.router.is_root:
             round_count = FORWARD_WAIT_ROUNDS if is_large_mesh(self._context.network) else 1.5
+            if is_receipt(task.item):
+                round_count = RECEIPT_WAIT_ROUNDS
             round_count *= not is_due
             task.forward_us = min(
                 task.forward_us, now_us + int(round_count * state.schedule.period_us)
