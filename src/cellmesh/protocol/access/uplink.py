@@ -305,8 +305,6 @@ class Uplink:
         def get_repeat_delay_us(task: Task) -> int:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
-            if is_receipt(task.item):  # Its forward waits for a round.
-                return period_us * 3 // 2
             # With one window, two messages that collided must part at once.
             backoff = min(max(0, task.send_count - PROMPT_SEND_COUNT), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)

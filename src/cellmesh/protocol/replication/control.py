@@ -30,7 +30,7 @@ MAX_QUERY_DEFERRAL_S = 180
 MAX_QUERY_COUNT = 4  # In one query interval.
 QUERY_INTERVAL_S = 30
 RECEIPT_TIMEOUT_US = 60 * SECOND_US  # From the acknowledgement to the first query.
-RECEIPT_TIMEOUT_ROUNDS = 5
+RECEIPT_TIMEOUT_ROUNDS = 4
 MAX_RECEIPT_COUNT = 256  # That a repeater remembers.
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
@@ -96,9 +96,8 @@ class Control:
             self._receipt_ids.append(notice.id)
         elif notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
-            if state.schedule and state.router.is_root and notice.id in self._receipt_ids:
-                state.backlog.items.pop(notice, None)  # Only its sender has missed the receipt.
-                state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, notice.id))
+            if state.schedule and state.router.is_root:
+                self._answer_query(notice, source, now_us)
             if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
                 delay_us = self._context.draw_delay_us(interval_s, 2 * interval_s)
@@ -138,6 +137,17 @@ class Control:
     def _is_open(self) -> bool:
         """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
         return self._state.schedule is None or is_small_mesh(self._context.network)
+
+    def _answer_query(self, query: Notice, source: Neighbour | None, now_us: int) -> None:
+        """The root repeats the receipt if it has seen one, and otherwise the message."""
+        state = self._state
+        if query.id in self._receipt_ids:
+            state.backlog.items.pop(query, None)
+            state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, query.id))
+        elif (entry := state.rings.get_whole_entry(query.id)) is not None:
+            self._relaying.originate_item(replace(entry, is_backfill=True), now_us, now_us)
+        elif source is not None:
+            self._intake.merge_item(Notice(NoticeKind.HEAD, query.id), source.address, now_us)
 
     def _can_abandon(self, message_id: MessageId, now_us: int) -> bool:
         missing = self._state.inbox.missing_entries.get(message_id)

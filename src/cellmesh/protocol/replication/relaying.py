@@ -8,12 +8,14 @@ from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form, Record
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.mail.recipients import list_recipients
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.mail.recipients import is_direct, list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.overhearing import drop_overheard_item, drop_overheard_rows
 from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
@@ -31,6 +33,7 @@ from cellmesh.protocol.wire.frames import (
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
 ROW_SEND_COUNT = 4
 ENTRY_SEND_COUNT = 3
+DIRECT_SEND_COUNT = 4  # Unless the receipt arrives first.
 TEXT_SEND_COUNT = 3
 MAX_NARROW_COUNT = 16
 
@@ -46,7 +49,6 @@ ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 7
 UNCOLLECTED_WAIT_ROUNDS = 20
 FORWARD_WAIT_ROUNDS = 4.5
-RECEIPT_WAIT_ROUNDS = 0.5
 SURE_MARGIN_DB = 14
 MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
@@ -67,6 +69,7 @@ class Relaying:
         self._context = state.context
         self._serials_us: dict[tuple[Item, int], int] = {}
         self._control_us: dict[Item, int] = {}
+        self._overheard_us: dict[MessageId, int] = {}
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
 
@@ -102,7 +105,7 @@ class Relaying:
             count = MAX_CONTROL_SEND_COUNT
         if self._state.schedule is not None and is_receipt(item):
             count = RECEIPT_SEND_COUNT
-            if not self._state.can_collect:  # The open slot loses most frames.
+            if self._state.is_core or not self._state.can_collect:  # It travels like a message.
                 priority = Priority.URGENT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
@@ -110,6 +113,7 @@ class Relaying:
         since_us = now_us - self._context.scale_delay_us(SERIAL_MEMORY_S)
         self._serials_us = {key: us for key, us in self._serials_us.items() if us > since_us}
         self._control_us = {key: us for key, us in self._control_us.items() if us > since_us}
+        self._overheard_us = {key: us for key, us in self._overheard_us.items() if us > since_us}
 
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
@@ -165,18 +169,32 @@ class Relaying:
         if now_us - self._control_us.get(item, DISTANT_PAST_US) < interval_us:
             return False
         self._control_us[item] = now_us
+        state = self._state
+        if isinstance(item, Notice) and item.kind is NoticeKind.RECEIPT:
+            self._end_direct_repeats(item.id)
         if self._state.schedule is None and self._is_destination(item):
             return True
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         if self._state.schedule is not None and is_receipt(item):
             count = CONTROL_SEND_COUNT if self._state.router.is_root else RECEIPT_SEND_COUNT
-        priority = Priority.URGENT if self._answers_loss(item) else Priority.NORMAL
+        is_forwarded = is_receipt(item) and state.is_core and not state.router.is_root
+        priority = Priority.URGENT if is_forwarded or self._answers_loss(item) else Priority.NORMAL
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(priority)
+            if is_forwarded:
+                due_us += self._get_forward_delay_us(frame)
             send_count = MAX_CONTROL_SEND_COUNT if backlog is self._state.replies else count
             backlog.add_item(item, priority, due_us, now_us, send_count)
             self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _end_direct_repeats(self, message_id: MessageId) -> None:
+        """The root repeats a direct message more often than others until its receipt arrives."""
+        items, entry = self._state.backlog.items, self._state.rings.get_whole_entry(message_id)
+        if entry is not None and (task := items.get(entry)) is not None and task.ends_with_stub:
+            task.remaining_count = self._get_entry_send_count() - task.send_count
+            if task.remaining_count <= 0:
+                del items[entry]
 
     def _answers_loss(self, item: Item) -> bool:
         """Return whether `item` reports as found an entry that was lately reported lost."""
@@ -191,8 +209,6 @@ class Relaying:
         state = self._state
         if task and state.schedule and state.is_core and not state.router.is_root:
             round_count = FORWARD_WAIT_ROUNDS if is_large_mesh(self._context.network) else 1.5
-            if is_receipt(task.item):
-                round_count = RECEIPT_WAIT_ROUNDS
             round_count *= not is_due
             task.forward_us = min(
                 task.forward_us, now_us + int(round_count * state.schedule.period_us)
@@ -268,6 +284,14 @@ class Relaying:
             return ENTRY_SEND_COUNT
         return ENTRY_SEND_COUNT - 1
 
+    def _awaits_receipt(self, entry: Entry, now_us: int) -> bool:
+        return (
+            is_direct(entry.recipient)
+            and entry.recipient != self._context.address
+            and Notice(NoticeKind.RECEIPT, entry.id) not in self._control_us
+            and self._state.replica.get_state(entry.recipient, now_us) is not OwnerState.GONE
+        )
+
     def _is_narrow(self, entry: Entry) -> bool:
         """Return whether the root can aim its relays at all the recipients."""
         state = self._state
@@ -322,7 +346,7 @@ class Relaying:
         is_repair = entry.is_backfill and not is_found
         priority = Priority.REPAIR if is_repair else Priority.URGENT
         due_us = now_us + self._draw_hold_us(priority)
-        backlogs = self._list_backlogs(frame) if is_new else []
+        backlogs = self._list_entry_backlogs(frame, entry, is_new, now_us)
         # The core nearly always hears a message too. A retry shows that it did not.
         if (
             state.schedule
@@ -340,6 +364,8 @@ class Relaying:
         for backlog in backlogs:
             if is_repair or backlog is state.replies:
                 count = 1 if is_repair else 2
+            elif state.schedule and router.is_root and self._awaits_receipt(entry, now_us):
+                count = DIRECT_SEND_COUNT
             elif state.schedule is None or router.is_root:
                 count = self._get_entry_send_count()
             else:
@@ -357,6 +383,23 @@ class Relaying:
             state.schedule is None or router.is_root or state.is_core or not state.can_collect
         ) and state.rings.sync_entry(entry.id):
             state.backlog.add_item(Notice(NoticeKind.HELD, entry.id), priority, due_us, now_us, 1)
+
+    def _list_entry_backlogs(
+        self, frame: Frame, entry: Entry, is_new: bool, now_us: int
+    ) -> list[Backlog]:
+        """An entry that was only overheard from its sender stays new until a node passes it on.
+
+        Otherwise this node, as the sender's next parent, would acknowledge it and end its path.
+        """
+        was_overheard = self._overheard_us.pop(entry.id, None) is not None
+        if frame.sender != entry.id.sender:
+            return self._list_backlogs(frame) if is_new else []
+        if not (is_new or was_overheard):
+            return []
+        backlogs = self._list_backlogs(frame)
+        if not backlogs:
+            self._overheard_us[entry.id] = now_us
+        return backlogs
 
     def _get_forward_delay_us(self, frame: Frame) -> int:
         """Hidden forwards collide, so a repeater that hears the sender weakly may wait a round."""
