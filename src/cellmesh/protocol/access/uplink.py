@@ -145,7 +145,9 @@ class Uplink:
             for task in tasks
             if isinstance(task.item, Entry)
         )
-        count = sum(size_bytes <= OFFER_SIZE_BYTES - OVERHEAD_SIZE_BYTES for size_bytes in sizes_bytes)
+        count = sum(
+            size_bytes <= OFFER_SIZE_BYTES - OVERHEAD_SIZE_BYTES for size_bytes in sizes_bytes
+        )
         return tasks[max(MIN_WINDOW_COUNT, count) :]
 
     def _should_defer(self, task: Task, schedule: Schedule, now_us: int) -> bool:

@@ -269,7 +269,9 @@ class Control:
         if is_lost and entries and self._is_open:
             # A short notice crosses a weak or busy link long before a long entry does.
             found = Notice(NoticeKind.FOUND, entries[0].id)
-            self._volunteer_item(found, now_us, True, Priority.URGENT if is_held else Priority.NORMAL)
+            self._volunteer_item(
+                found, now_us, True, Priority.URGENT if is_held else Priority.NORMAL
+            )
         for entry in entries:
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
