@@ -12,7 +12,7 @@ from cellmesh.node.protocols import get_node_factory
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import Action
 from cellmesh.soak import search
-from cellmesh.soak.case import FAULT_SCRIPTS, PROTOCOLS, Fault, SoakCase, create_case
+from cellmesh.soak.case import ALL_SCRIPTS, FAULT_SCRIPTS, PROTOCOLS, Fault, SoakCase, create_case
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
 
@@ -29,9 +29,9 @@ def find_kinds(case, output_directory, node_factory=None):
 
 def test_seeds_cover_every_fault_protocol_shape_and_size():
     cases = [create_case(seed) for seed in range(1, 121)]
-    assert {fault.name for case in cases for fault in case.faults} == set(FAULT_SCRIPTS)
+    assert {fault.name for case in cases for fault in case.faults} == set(ALL_SCRIPTS)
     assert {case.protocol for case in cases} == set(PROTOCOLS)
-    assert {case.size_class for case in cases} == {"tiny", "medium", "long"}
+    assert {case.size_class for case in cases} == {"tiny", "medium", "long", "star"}
     assert len({case.scenario.name.rpartition("-")[0] for case in cases}) == 4
     assert create_case(1) == cases[0]
 

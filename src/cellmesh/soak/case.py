@@ -48,6 +48,12 @@ FAULT_SCRIPTS: dict[str, ScriptFactory] = {
         frame_faults.replay_frames,
     )
 }
+# Sequences that overlapping faults seldom produce. A case has one of them with some probability.
+DIRECTED_SCRIPTS: dict[str, ScriptFactory] = {
+    script.__name__: script for script in (network_faults.bring_old_session,)
+}
+ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS
+DIRECTED_FAULT_PROBABILITY = 0.1
 
 
 class SizeClass(NamedTuple):
@@ -63,6 +69,8 @@ SIZE_CLASSES = (
     SizeClass("medium", 0.035, (13, 80), (300, 1500), (5, 40)),
     SizeClass("long", 0.025, (3, 5), (3600, 10 * 3600), (1, 14)),
 )
+# One repeater that hears all, and so few faults that the mesh stays in rounds.
+STAR_CLASS = SizeClass("star", 0.06, (15, 24), (450, 700), (0, 2))
 
 
 class Fault(NamedTuple):
@@ -107,7 +115,9 @@ def draw_scenario(rng: random.Random, seed: int, size: SizeClass, duration_s: fl
     node_count = round(draw_log_uniform(rng, *size.node_count_range))
     (shape,) = rng.choices(list(Shape), (4, 2, 2, 2))
     repeater_count = rng.randint(1, max(1, min(node_count // 3, 3 + node_count // 10)))
-    if shape is Shape.NO_REPEATERS:
+    if size is STAR_CLASS:
+        shape, repeater_count = Shape.VALLEY, 2
+    elif shape is Shape.NO_REPEATERS:
         repeater_count = 0
     elif shape is Shape.CANYON and node_count > 3:
         repeater_count = rng.randint(2, min(node_count - 2, 6))
@@ -151,18 +161,28 @@ def draw_faults(rng: random.Random, size: SizeClass, fault_end_s: float) -> tupl
 
 
 def create_case(seed: int) -> SoakCase:
-    rng = create_rng(seed, "soak")
+    """The variations have a random stream of their own, so that they change no other case."""
+    rng, variation_rng = create_rng(seed, "soak"), create_rng(seed, "soak", "variation")
     (size,) = rng.choices(SIZE_CLASSES, [size.weight for size in SIZE_CLASSES])
+    protocol = PROTOCOLS[seed % len(PROTOCOLS)]
+    if variation_rng.random() < STAR_CLASS.weight and (size.name, protocol) == ("tiny", "cells"):
+        size = STAR_CLASS
     fault_end_s = round(draw_log_uniform(rng, *size.fault_duration_range_s))
     scenario = draw_scenario(rng, seed, size, fault_end_s + RECOVERY_DURATION_S)
     node_count = len(scenario.nodes)
     late_partition_size = rng.randrange(1, node_count) if rng.random() < 0.25 else 0
+    faults = draw_faults(rng, size, fault_end_s)
+    if size is STAR_CLASS:  # More returning nodes would suspend the rounds.
+        late_partition_size = 1
+    elif variation_rng.random() < DIRECTED_FAULT_PROBABILITY:
+        start_s = round(variation_rng.uniform(0, fault_end_s / 3), 3)
+        faults += (Fault(len(faults) + 1, variation_rng.choice(list(DIRECTED_SCRIPTS)), start_s),)
     return SoakCase(
         seed,
-        PROTOCOLS[seed % len(PROTOCOLS)],
+        protocol,
         size.name,
         scenario,
-        draw_faults(rng, size, fault_end_s),
+        faults,
         is_recovery_quiet=rng.random() < 0.5,
         late_partition=tuple(sorted(rng.sample(range(node_count), late_partition_size))),
     )

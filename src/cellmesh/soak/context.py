@@ -45,6 +45,12 @@ class FaultContext:
         """Return some nodes, but not all."""
         return sorted(rng.sample(range(len(self.nodes)), rng.randrange(1, len(self.nodes))))
 
+    def find_nearest_node(self, node: int) -> int:
+        """Distances are in degrees, between the initial positions."""
+        points = [(each.latitude, each.longitude) for each in self.nodes]
+        others = (other for other in range(len(points)) if other != node)
+        return min(others, key=lambda other: math.dist(points[node], points[other]))
+
     def log_step(self, description: str, nodes: Iterable[int] = ()) -> None:
         names = " ".join(f"{self.nodes[node].name}[{node}]" for node in nodes)
         time_s = self.simulation.now_us / 1e6

@@ -12,7 +12,7 @@ from cellmesh.scenario.model import Action, to_microseconds
 from cellmesh.simulation.provisioning import create_rng
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from cellmesh.soak.case import FAULT_SCRIPTS, SoakCase
+from cellmesh.soak.case import ALL_SCRIPTS, SoakCase
 from cellmesh.soak.context import FaultContext
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
@@ -27,7 +27,7 @@ def play_faults(case: SoakCase, context: FaultContext) -> None:
     """Interleave the scripts in time order. Those unfinished at `fault_end_s` are abandoned."""
     simulation = context.simulation
     scripts = {
-        fault: FAULT_SCRIPTS[fault.name](context, create_rng(case.seed, "fault", fault.number))
+        fault: ALL_SCRIPTS[fault.name](context, create_rng(case.seed, "fault", fault.number))
         for fault in case.faults
     }
     steps = sorted((to_microseconds(fault.start_s), fault) for fault in case.faults)

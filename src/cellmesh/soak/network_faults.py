@@ -84,6 +84,22 @@ def carry_old_copies(context: FaultContext, rng: random.Random) -> Script:
     context.apply_action(Action.HEAL)
 
 
+def bring_old_session(context: FaultContext, rng: random.Random) -> Script:
+    """Offer a reader a wiped owner's old session after its new one, which has a lower epoch."""
+    owner = context.draw_node(rng)
+    reader = context.find_nearest_node(owner)
+    for _ in range(rng.randint(1, 4)):
+        advance_counter(context, "epoch", owner, "", 0)
+    yield draw_log_uniform(rng, 40, 200)
+    context.apply_action(Action.PARTITION, owner, reader)
+    advance_counter(context, "epoch", reader, "", 0)  # The reader forgets the old session.
+    yield from restart_node(context, rng, owner, Action.WIPE, max_downtime_s=5)
+    yield rng.uniform(30, 80)
+    context.apply_action(Action.HEAL, reader)
+    yield rng.uniform(60, 150)
+    context.apply_action(Action.HEAL, owner)
+
+
 def leave_for_long(context: FaultContext, rng: random.Random) -> Script:
     """Keep a node away for most of the remaining time, so that tick and frame counters wrap."""
     node = context.draw_node(rng)
