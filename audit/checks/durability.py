@@ -111,7 +111,7 @@ def check_holders(index: RecordIndex) -> Iterator[Finding]:
             delivery_time_s = delivery_times_s.get(send.text, math.inf)
             time_s = index.get_acknowledgement_time_s(send)
             # A channel may have no subscriber other than the sender.
-            has_recipient = any(index.is_recipient(reader, send) for reader in index.connects)
+            has_recipient = any(index.is_recipient(reader, send) for reader in index.node_names)
             if has_recipient and delivery_time_s == math.inf and index.has_lost_disk(node, time_s):
                 detail = f"{send.text!r} to {send.recipient} reached no inbox"
                 yield Finding("acknowledged_message_lost", time_s, node, detail)

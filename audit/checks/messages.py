@@ -115,8 +115,13 @@ def check_refusals(index: RecordIndex) -> Iterator[Finding]:
             stored = [s for s in sends if s.outcome != "refused" and s.start_s < send.start_s]
             oldest = stored[-RING_SIZE] if len(stored) >= RING_SIZE else None
             time_s = index.get_acknowledgement_time_s(oldest) if oldest else -math.inf
-            # A walk-in is an unknown recipient until the sender has heard of its key.
-            is_recipient_known = send.recipient not in index.header.walk_in_names
+            # A walk-in is an unknown recipient until its key is on the sender's disk.
+            is_recipient_known = send.recipient not in index.header.walk_in_names or any(
+                earlier.result
+                and earlier.recipient == send.recipient
+                and not index.has_lost_disk(node, earlier.start_s, send.start_s)
+                for earlier in stored
+            )
             if send.outcome == "refused" and is_recipient_known and time_s < send.start_s:
                 pending_count = sum(
                     index.get_acknowledgement_time_s(s) > send.start_s for s in stored

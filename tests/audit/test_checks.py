@@ -281,6 +281,29 @@ def test_late_message_is_no_loss_if_the_reader_kept_its_inbox(builder, disk_acti
     assert builder.get_kinds() == {expected}
 
 
+def test_readers_restart_does_not_excuse_reordering(builder):
+    first = builder.send_message(690)
+    builder.deliver_message(711, builder.send_message(710))
+    builder.restart_node("reader", 720)
+    builder.deliver_message(730, first)
+    assert builder.get_kinds() == {"message_reordered"}
+
+
+@pytest.mark.parametrize(
+    ("is_key_stored", "disk_action", "is_reported"),
+    [(False, None, False), (True, None, True), (True, "wipe", False)],
+)
+def test_refusal_is_allowed_only_for_an_unknown_walk_in(
+    builder, is_key_stored, disk_action, is_reported
+):
+    builder.events[0].walk_in_names = ("reader",)
+    if is_key_stored:
+        builder.deliver_message(691, builder.send_message(690))
+    builder.restart_node("owner", 700, disk_action)
+    builder.refuse_message(710)
+    assert builder.get_kinds() == ({"send_refused_early"} if is_reported else set())
+
+
 @pytest.mark.parametrize(
     ("recipient", "fields", "expected"),
     [
