@@ -61,8 +61,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", nargs="?", default="district")
     parser.add_argument("--repetitions", type=int, default=10, choices=range(2, 101), metavar="N")
+    parser.add_argument(
+        "--without-messages", action="store_true", help="leave the rings and inboxes empty"
+    )
     arguments = parser.parse_args()
     scenario = load_scenario(arguments.scenario)
+    if arguments.without_messages:
+        scenario = replace(scenario, messages=())
     period_s = scenario.settings.duration_s
     cpu_times_s: list[float] = []
     costs_ms: list[float] = []
