@@ -6,7 +6,9 @@ from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.effects import GapNoticed
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.wire.frames import Entry
 from tests.support.inbox import read_texts
+from tests.support.valley import decode_frame
 
 
 def restart_node(mesh, node, *disk_actions):
@@ -58,6 +60,43 @@ def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh)
     gap = mesh.read_inbox("ben")[0].event
     assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
     assert mesh.finish().violations == []
+
+
+def test_no_gap_notice_while_a_group_with_the_holder_is_silent(start_mesh):
+    mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=1500)
+    open_stream(mesh)
+    mesh.apply_action("partition", ["dee"])
+    send_through_lost_holder(mesh, "earlier")
+    mesh.apply_action("partition", ["cho", "dee"])
+    mesh.apply_action("heal", ["ana"])
+    send_until_acknowledged(mesh, "ana", "ben", "later")
+    mesh.apply_action("crash", ["ana"])
+    mesh.advance(180)
+    restart_node(mesh, "ana", "wipe")
+    mesh.advance(300)
+    assert mesh.read_inbox("ben") == []
+    mesh.apply_action("start", ["cho"])
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["earlier", "later"], 120)
+
+
+def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
+    """A sender that has just started names no parent, so "ben" first hears it as a leaf."""
+    mesh = start_mesh()
+    for node in ("ridge", "cho"):
+        mesh.set_link_blocked("ana", node, True)
+        mesh.set_link_blocked(node, "ana", True)
+    restart_node(mesh, "ana")
+    frames = mesh.capture_frames()
+    message_id = send_until_acknowledged(mesh, "ana", "cho", "early")
+    mesh.advance(10)
+    network = mesh.provisionings[0].network
+    assert any(
+        isinstance(item, Entry) and item.id == message_id and not item.is_backfill
+        for frame in frames
+        if frame.sender == mesh.get_index("ben")
+        for item in decode_frame(network, frame.payload).content.items
+    )
 
 
 def test_no_message_is_acknowledged_without_the_first_entry_of_its_stream(start_mesh):

@@ -35,6 +35,7 @@ UNHEARD_SEND_COUNT = 6
 UNHEARD_PROBABILITY = 0.2  # That it sends its entries in a round.
 SPREAD_SEND_COUNT = 2  # After so many sends, a message may use any slot.
 SPREAD_PROBABILITY = 0.5
+DOUBLED_SEND_COUNT = 4  # Until then, a message goes twice in a round unless the mesh is large.
 SUPPLY_GROWTH = 3
 MAX_SUPPLY_ROUNDS = 7
 
@@ -209,15 +210,16 @@ class Uplink:
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
         last = max(0, layout.slot_count - width)
-        self._layout = None
-        if self._is_message and not is_leaf and self._can_send_twice(packer, layout, first):
+        is_first_send, self._layout = self._layout is not layout, None
+        if is_first_send and not is_leaf and self._can_send_twice(packer, layout, first):
             self._layout, self._max_size_bytes = layout, packer.size_bytes
             open_width = max(
                 1, -(-(airtime_us + GUARD_US - layout.open_extension_us) // layout.slot_us)
             )
-            self._agenda.plan_action(
-                layout.get_slot_start_us(layout.message_slot - open_width), self._send_frame
-            )
+            index = layout.message_slot - open_width
+            if any(task.send_count for task in packer.tasks):  # It displaces a report.
+                index = rng.choice(range(index, min(index, first) - 1, -width))
+            self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
             return
         if self._is_message or is_leaf:
             if is_leaf or not self._should_spread_retry(packer):
@@ -240,11 +242,11 @@ class Uplink:
         return self._is_large and has_failed and self._context.rng.random() < SPREAD_PROBABILITY
 
     def _can_send_twice(self, packer: Packer, layout: Layout, first_index: int) -> bool:
-        """Where few repeaters listen, a new message also goes in the open slot, or just before."""
+        """Where few repeaters listen, a message goes in the open slot too, a retry in any slot."""
         tasks = self._state.backlog.list_unacknowledged_tasks()
         return (
             not self._is_large
-            and any(not task.send_count for task in tasks)
+            and any(task.send_count < DOUBLED_SEND_COUNT for task in packer.tasks if task in tasks)
             and packer.size_bytes <= OFFER_SIZE_BYTES
             and first_index <= layout.message_slot - 2
         )
@@ -308,7 +310,8 @@ class Uplink:
             if task.priority is not Priority.URGENT:
                 return self.get_row_timeout_us(period_us) + 2 * period_us
             # With one window, two messages that collided must part at once.
-            backoff = min(max(0, task.send_count - PROMPT_SEND_COUNT), 4)
+            prompt_count = PROMPT_SEND_COUNT if self._is_large else DOUBLED_SEND_COUNT
+            backoff = min(max(0, task.send_count - prompt_count), 4)
             return period_us // 4 + period_us * self._context.rng.randint(0, backoff)
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)

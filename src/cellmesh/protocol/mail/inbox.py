@@ -138,7 +138,9 @@ class Inbox:
                 entry = stream.entries.get(number)
                 if entry and entry.recipient in self._recipient_names and not is_own:
                     blocking_count = len(ranges)
+        has_loss = any(missing.is_lost for missing in ranges)
         for index, missing in enumerate(ranges):
+            missing.is_beside_loss = has_loss
             missing.is_blocking = index < blocking_count
             missing.is_announceable = (
                 index == 0 or ranges[0].announcement_count >= 2 or missing.is_lost

@@ -36,6 +36,7 @@ class MissingEntry:
     announcement_count: int = 0
     is_lost: bool = False
     is_blocking: bool = False
+    is_beside_loss: bool = False  # This or another range of the sender is lost.
     # Announcements while the range is lost and blocks a message. Earlier ones may predate a heal.
     blocking_announcement_count: int = 0
     first_blocking_announcement_us: int = NEVER_US
@@ -57,7 +58,7 @@ class MissingEntry:
         if is_left_to_neighbours or not self.is_announceable:
             return False
         if (
-            self.is_blocking and self.is_lost
+            self.is_blocking and self.is_beside_loss
         ) or self.announcement_count < URGENT_ANNOUNCEMENT_COUNT:
             interval_us = URGENT_INTERVAL_US
         elif self.is_lost or now_us - self.since_us > IDLE_AGE_US:

@@ -112,6 +112,10 @@ class Outbox:
                     entries.append(entry)
         return sorted(entries, key=lambda entry: self._query_times_us[entry.id])
 
+    def await_receipt(self, message_id: MessageId, since_us: int) -> None:
+        if self.states.get(message_id) is WriteState.ACKNOWLEDGED:
+            self._query_times_us[message_id] = (since_us, 1)
+
     def note_query(self, message_id: MessageId, now_us: int) -> None:
         if message_id in self._query_times_us:
             factor = min(self._query_times_us[message_id][1] * QUERY_BACKOFF, MAX_QUERY_FACTOR)

@@ -16,7 +16,7 @@ from cellmesh.protocol.replication.relaying import Relaying
 from cellmesh.protocol.replication.repair_lag import RepairLag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
-from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
+from cellmesh.protocol.wire.frames import EpochFloor, Item, Notice, NoticeKind
 
 MAX_BACKFILL_COUNT = 6  # Entries supplied for one MISSING notice.
 MAX_ANNOUNCEMENT_COUNT = 8  # In one review.
@@ -34,6 +34,7 @@ RECEIPT_TIMEOUT_ROUNDS = 4
 MAX_RECEIPT_COUNT = 256  # That a repeater remembers.
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
+UNPROVEN_FLOOR_INTERVAL_S = 30
 STABLE_ROOT_US = 20 * SECOND_US
 
 
@@ -44,6 +45,7 @@ class Control:
         self._intake = intake
         self._relaying = relaying
         self._lag = RepairLag(state, intake)
+        self._root: int | None = None  # At the last review.
         self._correction_us = 0
         self._query_us = 0
         self._receipt_ids: deque[MessageId] = deque(maxlen=MAX_RECEIPT_COUNT)
@@ -59,12 +61,18 @@ class Control:
             due_us = now_us + self._context.draw_delay_us(1.5, 4)
             self._relaying.originate_item(state.inbox.receipts.pop(), due_us, now_us)
         while state.replica.epoch_floors:
-            self._volunteer_item(state.replica.epoch_floors.popitem()[1], now_us)
+            floor = state.replica.epoch_floors.popitem()[1]
+            if not self._is_floor_redundant(floor, now_us):
+                self._volunteer_item(floor, now_us)
 
     def review_state(self, now_us: int) -> None:
         state = self._state
         state.inbox.release_overdue_streams(now_us)
         self._lag.review_repair(now_us)
+        if state.router.root != self._root:
+            self._root = state.router.root
+            if not state.router.is_root:
+                self._relaying.end_backoff(now_us)
         stalled_us = now_us - self._context.scale_delay_us(BACKFILL_STALL_S)
         overdue = [
             missing
@@ -137,6 +145,16 @@ class Control:
     def _is_open(self) -> bool:
         """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
         return self._state.schedule is None or is_small_mesh(self._context.network)
+
+    def _is_floor_redundant(self, floor: EpochFloor, now_us: int) -> bool:
+        """A floor above the held row often names the current session, and so changes nothing."""
+        held = self._state.replica.records[floor.address]
+        since_us = now_us - self._context.scale_delay_us(UNPROVEN_FLOOR_INTERVAL_S)
+        return (
+            held is not None
+            and floor.epoch > held.row.epoch
+            and self._relaying.was_heard_since(floor, since_us)
+        )
 
     def _answer_query(self, query: Notice, source: Neighbour | None, now_us: int) -> None:
         """The root repeats the receipt if it has seen one, and otherwise the message."""

@@ -54,6 +54,7 @@ MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
 SERIAL_MEMORY_S = 150
 MIN_CONTROL_INTERVAL_S = 5
+MAX_COUNTED_WAIT_US = 45 * SECOND_US  # Before an acknowledgement, toward the receipt's timeout.
 # A node that started this recently catches up on old data, which others need not hear again.
 CATCH_UP_DURATION_US = 150 * SECOND_US
 
@@ -83,11 +84,19 @@ class Relaying:
         for task in backlog.list_unacknowledged_tasks():
             if isinstance(task.item, Entry) and not state.outbox.is_pending(task.item.id):
                 is_released = True
+                # A sender that has missed acknowledgements may have missed the receipt too.
+                wait_us = min(now_us - task.since_us, MAX_COUNTED_WAIT_US)
+                state.outbox.await_receipt(task.item.id, now_us - wait_us)
                 task.remaining_count = self._get_entry_send_count() * is_needed - task.send_count
                 if task.remaining_count <= 0:
                     del backlog.items[task.item]
-        if is_released and state.schedule is None:  # The link works, so the backoff ends.
-            for task in backlog.list_unacknowledged_tasks():
+        if is_released:
+            self.end_backoff(now_us)
+
+    def end_backoff(self, now_us: int) -> None:
+        """Under carrier sense, retry the own entries soon, because a link has begun to work."""
+        if self._state.schedule is None:
+            for task in self._state.backlog.list_unacknowledged_tasks():
                 task.send_count = min(task.send_count, 1)
                 delay_us = self._context.draw_delay_us(0.1, 0.5) * (1 + 3 * task.send_count)
                 task.due_us = min(task.due_us, now_us + delay_us)
@@ -108,6 +117,9 @@ class Relaying:
             if self._state.is_core or not self._state.can_collect:  # It travels like a message.
                 priority = Priority.URGENT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
+
+    def was_heard_since(self, item: Item, since_us: int) -> bool:
+        return self._control_us.get(item, DISTANT_PAST_US) > since_us
 
     def expire_history(self, now_us: int) -> None:
         since_us = now_us - self._context.scale_delay_us(SERIAL_MEMORY_S)
