@@ -2,25 +2,17 @@
 
 from functools import partial
 
-import pytest
-
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.wire.frames import Entry
 from cellmesh.scenario.loading import load_scenario
 from tests.support.inbox import read_texts
 from tests.support.valley import (
+    SETTLING_TIME_S,
     decode_frame,
     generate_valley,
-    get_scheduled_share,
     list_nodes,
-    start_valley,
+    start_rounds,
 )
-
-
-def start_rounds(scenario):
-    mesh = start_valley(scenario)
-    assert get_scheduled_share(mesh) > 0.9
-    return mesh
 
 
 def has_state(mesh, message_id, state):
@@ -33,7 +25,7 @@ def block_reception(mesh, receiver, is_blocked):
 
 
 def test_many_senders_do_not_jam_the_message_window():
-    mesh = start_rounds(load_scenario("crew"))
+    mesh = start_rounds(load_scenario("crew"), SETTLING_TIME_S)
     message_ids = [
         mesh.send_message(sender, "#all", f"report {number} of {sender}")
         for sender in list_nodes(mesh, is_repeater=False)[:20]
@@ -46,7 +38,7 @@ def test_many_senders_do_not_jam_the_message_window():
 
 def test_unheard_sender_repeats_its_oldest_entries():
     """Any later entry that a reader overheard would leave it with a hole to repair."""
-    mesh = start_rounds(load_scenario("crew"))
+    mesh = start_rounds(load_scenario("crew"), SETTLING_TIME_S)
     sender = list_nodes(mesh, is_repeater=False)[15]
     for receiver in set(range(len(mesh.provisionings))) - {sender}:
         mesh.set_link_blocked(sender, receiver, True)
@@ -65,13 +57,8 @@ def test_unheard_sender_repeats_its_oldest_entries():
     assert sent_ids.isdisjoint(message_ids[8:])
 
 
-@pytest.fixture
-def valley_mesh():
-    return start_rounds(generate_valley())
-
-
-def test_root_repeats_a_missed_receipt_although_the_recipient_has_stopped(valley_mesh):
-    mesh = valley_mesh
+def test_root_repeats_a_missed_receipt_although_the_recipient_has_stopped():
+    mesh = start_rounds(generate_valley(), SETTLING_TIME_S)
     sender, *_, recipient = list_nodes(mesh, is_repeater=False)
     message_id = mesh.send_message(sender, mesh.provisionings[recipient].member.name, "call in")
     mesh.wait_until(partial(has_state, mesh, message_id, WriteState.ACKNOWLEDGED), 60, 0.1)

@@ -16,6 +16,7 @@ from tests.support.valley import (
     generate_valley,
     get_scheduled_share,
     list_nodes,
+    start_rounds,
     start_valley,
 )
 
@@ -67,12 +68,6 @@ def test_rounds_use_broadcasts_passes_and_gathering():
 @pytest.fixture(params=VALLEY_SIZES, ids=str)
 def valley(request):
     return generate_valley(*request.param, duration_s=1800)
-
-
-def start_rounds(scenario):
-    mesh = start_valley(scenario, settling_time_s=300)
-    assert get_scheduled_share(mesh) > 0.9
-    return mesh
 
 
 def test_shutdown_of_a_radio_and_of_the_root_is_reported_within_two_minutes(valley):

@@ -44,6 +44,12 @@ def start_valley(scenario, output_directory=None, settling_time_s=SETTLING_TIME_
     return mesh
 
 
+def start_rounds(scenario, settling_time_s=300):
+    mesh = start_valley(scenario, settling_time_s=settling_time_s)
+    assert get_scheduled_share(mesh) > 0.9
+    return mesh
+
+
 def list_nodes(mesh, is_repeater):
     nodes = mesh.setup.scenario.nodes
     return [i for i, node in enumerate(nodes) if (node.kind is NodeKind.REPEATER) == is_repeater]
