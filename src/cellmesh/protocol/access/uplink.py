@@ -12,7 +12,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
-from cellmesh.protocol.replication.relaying import is_receipt
+from cellmesh.protocol.replication.relaying import has_room_for_receipts, is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
@@ -119,6 +119,11 @@ class Uplink:
         self._is_repair_round = (
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
+        if not self._state.can_collect:
+            priority = Priority.URGENT if has_room_for_receipts(schedule) else Priority.NORMAL
+            for item, task in self._state.backlog.items.items():
+                if is_receipt(item):
+                    task.priority = priority
         self._deferred_tasks = {
             task
             for task in self._state.backlog.items.values()

@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     Notice,
     NoticeKind,
     Role,
+    Schedule,
 )
 
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.
@@ -49,6 +50,7 @@ ROW_GATHER_COUNT = 2
 ENTRY_GATHER_COUNT = 7
 UNCOLLECTED_WAIT_ROUNDS = 20
 FORWARD_WAIT_ROUNDS = 4.5
+MAX_RECEIPT_WINDOW_COUNT = 2
 SURE_MARGIN_DB = 14
 MARGIN_PER_DECADE_DB = 14
 MIN_THINNED_CORE_SIZE = 6
@@ -62,6 +64,11 @@ CATCH_UP_DURATION_US = 150 * SECOND_US
 def is_receipt(item: Item | None) -> bool:
     """Return whether `item` is a receipt, or the query for one."""
     return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
+
+
+def has_room_for_receipts(schedule: Schedule | None) -> bool:
+    """In rounds a receipt travels like a message, unless a burst of messages needs the slots."""
+    return schedule is not None and schedule.window_count <= MAX_RECEIPT_WINDOW_COUNT
 
 
 class Relaying:
@@ -114,7 +121,7 @@ class Relaying:
             count = MAX_CONTROL_SEND_COUNT
         if self._state.schedule is not None and is_receipt(item):
             count = RECEIPT_SEND_COUNT
-            if self._state.is_core or not self._state.can_collect:  # It travels like a message.
+            if self._is_receipt_forwarded:
                 priority = Priority.URGENT
         self._state.backlog.add_item(item, priority, due_us, now_us, count)
 
@@ -189,7 +196,7 @@ class Relaying:
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         if self._state.schedule is not None and is_receipt(item):
             count = CONTROL_SEND_COUNT if self._state.router.is_root else RECEIPT_SEND_COUNT
-        is_forwarded = is_receipt(item) and state.is_core and not state.router.is_root
+        is_forwarded = is_receipt(item) and self._is_receipt_forwarded
         priority = Priority.URGENT if is_forwarded or self._answers_loss(item) else Priority.NORMAL
         for backlog in self._list_backlogs(frame):
             due_us = now_us + self._draw_hold_us(priority)
@@ -245,6 +252,11 @@ class Relaying:
         is_central = state.is_core or state.router.is_root
         return state.schedule is not None and state.can_collect and not is_central
 
+    @property
+    def _is_receipt_forwarded(self) -> bool:
+        state = self._state
+        return has_room_for_receipts(state.schedule) and state.is_core and not state.router.is_root
+
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
         if not isinstance(item, Notice):
@@ -299,6 +311,7 @@ class Relaying:
     def _awaits_receipt(self, entry: Entry, now_us: int) -> bool:
         return (
             is_direct(entry.recipient)
+            and has_room_for_receipts(self._state.schedule)
             and entry.recipient != self._context.address
             and Notice(NoticeKind.RECEIPT, entry.id) not in self._control_us
             and self._state.replica.get_state(entry.recipient, now_us) is not OwnerState.GONE
