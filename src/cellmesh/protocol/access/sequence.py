@@ -22,7 +22,7 @@ RESEND_PROBABILITY = 0.65  # After a restart, for a repeater whose frame may hav
 FINAL_SENSE_COUNT = 4  # Before the root transmits.
 SAMPLE_INTERVAL_SYMBOLS = 18  # Any frame spans a sample, and a message two or more.
 MAX_RESTART_COUNT = 3
-MAX_DURATION_S = 16  # Of one region. With 5 s, the retries of a burst filled the message slots.
+MAX_DURATION_S = 10  # Of one region. With 5 s, the retries of a burst filled the message slots.
 
 
 def get_step_us(context: NodeContext) -> int:

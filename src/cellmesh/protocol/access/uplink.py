@@ -120,10 +120,7 @@ class Uplink:
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
         if not self._state.can_collect:
-            priority = Priority.URGENT if has_room_for_receipts(schedule) else Priority.NORMAL
-            for item, task in self._state.backlog.items.items():
-                if is_receipt(item):
-                    task.priority = priority
+            self._prioritize_receipts(schedule, now_us)
         self._deferred_tasks = {
             task
             for task in self._state.backlog.items.values()
@@ -142,6 +139,14 @@ class Uplink:
             if slot is None
             else slot == SUMMONS_SLOT
         )
+
+    def _prioritize_receipts(self, schedule: Schedule, now_us: int) -> None:
+        priority = Priority.URGENT if has_room_for_receipts(schedule) else Priority.NORMAL
+        for item, task in self._state.backlog.items.items():
+            if is_receipt(item):
+                if priority < task.priority:
+                    task.due_us = min(task.due_us, now_us)
+                task.priority = priority
 
     @staticmethod
     def _list_later_tasks(tasks: list[Task]) -> list[Task]:

@@ -188,7 +188,6 @@ class Relaying:
         if now_us - self._control_us.get(item, DISTANT_PAST_US) < interval_us:
             return False
         self._control_us[item] = now_us
-        state = self._state
         if isinstance(item, Notice) and item.kind is NoticeKind.RECEIPT:
             self._end_direct_repeats(item.id)
         if self._state.schedule is None and self._is_destination(item):
