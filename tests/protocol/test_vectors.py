@@ -91,7 +91,7 @@ BROADCAST = (
     "0 1 10  01 1  1 1000000100 1000000001"  # The fix.
     "1  0000 1 0 0111 1 0  011"  # The brief record.
     "010 1 1110 1001  110 1010000 10001  1000 0 1"  # Its cells.
-    f"1 1 {0xABCD:016b} 0  1 010111 011 0 1 10001 010 0110100  0"  # Digest, liveness.
+    f"1 1 {0xABCD:016b} 0  1 010111 011 0 1 10001 010 0110100  0 1"  # Digest, liveness.
     f"01 0 0000000110 {SESSION_BITS} 11 0 1 100 1 10100 {TEXT_BITS}  1",  # The entry.
 )
 REPLY = (
@@ -121,14 +121,18 @@ REPLY = (
             (frames.Summary(Topic.ROWS, 9, (0x12, 0x34)),),
             is_mutual=True,
             intervals=(frames.Interval(Topic.HEADS, 20 * SECOND_US, 4 * SECOND_US),),
+            heads=frames.HeadVector(1000, 30, 5, ((0, 3), (3, 12))),
         ),
+        ended_sessions=(frames.EndedSession(6, SESSION_ID),),
     ),
     "0100 00101 1 0010 0 0  0"  # Epoch, role, power, no route, schedule or own record.
     f"1 100 1000011 0000 1000  0 0 01101  0000 1 1 0001 0 1  1 0100 {1:032b} 1010"  # One record.
     f"1011 010 1 010 {SESSION_BITS} 10111 1 1100 {TEXT_BITS}"  # Its status.
     f"1 1100 {TEXT_BITS} 01 {0:0256b} 10 101 0"  # Its member.
     "1 0 0 0 1 0000000011  011 010 00100  010 0000000110 11101111 010 00100"  # The request.
-    "010 1 1001 1001 00010010 00110100 1  010 0 010010 1010  1",
+    "010 1 1001 1001 00010010 00110100 1  010 0 010010 1010"
+    "1 1111101000 0000011101 0101 10010  10 0011  0100 1100"  # Its vector of the heads.
+    f"01 0000000110 {SESSION_BITS}  1",  # The ended session.
 )
 GATHER = (
     Header(Role.GATHER, backlog_count=9, score=140),

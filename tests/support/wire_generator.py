@@ -261,9 +261,17 @@ class WireGenerator:
         )
         addresses, summaries = tuple(self.draw_addresses(6)), self.draw_list(self.draw_summary, 2)
         intervals = self.draw_list(self.draw_interval, MAX_INTERVAL_COUNT)
+        heads = self.draw_optional(self.draw_head_vector)
         return frames.Request(
-            self.draw_address(), addresses, ranges, summaries, self.draw_flag(), intervals
+            self.draw_address(), addresses, ranges, summaries, self.draw_flag(), intervals, heads
         )
+
+    def draw_head_vector(self):
+        address_count = self.draw_integer(MAX_NODE_COUNT - 1) + 1
+        offsets = sorted(set(self.draw_list(lambda: self.draw_integer(address_count - 1), 12)))
+        codes = tuple((offset, self.draw_bits(frames.HEAD_CODE_BITS)) for offset in offsets)
+        salt = self.draw_bits(frames.SALT_BITS)
+        return frames.HeadVector(self.draw_address(), address_count, salt, codes)
 
     def draw_liveness(self):
         bounds = sorted(set(self.draw_list(lambda: self.draw_integer(MAX_NODE_COUNT), 40)))
@@ -280,4 +288,7 @@ class WireGenerator:
             tuple(self.draw_optional(lambda: self.draw_bits(frames.DIGEST_BITS)) for _ in Topic),
             self.draw_optional(self.draw_liveness, 0.3),
             self.draw_optional(self.draw_request, 0.3),
+            self.draw_list(
+                lambda: frames.EndedSession(*self.draw_session()), self.draw_flag(0.2) * 2
+            ),
         )

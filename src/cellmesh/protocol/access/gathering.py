@@ -105,6 +105,7 @@ class Gathering:
         state, publisher = self._state, self._state.publisher
         return (
             state.backlog.get_due_us(Priority.URGENT) <= now_us
+            or state.shutdowns.needs_forward
             or (publisher.is_urgent and publisher.get_due_us() <= now_us)
             or any(
                 max(task.forward_us, task.due_us) <= now_us for task in state.backlog.list_tasks()
@@ -121,7 +122,7 @@ class Gathering:
 
         packer.add_items(is_uninvited)
         packer.add_rows(is_uninvited)
-        if not packer.is_empty:
+        if not packer.is_empty or self._state.shutdowns.needs_forward:
             self._add_evidence(packer, now_us)
             self._send_frame(packer, now_us)
 

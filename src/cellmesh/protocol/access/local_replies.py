@@ -167,7 +167,7 @@ class LocalReplies:
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
         if request is not None and packer.add_fields(can_overflow=True, request=request):
-            requester.mutual_request = None
+            requester.note_mutual_request_sent(request)
         packer.add_rows(lambda task: True)
         if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
             packer.header = header._replace(schedule=None)

@@ -16,6 +16,7 @@ from cellmesh.protocol.access.layout import (
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
+from cellmesh.protocol.access.shutdown_reports import ShutdownReports
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
@@ -48,6 +49,7 @@ class RoundAccess:
         self.conductor = Conductor(self._state)
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
+        self._shutdown_reports = ShutdownReports(self._state, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
         self._member = SequenceMember(
             self._context, self._agenda, self._gathering.has_forward, self._gathering.send_forward
@@ -141,6 +143,8 @@ class RoundAccess:
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
+            if self._state.owner.row.is_ended:
+                self._shutdown_reports.plan_reports(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
         if self._agenda.next_us <= min(now_us, self._next_round_us):
@@ -196,10 +200,12 @@ class RoundAccess:
         self._agenda.clear_actions()
         self._member.leave_sequence()
         self._monitor.leave_sequence()
+        state.shutdowns.begin_round(now_us)
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
             self._monitor.join_sequence(order, layout.forward_us)
             return
+        self._shutdown_reports.plan_reports(layout, now_us)
         # In a large mesh, frames for neighbours would often occupy the slot of its own message.
         is_sending = (
             is_large_mesh(self._context.network)

@@ -43,7 +43,12 @@ class OwnerRecord:
     evidence_us: int  # A lower bound of the start of `row.tick`.
     started_by_us: int  # An upper bound of the start of the session.
     is_shown: bool = False
+    has_end_notice: bool = False  # The session has ended, although `row` may not say so.
     retained: dict[int, RetainedWrite] = field(default_factory=dict)
+
+    @property
+    def is_ended(self) -> bool:
+        return self.has_end_notice or self.row.is_ended
 
     @property
     def whole_evidence_us(self) -> int:
@@ -104,7 +109,7 @@ class Replica:
             evidence_us = max(evidence_us, record.evidence_us)
             self._retain_writes(record)
             record.whole_row = row
-            record.started_by_us = NEVER_US
+            record.started_by_us, record.has_end_notice = NEVER_US, False
         else:
             return False
         record.row = row
@@ -130,6 +135,16 @@ class Replica:
             record = self.records[address]
             if record is not None and not record.is_shown and self._is_readable(record, now_us):
                 self._report_row(record, None, now_us)
+
+    def end_session(self, address: int, session_id: int) -> bool:
+        """Take a shutdown notice. Return whether it is of the held session, and the first one."""
+        record = self.records[address]
+        if record is None or record.row.session_id != session_id or record.has_end_notice:
+            return False
+        record.has_end_notice = True
+        if record.is_shown:
+            self._hide_owner(record)
+        return True
 
     def expire_owners(self, now_us: int) -> None:
         self.next_expiry_us = NEVER_US
@@ -159,7 +174,7 @@ class Replica:
         record = self.records[address]
         if record is not None and record.is_shown:
             return OwnerState.ALIVE
-        is_ended = record is not None and record.row.is_ended and record.evidence_us >= 0
+        is_ended = record is not None and record.is_ended and record.evidence_us >= 0
         # Evidence from before the boot counts once newer evidence has had time to arrive.
         is_informed = record is not None and now_us >= CATCH_UP_TIMEOUT_US
         heard_us = self.heard_us[address] if is_informed else max(self.heard_us[address], 0)
@@ -202,7 +217,7 @@ class Replica:
         """A row made after this reader's boot is not older than anything it showed before."""
         return (
             record.whole_evidence_us >= 0
-            and not record.row.is_ended
+            and not record.is_ended
             and now_us - self.heard_us[record.row.address] < GONE_TIMEOUT_US
         )
 

@@ -16,9 +16,7 @@ class Absence:
         self._heard_us: int | None = None  # The last broadcast.
         self._root: int | None = None  # Its origin.
         self._missed_us = 0  # The end of the last silence.
-        self.root_changed_us = (
-            0  # When a broadcast last came from another root than the one before.
-        )
+        self.root_changed_us = 0  # When another root last followed without a long silence.
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
 
@@ -30,7 +28,7 @@ class Absence:
             if round_count > MIN_ABSENCE_ROUNDS and self._heard_us is not None:
                 start_us = self.times_us.start if self.times_us else self._heard_us
                 self.times_us, self._request_count, self._server = range(start_us, now_us), 0, None
-        if self._root not in (None, root):
+        if self._root != root and round_count <= MAX_TAKEOVER_ROUNDS:
             self.root_changed_us = now_us
         self._heard_us, self._root = now_us, root
 

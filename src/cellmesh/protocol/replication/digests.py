@@ -18,7 +18,7 @@ MULTIPLIER = 0x9E3779B1
 MAX_EARLY_COUNT = 4
 
 
-def _shorten_hash(total: int, salt: int, size_bits: int) -> int:
+def shorten_hash(total: int, salt: int, size_bits: int) -> int:
     multiplier = pow(MULTIPLIER, salt + 1, 1 << HASH_BITS)
     return total * multiplier % (1 << HASH_BITS) >> HASH_BITS - size_bits
 
@@ -61,7 +61,7 @@ class Digests:
         for count in range(len(early) + 1):
             for senders in combinations(early, count):
                 change = sum(early[each] - self._head_hashes[each] for each in senders)
-                if _shorten_hash(total + change, 0, DIGEST_BITS) == digest:
+                if shorten_hash(total + change, 0, DIGEST_BITS) == digest:
                     self._early_hashes = {each: early[each] for each in senders}
                     return senders
         return None
@@ -76,13 +76,13 @@ class Digests:
         return {row.address: _hash_row(row) for row in rows}
 
     def compute_digest(self, topic: Topic) -> int:
-        return _shorten_hash(sum(self.list_hashes(topic).values()), 0, DIGEST_BITS)
+        return shorten_hash(sum(self.list_hashes(topic).values()), 0, DIGEST_BITS)
 
     def summarize(self, topic: Topic, salt: int, bucket_count: int) -> Summary:
         totals = [0] * bucket_count
         for address, value in self.list_hashes(topic).items():
             totals[address % bucket_count] += value
-        hashes = tuple(_shorten_hash(total, salt, BUCKET_HASH_BITS) for total in totals)
+        hashes = tuple(shorten_hash(total, salt, BUCKET_HASH_BITS) for total in totals)
         return Summary(topic, salt, hashes)
 
     def find_differing_buckets(self, summary: Summary) -> set[int]:

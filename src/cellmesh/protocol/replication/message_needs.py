@@ -45,7 +45,7 @@ class MessageNeeds:
     def note_broadcast(self, content: Content, now_us: int) -> None:
         request = content.request
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
-        if count >= MERGE_ENTRY_COUNT or (request and request.summaries):
+        if count >= MERGE_ENTRY_COUNT or (request and request.heads):
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property
@@ -81,9 +81,9 @@ class MessageNeeds:
             return False
         if not self.is_mismatch_shared:
             return True
-        return self._now_us >= self._merge_end_us and (
-            (self._has_new_root and state.can_collect)
-            or self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
+        return (self._has_new_root and state.can_collect) or (
+            self._now_us >= self._merge_end_us
+            and self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
         )
 
     def get_urgency(self) -> float:
@@ -134,7 +134,7 @@ class MessageNeeds:
         now_us = self._now_us
         if self._is_addressed(missing):
             return True
-        if now_us < self._merge_end_us:
+        if now_us < self._merge_end_us and not self._is_own_need(missing):
             return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
         if now_us - missing.announced_us < silence_us:
@@ -153,5 +153,6 @@ class MessageNeeds:
         since_us = missing.since_us - SHARED_RANGE_ROUNDS * self._period_us
         return not self._has_new_root and (
             missing.since_us <= self.progress_us
+            or self._comparison.matched_us is None
             or self._absence.has_missed_since(since_us, self._period_us, self._now_us)
         )

@@ -24,6 +24,7 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
 MAX_RECORD_COUNT = 80
+MIN_NOTICE_FRAME_BYTES = 60  # A shorter frame has no room to spare for shutdown notices.
 BROADCAST_COMPLETE_COUNT = 2  # A session's first records carry its id.
 
 TaskFilter = Callable[[Task], bool]
@@ -45,6 +46,9 @@ class Packer:
         self.max_size_bytes = size_bytes
         self.can_overflow = True
         self.size_bytes = self.measure_content(self.content)
+        has_room = header.role is not Role.OFFER and size_bytes >= MIN_NOTICE_FRAME_BYTES
+        if has_room and (sessions := state.shutdowns.list_sessions()):
+            self.add_fields(ended_sessions=sessions)
 
     @property
     def is_empty(self) -> bool:
@@ -134,6 +138,7 @@ class Packer:
     def seal_frame(self, get_repeat_delay_us: Callable[[Task], int]) -> Transmission:
         state, backlog, now_us = self._state, self._backlog, self._now_us
         self.sync_entries()
+        state.shutdowns.note_sent(self.content.ended_sessions)
         for item in self._items:
             if self._note_sent(backlog.items[item], get_repeat_delay_us):
                 del backlog.items[item]

@@ -3,6 +3,7 @@
 from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
+from cellmesh.protocol.replication.head_vectors import HeadVectors
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.message_needs import MessageNeeds
 from cellmesh.protocol.replication.row_needs import RowNeeds
@@ -10,15 +11,17 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import SALT_BITS, Content, Interval, Request, Summary, Topic
 
 MAX_ADDRESS_COUNT = 40
-MAX_BUCKET_COUNTS = (32, 48)  # By topic.
-MAX_NEAR_BUCKET_COUNTS = (48, 96)
-OWNERS_PER_BUCKET = (3, 1)
+MAX_BUCKET_COUNT = 48
+MAX_NEAR_BUCKET_COUNT = 96
+MAX_SENDER_COUNT = 56  # In a vector of the heads.
+SENDERS_PER_RANGE = 4  # A range takes as many bits as so many senders.
+MAX_VECTOR_RANGE_COUNT = 6  # Beside a vector.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
 ROWS_URGENCY = 0.8  # Hashes of the rows fill several slots.
 AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mismatch.
 CROWD_MEMORY_ROUNDS = 6
 PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and start no search.
-INTERVAL_ATTEMPT_COUNT = 3  # After each such number of requests for a mismatch, one has hashes.
+INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
 
@@ -32,6 +35,7 @@ class Requester:
         self.absence = Absence()
         self.message_needs = MessageNeeds(state, self.comparison, self.absence)
         self._row_needs = RowNeeds(state, intake)
+        self._vectors = HeadVectors(state)
         self._next_request_us = 0
         self._awaits_reply = False
         self._backoff_us = 0  # After the wait for the reply.
@@ -128,41 +132,52 @@ class Requester:
         return self._intake.head_sources.get(missing[0].id.sender)
 
     def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
-        """A neighbour is told when broadcasts were missed, in place of hashes."""
+        """A neighbour is first told when broadcasts were missed, which is shorter than a vector."""
         state, needs, topics = self._state, self.message_needs, self._list_topics()
         is_local = state.router.root not in (server, self._context.address)
-        intervals = self._list_intervals() if is_local else []
-        if any(each.topic is Topic.HEADS for each in intervals):
-            topics.remove(Topic.HEADS)
         is_near = is_local and not state.directory.is_repeater(server)
-        summaries = tuple(
-            self._summarize(each, MAX_NEAR_BUCKET_COUNTS if is_near else MAX_BUCKET_COUNTS)
-            for each in topics
-        )
+        intervals = self._list_intervals() if is_local else ()
+        ranges, heads = needs.list_ranges(), None
+        if Topic.HEADS in topics and all(each.topic is Topic.ROWS for each in intervals):
+            ranges = ranges[:MAX_VECTOR_RANGE_COUNT]
+            heads = self._vectors.describe_page(MAX_SENDER_COUNT - SENDERS_PER_RANGE * len(ranges))
+        summaries: tuple[Summary, ...] = ()
+        if Topic.ROWS in topics:
+            summaries = (
+                self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
+            )
         if is_near:  # Only a parent passes on what it learns.
             is_mutual = state.router.parent is not None and state.router.parent.address == server
         else:
             is_mutual = self.attempt_count > 0 or needs.is_mismatch_shared
         addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
-        is_mutual &= bool(summaries)
-        return Request(server, addresses, needs.list_ranges(), summaries, is_mutual, (*intervals,))
+        is_mutual &= bool(summaries or heads)
+        return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
     def build_mutual_request(self) -> Request | None:
         """The root also names the outage that it answers, which ends the readers' absences."""
         request = self.mutual_request
         return request and Request(
             request.server,
-            summaries=tuple(self._summarize(s.topic, MAX_BUCKET_COUNTS) for s in request.summaries),
+            summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
             intervals=request.intervals if self._state.router.is_root else (),
+            heads=request.heads and self._vectors.describe_page(MAX_SENDER_COUNT),
         )
+
+    def note_mutual_request_sent(self, request: Request) -> None:
+        self.mutual_request = None
+        if request.heads is not None:
+            self._vectors.advance_page(request.heads)
 
     def note_request_sent(
         self, request: Request, interval_us: int, now_us: int, is_near: bool = False
     ) -> None:
         owed, is_root = self.mutual_request, self._state.router.is_root
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.mutual_request = None
+            self.note_mutual_request_sent(request)
             return
+        if request.heads is not None:
+            self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
         for missing in self.message_needs.list_missing_entries():
             missing.request_count += not is_prompt
@@ -172,7 +187,7 @@ class Requester:
             self.absence.note_request(request.server)
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            if mismatch.request_count >= PROMPT_ATTEMPT_COUNT:
+            if self.attempt_count >= PROMPT_ATTEMPT_COUNT:
                 mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
@@ -241,18 +256,17 @@ class Requester:
             return self._row_needs.list_shared_addresses()
         return [] if self.lacks_messages else self._row_needs.list_addresses()
 
-    def _list_intervals(self) -> list[Interval]:
+    def _list_intervals(self) -> tuple[Interval, ...]:
         """The ages hold for a request that is sent at any time before the next broadcast."""
         now_us, comparison = self._reviewed_us + self._grace_us // 2, self.comparison
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if self.message_needs.has_mismatch and comparison.matched_us is not None:
             count = comparison.mismatches[Topic.HEADS].request_count
-            if count % (INTERVAL_ATTEMPT_COUNT + 1) < INTERVAL_ATTEMPT_COUNT:
+            if count < INTERVAL_ATTEMPT_COUNT:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
-        return intervals
+        return tuple(intervals)
 
-    def _summarize(self, topic: Topic, max_counts: tuple[int, int]) -> Summary:
-        digests = self._state.digests
-        owner_count = len(digests.list_hashes(topic))
-        bucket_count = min(owner_count // OWNERS_PER_BUCKET[topic] + 4, max_counts[topic])
-        return digests.summarize(topic, self._context.rng.getrandbits(SALT_BITS), bucket_count)
+    def _summarize_rows(self, max_count: int) -> Summary:
+        digests, salt = self._state.digests, self._context.rng.getrandbits(SALT_BITS)
+        bucket_count = min(len(digests.list_hashes(Topic.ROWS)) + 4, max_count)
+        return digests.summarize(Topic.ROWS, salt, bucket_count)

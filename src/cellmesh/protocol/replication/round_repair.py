@@ -31,7 +31,6 @@ class RoundRepair:
     def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
         self._intake = intake
-        self._intake = intake
         self._history = History()
         self.outage = Outage()
         self.requester = Requester(state, intake)
@@ -52,6 +51,9 @@ class RoundRepair:
     ) -> None:
         state, content, role = self._state, frame.content, frame.header.role
         self._record_history(frame, news, now_us)
+        ended_addresses = [each.record.address for each in news if each.record.is_ended]
+        if ended_addresses or content.ended_sessions:
+            state.shutdowns.note_frame(frame, ended_addresses, now_us)
         if content.items:
             self._track_confirmations(frame, new_items)
         if role.is_downlink and not state.router.is_root:
@@ -170,7 +172,7 @@ class RoundRepair:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
         return (
             role.is_downlink
-            and bool(request.summaries)
+            and request.heads is not None
             and self._state.is_core
             and self.requester.message_needs.is_mismatch_shared
             and self._state.context.rng.random() < JOIN_PROBABILITY
@@ -190,7 +192,7 @@ class RoundRepair:
             self.outage.note_request(request, sender.address, now_us)
         if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
             self.requester.note_near_request(request, sender.address, now_us)
-        if len(request.addresses) >= NEEDY_ADDRESS_COUNT:
+        if len(request.addresses) >= NEEDY_ADDRESS_COUNT or (request.heads and role is Role.REPLY):
             sender.failure_count = max(sender.failure_count, NEEDY_FAILURE_COUNT)
         elif is_addressed:
             sender.failure_count = 0

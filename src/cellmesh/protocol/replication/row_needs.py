@@ -14,6 +14,7 @@ PROMPT_REQUEST_COUNT = 2  # Each further request halves the weight of an owner.
 # one reply serves several needs.
 MEMBERS_PER_URGENT_ROW = 32
 MIN_URGENCY = 0.08
+WALK_IN_WEIGHT = 4  # Without its row, a walk-in has no name and no key.
 
 
 class RowNeeds:
@@ -51,9 +52,13 @@ class RowNeeds:
         self._intake.unresolved_us = {key: unresolved_us.get(key, now_us) for key in counts}
 
     def list_addresses(self) -> list[int]:
-        """Return those that were asked for least often first."""
+        """Return those that were asked for least often first, and of these the walk-ins."""
         counts, unresolved_us = self._request_counts, self._intake.unresolved_us
-        return sorted((each for each in counts if each in unresolved_us), key=counts.__getitem__)
+        roster = self._state.context.network.roster
+        return sorted(
+            (each for each in counts if each in unresolved_us),
+            key=lambda each: (counts[each] // PROMPT_REQUEST_COUNT, each in roster, counts[each]),
+        )
 
     def list_shared_addresses(self) -> list[int]:
         """Return those that the neighbours seem to lack too. A restarted node cannot tell."""
@@ -64,11 +69,13 @@ class RowNeeds:
 
     def get_urgency(self) -> float:
         """Return the probability of a request in this round."""
+        roster = self._state.context.network.roster
         weights = [
             0.5 ** max(0, self._request_counts[address] - PROMPT_REQUEST_COUNT)
+            * (1 if address in roster else WALK_IN_WEIGHT)
             for address in self.list_addresses()
         ]
-        share = sum(weights) * MEMBERS_PER_URGENT_ROW / len(self._state.context.network.roster)
+        share = sum(weights) * MEMBERS_PER_URGENT_ROW / len(roster)
         return max(share, MIN_URGENCY * max(weights, default=0))
 
     def note_request(self, addresses: tuple[int, ...]) -> None:
@@ -79,14 +86,14 @@ class RowNeeds:
     def _find_absent_owners(self) -> set[int]:
         """Return the owners without a row that are known to run. A child may not know."""
         state, replica = self._state, self._state.replica
-        parent = state.router.parent
+        parent, roster = state.router.parent, state.context.network.roster
         is_child = parent is not None and not (parent.is_repeater or state.can_collect)
         if self._complete_share > MAX_COMPLETE_SHARE and not is_child:
             return set()
         return {
             address
-            for address in state.context.network.roster
+            for address, heard_us in enumerate(replica.heard_us)
             if replica.records[address] is None
-            and (is_child or replica.heard_us[address] != DISTANT_PAST_US)
+            and (heard_us != DISTANT_PAST_US or (is_child and address in roster))
             and address != state.context.address
         }

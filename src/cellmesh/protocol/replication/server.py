@@ -8,12 +8,14 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.rings import Stream
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.backlog import Backlog, Priority
+from cellmesh.protocol.replication.head_vectors import HeadVectors
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
     SESSION_TAG_BITS,
     Entry,
+    HeadVector,
     Item,
     MissingRange,
     Notice,
@@ -25,8 +27,7 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_ENTRY_COUNT = 32
-RECENT_CHANGE_US = 1800 * SECOND_US  # The last entries of such a ring are sent with its head.
-MAX_HEAD_ENTRY_COUNT = 24
+MAX_LOCAL_ITEM_COUNT = 60  # In the reply to a vector: about three frames.
 MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 240
@@ -43,6 +44,7 @@ class Server:
         self._intake = intake
         self._history = history
         self._absence = absence
+        self._vectors = HeadVectors(state)
         self._supplied_us: dict[Item, int] = {}
 
     def answer_request(self, request: Request, requester: int, role: Role, now_us: int) -> None:
@@ -64,8 +66,11 @@ class Server:
         for summary in request.summaries:
             if summary.topic is Topic.ROWS:
                 addresses += self._list_differing_owners(summary, now_us)
-            else:
-                items += self._list_differing_heads(summary, requester, now_us)
+        if request.heads is not None:
+            lacking = self._list_lacking_items(request.heads, requester, now_us)
+            items += lacking[
+                : max(0, MAX_LOCAL_ITEM_COUNT - len(backlog.items)) if is_local else None
+            ]
         if is_local:  # A requester that needs a body must ask another node.
             items = [each for each in items if not self._is_useless_stub(each, request, requester)]
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
@@ -106,14 +111,17 @@ class Server:
         for stream in self._state.rings.list_streams(missing.sender):
             if stream.session_id % (1 << SESSION_TAG_BITS) == missing.session_tag:
                 end = missing.first_number + (missing.entry_count or stream.entry_count)
-                numbers = sorted(n for n in {1, *stream.entries} if missing.first_number <= n < end)
-                for number in numbers[:MAX_RANGE_ENTRY_COUNT]:
-                    entry = stream.get_entry_or_stub(number)
-                    if entry and (
-                        entry.recipient >= 0 or entry.body or stream.last_evictable_number >= 1
-                    ):
-                        entries.append(self._prepare_entry(entry, requester))
-        return entries
+                entries += self._list_held_entries(stream, missing.first_number, end)
+        return [self._prepare_entry(each, requester) for each in entries[:MAX_RANGE_ENTRY_COUNT]]
+
+    @staticmethod
+    def _list_held_entries(stream: Stream, first_number: int, end_number: int) -> list[Entry]:
+        numbers = sorted(n for n in {1, *stream.entries} if first_number <= n < end_number)
+        return [
+            entry
+            for entry in filter(None, map(stream.get_entry_or_stub, numbers))
+            if entry.recipient >= 0 or entry.body or stream.last_evictable_number >= 1
+        ]
 
     def _queue_changed_texts(self, backlog: Backlog, since_us: int, now_us: int) -> None:
         """This node's own row goes last, and tells the requester that the reply is complete."""
@@ -140,23 +148,15 @@ class Server:
         addresses.append(self._context.address)
         return [address for address in addresses if address % len(summary.hashes) in buckets]
 
-    def _list_differing_heads(
-        self, summary: Summary, requester: int, now_us: int
+    def _list_lacking_items(
+        self, vector: HeadVector, requester: int, now_us: int
     ) -> list[Entry | Notice]:
+        """Return the most recent rings first."""
         state, changed_us = self._state, self._intake.ring_changed_us
-        buckets = state.digests.find_differing_buckets(summary)
-        senders = [each for each in state.rings.streams if each % len(summary.hashes) in buckets]
-        senders.sort(key=lambda sender: -changed_us.get(sender, DISTANT_PAST_US))
+        leads = self._vectors.find_leads(vector)
         items: list[Entry | Notice] = []
-        since_us = now_us - RECENT_CHANGE_US
-        for sender in senders:
-            is_recent = changed_us.get(sender, DISTANT_PAST_US) > since_us
-            for head in state.rings.list_heads(sender):
-                stream = state.rings.streams[sender][head.session_id]
-                items += self._describe_head(stream, is_recent, requester, since_us)
-        if requester == state.router.root:  # It has what it has broadcast.
-            get_entry_us, root_us = self._history.get_entry_us, state.router.root_since_us
-            return [each for each in items if get_entry_us(each.id) < root_us]
+        for sender in sorted(leads, key=lambda each: -changed_us.get(each, DISTANT_PAST_US)):
+            items += self._describe_ring(sender, leads[sender], requester)
         if not state.router.is_root:
             return items
         # Many repeaters ask the root for the same, and each reply reaches them all.
@@ -167,20 +167,21 @@ class Server:
         self._supplied_us |= dict.fromkeys(items, now_us)
         return items
 
-    def _describe_head(
-        self, stream: Stream, is_recent: bool, requester: int, since_us: int
-    ) -> list[Entry | Notice]:
-        """A preface goes with its head, because it decides which streams count as heads."""
-        preface = stream.get_entry(1) if stream.preface else None
-        last = stream.entries.get(stream.entry_count) if is_recent else None
-        earlier = [
+    def _describe_ring(self, sender: int, lead: int, requester: int) -> list[Entry | Notice]:
+        """Return the last `lead` entries, and the heads that these do not show."""
+        rings = self._state.rings
+        entries = [
             entry
-            for _, entry in sorted(stream.entries.items())[-MAX_HEAD_ENTRY_COUNT:]
-            if last and entry is not last and self._history.get_entry_us(entry.id) > since_us
+            for stream in rings.list_streams(sender)
+            for entry in self._list_held_entries(stream, 1, stream.entry_count + 1)
         ]
-        items: list[Entry | Notice] = [
-            self._prepare_entry(each, requester) for each in (preface, *earlier, last) if each
-        ]
-        if last is None:
-            items.append(Notice(NoticeKind.HEAD, stream.get_id(stream.entry_count)))
+        entries = entries[max(0, len(entries) - lead) :][:MAX_RANGE_ENTRY_COUNT]
+        items: list[Entry | Notice] = [self._prepare_entry(each, requester) for each in entries]
+        for head in rings.list_heads(sender):
+            stream = rings.streams[sender][head.session_id]
+            if all(each.id != stream.get_id(head.entry_count) for each in entries):
+                # A preface goes with its head, because it decides which streams count as heads.
+                if stream.preface and (preface := stream.get_entry(1)):
+                    items.append(self._prepare_entry(preface, requester))
+                items.append(Notice(NoticeKind.HEAD, stream.get_id(head.entry_count)))
         return items

@@ -17,6 +17,7 @@ from cellmesh.protocol.replication.load import LoadMeter
 from cellmesh.protocol.replication.neighbours import Neighbours
 from cellmesh.protocol.replication.publisher import Publisher
 from cellmesh.protocol.replication.routing import Router
+from cellmesh.protocol.replication.shutdowns import Shutdowns
 from cellmesh.protocol.wire.envelope import Envelope
 from cellmesh.protocol.wire.frames import Schedule
 
@@ -35,6 +36,7 @@ class NodeState:
         self.router = Router(context, self.neighbours)
         self.publisher = Publisher(context, self.owner)
         self.announcements = Announcements(context, self.owner, self.replica)
+        self.shutdowns = Shutdowns(self.owner, self.replica)
         self.duty = create_duty_budget(context.is_repeater)
         self.load = LoadMeter(context)
         self.envelope = Envelope(context, self.owner, self.replica)

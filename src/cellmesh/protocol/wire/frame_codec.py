@@ -14,10 +14,13 @@ from cellmesh.protocol.wire.bits import BitReader, BitWriter
 from cellmesh.protocol.wire.frames import (
     BUCKET_HASH_BITS,
     DIGEST_BITS,
+    HEAD_CODE_BITS,
     SALT_BITS,
     SESSION_TAG_BITS,
     Content,
+    EndedSession,
     Header,
+    HeadVector,
     Interval,
     Liveness,
     MissingRange,
@@ -41,7 +44,7 @@ from cellmesh.protocol.wire.record_codec import (
     read_own_record,
     read_records,
 )
-from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, read_age, write_age
+from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, SESSION_ID_BITS, read_age, write_age
 
 MAX_BUCKET_COUNT = 128
 MAX_INTERVAL_COUNT = 4
@@ -91,8 +94,31 @@ def encode_request(network: Network, request: Request) -> BitWriter:
         writer.write_bits(interval.topic, 1)
         write_age(writer, interval.start_age_us, INTERVAL_UNIT_US)
         write_age(writer, interval.end_age_us, INTERVAL_UNIT_US)
+    if writer.write_flag(request.heads is not None) and request.heads:
+        _write_head_vector(writer, request.heads)
     writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
     return writer
+
+
+def _write_head_vector(writer: BitWriter, vector: HeadVector) -> None:
+    writer.write_bits(vector.first_address, ADDRESS_BITS)
+    writer.write_bits(vector.address_count - 1, ADDRESS_BITS)
+    writer.write_bits(vector.salt, SALT_BITS)
+    writer.write_unsigned(len(vector.codes), 4)
+    end = 0
+    for offset, code in vector.codes:
+        writer.write_unsigned(offset - end, 1)
+        writer.write_bits(code, HEAD_CODE_BITS)
+        end = offset + 1
+
+
+def _read_head_vector(reader: BitReader) -> HeadVector:
+    first, address_count = reader.read_bits(ADDRESS_BITS), reader.read_bits(ADDRESS_BITS) + 1
+    salt, offset, codes = reader.read_bits(SALT_BITS), -1, []
+    for _ in range(reader.read_unsigned(4, address_count)):
+        offset += 1 + reader.read_unsigned(1, address_count - 2 - offset)
+        codes.append((offset, reader.read_bits(HEAD_CODE_BITS)))
+    return HeadVector(first, address_count, salt, tuple(codes))
 
 
 def _read_summary(reader: BitReader) -> Summary:
@@ -127,7 +153,8 @@ def _read_request(reader: BitReader, network: Network) -> Request:
         )
         for _ in range(reader.read_unsigned(0, MAX_INTERVAL_COUNT))
     )
-    return Request(server, tuple(addresses[1:]), ranges, summaries, is_mutual, intervals)
+    heads = _read_head_vector(reader) if reader.read_flag() else None
+    return Request(server, tuple(addresses[1:]), ranges, summaries, is_mutual, intervals, heads)
 
 
 def _write_liveness(writer: BitWriter, liveness: Liveness) -> None:
@@ -165,7 +192,9 @@ def encode_content(network: Network, content: Content, author: Author | None) ->
     if writer.write_flag(bool(content.records)):
         writer.append_writer(encode_records(network, content.records))
     has_digest = content.digests != (None, None)
-    if writer.write_flag(has_digest or bool(content.liveness or content.request)):
+    if writer.write_flag(
+        has_digest or bool(content.liveness or content.request or content.ended_sessions)
+    ):
         for digest in content.digests:
             writer.write_flag(digest is not None)
             if digest is not None:
@@ -177,6 +206,11 @@ def encode_content(network: Network, content: Content, author: Author | None) ->
         writer.write_flag(content.request is not None)
         if content.request is not None:
             writer.append_writer(encode_request(network, content.request))
+        writer.write_rice(len(content.ended_sessions), 0)
+        for address, session_id in content.ended_sessions:
+            writer.write_bits(address, ADDRESS_BITS)
+            writer.write_bits(session_id, SESSION_ID_BITS)
+            writer.attribute_bits(Purpose.LIVENESS, ADDRESS_BITS + SESSION_ID_BITS)
     implied: ImpliedStream = author and author[:2]
     for item in content.items:
         writer.append_writer(encode_item(item, implied))
@@ -191,11 +225,16 @@ def _read_content(reader: BitReader, network: Network, author: Author | None) ->
         own_record = read_own_record(reader, network, author.address, author.tick)
     records = read_records(reader, network) if reader.read_flag() else ()
     heads_digest = rows_digest = None
+    ended_sessions: tuple[EndedSession, ...] = ()
     if reader.read_flag():
         heads_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
         rows_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
         liveness = _read_liveness(reader) if reader.read_flag() else None
         request = _read_request(reader, network) if reader.read_flag() else None
+        ended_sessions = tuple(
+            EndedSession(reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS))
+            for _ in range(reader.read_rice(0))
+        )
     items = []
     implied: ImpliedStream = author and author[:2]
     while (code := reader.read_rice(0)) != END_CODE:
@@ -203,7 +242,7 @@ def _read_content(reader: BitReader, network: Network, author: Author | None) ->
         implied = get_next_implied_stream(items[-1], implied)
     reader.expect_end()
     digests = (heads_digest, rows_digest)
-    return Content(own_record, records, tuple(items), digests, liveness, request)
+    return Content(own_record, records, tuple(items), digests, liveness, request, ended_sessions)
 
 
 @lru_cache(maxsize=8)

@@ -17,6 +17,7 @@ SESSION_TAG_BITS = 8
 DIGEST_BITS = 16
 BUCKET_HASH_BITS = 8
 SALT_BITS = 4
+HEAD_CODE_BITS = 4
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
@@ -205,6 +206,15 @@ class Interval(NamedTuple):
     end_age_us: int = 0
 
 
+class HeadVector(NamedTuple):
+    """The rings of a range of senders. The range wraps around after the highest address."""
+
+    first_address: int
+    address_count: int
+    salt: int
+    codes: tuple[tuple[int, int], ...]  # The offset and code of each known sender, ascending.
+
+
 class Request(NamedTuple):
     server: int
     addresses: tuple[int, ...] = ()  # Owners whose complete rows are missing, ascending.
@@ -212,6 +222,12 @@ class Request(NamedTuple):
     summaries: tuple[Summary, ...] = ()
     is_mutual: bool = False  # The server answers the summaries with its own too.
     intervals: tuple[Interval, ...] = ()
+    heads: HeadVector | None = None
+
+
+class EndedSession(NamedTuple):
+    address: int
+    session_id: int
 
 
 class Liveness(NamedTuple):
@@ -229,6 +245,7 @@ class Content:
     digests: tuple[int | None, int | None] = (None, None)  # By topic.
     liveness: Liveness | None = None
     request: Request | None = None
+    ended_sessions: tuple[EndedSession, ...] = ()
 
     @property
     def is_empty(self) -> bool:

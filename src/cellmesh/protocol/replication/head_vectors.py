@@ -1,0 +1,56 @@
+"""Sparse version vectors of the rings, which show a server exactly which entries a node lacks.
+
+Each sender has a code of 3 bits of its entry count and 1 bit of a salted hash of its heads. A wrong
+comparison costs only airtime, and another salt corrects it.
+"""
+
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.replication.digests import shorten_hash
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frames import HEAD_CODE_BITS, SALT_BITS, HeadVector, Topic
+
+COUNT_MODULUS = 1 << HEAD_CODE_BITS - 1
+MAX_LEAD = 5  # A larger difference modulo `COUNT_MODULUS` more probably means a lag.
+
+
+class HeadVectors:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._first_address = state.context.address  # The offset spreads the nodes' pages.
+
+    def describe_page(self, max_sender_count: int) -> HeadVector:
+        first, salt = self._first_address, self._state.context.rng.getrandbits(SALT_BITS)
+        offsets = self._list_offsets(first)
+        end = offsets[max_sender_count] if len(offsets) > max_sender_count else MAX_NODE_COUNT
+        codes = tuple(
+            (offset, self._compute_code((first + offset) % MAX_NODE_COUNT, salt))
+            for offset in offsets[:max_sender_count]
+        )
+        return HeadVector(first, end, salt, codes)
+
+    def advance_page(self, sent: HeadVector) -> None:
+        self._first_address = (sent.first_address + sent.address_count) % MAX_NODE_COUNT
+
+    def find_leads(self, vector: HeadVector) -> dict[int, int]:
+        """Return the senders that differ, each with the number of entries that `vector` lacks."""
+        codes, leads = dict(vector.codes), {}
+        for offset in self._list_offsets(vector.first_address):
+            sender = (vector.first_address + offset) % MAX_NODE_COUNT
+            if offset >= vector.address_count:
+                break
+            if offset not in codes:
+                leads[sender] = self._count_entries(sender)
+            elif codes[offset] != self._compute_code(sender, vector.salt):
+                lead = (self._count_entries(sender) - (codes[offset] >> 1)) % COUNT_MODULUS
+                leads[sender] = lead if lead <= MAX_LEAD else 0
+        return leads
+
+    def _list_offsets(self, first_address: int) -> list[int]:
+        return sorted((each - first_address) % MAX_NODE_COUNT for each in self._state.rings.streams)
+
+    def _count_entries(self, sender: int) -> int:
+        return sum(stream.entry_count for stream in self._state.rings.list_streams(sender))
+
+    def _compute_code(self, sender: int, salt: int) -> int:
+        heads_hash = self._state.digests.list_hashes(Topic.HEADS).get(sender, 0)
+        return self._count_entries(sender) % COUNT_MODULUS << 1 | shorten_hash(heads_hash, salt, 1)
