@@ -92,10 +92,10 @@ class Broadcasting:
         self._liveness_us = FIRST_LIVENESS_US
         self._later_frames: list[tuple[int, Packer]] = []  # The time and the plan of each.
 
-    def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
+    def send_broadcast(self, has_exchange: bool, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
         state, radio, conductor = self._state, self._context.radio, self._conductor
-        schedule = conductor.plan_round(now_us)
+        schedule = conductor.plan_round(now_us)._replace(has_exchange=has_exchange)
         self._period_us = schedule.period_us
         if (successor := conductor.choose_successor(now_us)) is not None:
             score = state.router.root_score
@@ -189,6 +189,8 @@ class Broadcasting:
         for priority in Priority:
             selected = {task for task in tasks if task.priority is priority}
             packer.add_items(selected.__contains__)
+            if priority is Priority.NORMAL:  # Repaired messages go before routine rows.
+                packer.add_items(lambda task: task in tasks and isinstance(task.item, Entry))
             packer.add_rows(selected.__contains__)
         return packer
 

@@ -146,6 +146,7 @@ class Gathering:
         packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
         self._add_request(packer, now_us)
         packer.max_size_bytes = self._poll_size_bytes
+        packer.add_items(lambda task: is_due(task) and isinstance(task.item, Entry))
         packer.add_rows(is_due)
         address = packer.refused_address
         if address is not None and packer.is_empty and self._poll_size_bytes >= LARGE_POLL_BYTES:

@@ -5,6 +5,7 @@ Requests that repeaters can hear are rationed.
 """
 
 from cellmesh.protocol.access.agenda import Action, Agenda
+from cellmesh.protocol.access.exchange import Calls, get_power_reduction_db, list_request_windows
 from cellmesh.protocol.access.layout import Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.side_channel import SideChannel, Window
@@ -59,6 +60,7 @@ class LocalRepair:
         self._agenda = agenda
         self._replies = LocalReplies(replicator, transmitter, agenda)
         self.links = self._replies.links
+        self.calls = Calls(replicator.state, transmitter, agenda)
         self._plan: tuple[Neighbour, Window, Layout] | None = None
         self._is_large = is_large_mesh(self._context.network)
         self._token_count = float(MAX_TOKEN_COUNT)
@@ -71,6 +73,8 @@ class LocalRepair:
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
+        if layout.has_call and requester.get_urgency():
+            self._agenda.plan_action(layout.call_us, self._send_call)
         if state.is_core and self._plan_outage_request(layout, now_us):
             return False
         if state.can_collect and requester.needs_comparison and self._plan_comparison(layout):
@@ -78,6 +82,8 @@ class LocalRepair:
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
+            return False
+        if schedule.has_exchange and self._plan_exchange_request(layout, now_us):
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             needs_root = requester.needs_root and (
@@ -105,6 +111,26 @@ class LocalRepair:
         self._token_count -= may_use_uplink
         return may_use_uplink
 
+    def _send_call(self, now_us: int) -> None:
+        if self._context.rng.random() < self._requester.get_call_probability():
+            self.calls.send_call(now_us)
+
+    def _plan_exchange_request(self, layout: Layout, now_us: int) -> bool:
+        if not (servers := self._list_servers(now_us)):
+            return False
+        duration_us = self._measure_request_us(servers[0], now_us)
+        *halves, whole = list_request_windows(
+            layout, get_power_reduction_db(self._state, servers[0])
+        )
+        half = self._context.rng.choice(halves)
+        for window in (half, whole):
+            if duration_us <= window.end_us - window.start_us:
+                self._requester.cancel_wait()
+                self._plan = (servers[0], window, layout)
+                self._agenda.plan_action(window.start_us, self._send_request)
+                return True
+        return False
+
     def _plan_comparison(self, layout: Layout) -> bool:
         """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
         draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
@@ -126,8 +152,11 @@ class LocalRepair:
             return False
         reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
         start_us = layout.get_slot_start_us(layout.message_slot)
-        self._plan = (root, Window(start_us, layout.forward_us, reduction_db), layout)
-        self._agenda.plan_action(start_us, action)
+        window = Window(start_us, layout.forward_us, reduction_db)
+        if layout.reply_us > layout.start_us:
+            window = list_request_windows(layout, 0)[-1]
+        self._plan = (root, window, layout)
+        self._agenda.plan_action(window.start_us, action)
         return True
 
     def _send_outage_request(self, now_us: int) -> None:
@@ -221,4 +250,6 @@ class LocalRepair:
             request = requester.build_request(server.address)
             server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
+            if now_us < layout.reply_us and not is_root:
+                requester.expect_prompt_reply()
             self._transmit_request(request, window, now_us)

@@ -4,6 +4,7 @@ A child is a radio that hears no repeater, so no poll drowns what its parent sen
 """
 
 from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.exchange import get_power_reduction_db
 from cellmesh.protocol.access.indirect_links import PARENT_MARGIN_DB, IndirectLinks
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
@@ -62,6 +63,8 @@ class LocalReplies:
         if not self.links.has_children:
             self._drop_waiting_rows()
         self._round_us, self._round = layout.start_us, (layout, schedule)
+        if schedule.has_exchange and not self._is_parent:
+            self._agenda.plan_action(layout.reply_us, self._send_exchange_reply)
         repair = self._replicator.repair
         has_reply = bool(
             state.replies or repair.requester.mutual_request or repair.pending_liveness
@@ -146,10 +149,25 @@ class LocalReplies:
         )
         self._agenda.plan_action(self._window.start_us, self._send_frame)
 
+    def _send_exchange_reply(self, now_us: int) -> None:
+        assert self._round is not None
+        state, repair = self._state, self._replicator.repair
+        has_reply = state.replies or repair.requester.mutual_request
+        if has_reply and repair.reply_target and state.duty.get_balance_us(now_us) > 0:
+            reduction_db = get_power_reduction_db(state, repair.reply_target)
+            self._transmit_reply(
+                Window(now_us, self._round[0].call_us - GUARD_US, reduction_db), now_us
+            )
+            if not any(map(_is_text, state.replies.rows.values())):
+                state.replies.rows.clear()  # The next request names what is still missing.
+
     def _send_frame(self, now_us: int) -> None:
+        self._transmit_reply(self._window, now_us)
+
+    def _transmit_reply(self, window: Window, now_us: int) -> None:
         state, requester, radio = self._state, self._replicator.requester, self._context.radio
         assert self._round is not None
-        header = Header(Role.REPLY, self._window.power_reduction_db)
+        header = Header(Role.REPLY, window.power_reduction_db)
         network, offset_us = self._context.network, now_us + radio.turnaround_us - self._round_us
         is_due = self._is_parent and self._offered_us != self._round_us
         if is_due and offset_us <= get_max_offset_us(network):
@@ -158,7 +176,7 @@ class LocalReplies:
             schedule = self._round[1]._replace(start_offset_us=offset_us, tiers=())
             schedule = trim_schedule(network, schedule)
             header = header._replace(route=state.router.describe_route(now_us), schedule=schedule)
-        size_bytes = radio.get_max_size_bytes(self._window.end_us - now_us)
+        size_bytes = radio.get_max_size_bytes(window.end_us - now_us)
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         if (liveness := self._replicator.repair.take_liveness(now_us)) is not None:
             packer.add_fields(can_overflow=True, liveness=liveness)
@@ -167,7 +185,7 @@ class LocalReplies:
         packer.add_items(lambda task: True)
         request = requester.build_mutual_request()
         if request is not None and packer.add_fields(can_overflow=True, request=request):
-            requester.note_mutual_request_sent(request)
+            requester.mutual_request = None
         packer.add_rows(lambda task: True)
         if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
             packer.header = header._replace(schedule=None)

@@ -66,7 +66,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._member.is_sensing or self._monitor.is_sensing
+        return self._member.is_sensing or self._monitor.is_sensing or self._repair.calls.is_sensing
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -155,8 +155,11 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        sensor = self._member if self._member.is_sensing else self._monitor
-        sensor.handle_carrier_sense(now_us, is_busy)
+        if self._repair.calls.is_sensing:
+            self._repair.calls.handle_carrier_sense(now_us, is_busy)
+        else:
+            sensor = self._member if self._member.is_sensing else self._monitor
+            sensor.handle_carrier_sense(now_us, is_busy)
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
@@ -183,7 +186,7 @@ class RoundAccess:
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
-        schedule, start_us = self._broadcasting.send_broadcast(now_us)
+        schedule, start_us = self._broadcasting.send_broadcast(self._repair.calls.is_called, now_us)
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
@@ -203,6 +206,7 @@ class RoundAccess:
         state.shutdowns.begin_round(now_us)
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
+            self._repair.calls.plan_sensing(layout)
             self._monitor.join_sequence(order, layout.forward_us)
             return
         self._shutdown_reports.plan_reports(layout, now_us)

@@ -43,12 +43,7 @@ class OwnerRecord:
     evidence_us: int  # A lower bound of the start of `row.tick`.
     started_by_us: int  # An upper bound of the start of the session.
     is_shown: bool = False
-    has_end_notice: bool = False  # The session has ended, although `row` may not say so.
     retained: dict[int, RetainedWrite] = field(default_factory=dict)
-
-    @property
-    def is_ended(self) -> bool:
-        return self.has_end_notice or self.row.is_ended
 
     @property
     def whole_evidence_us(self) -> int:
@@ -84,6 +79,7 @@ class Replica:
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
         self.known_records: list[OwnerRecord] = []
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
+        self._ended_ids: dict[int, int] = {}  # By address: the session of the last notice.
         self.next_expiry_us = NEVER_US
         self.epoch_floors: dict[int, EpochFloor] = {}  # To be sent to their owners.
 
@@ -109,7 +105,7 @@ class Replica:
             evidence_us = max(evidence_us, record.evidence_us)
             self._retain_writes(record)
             record.whole_row = row
-            record.started_by_us, record.has_end_notice = NEVER_US, False
+            record.started_by_us = NEVER_US
         else:
             return False
         record.row = row
@@ -137,14 +133,20 @@ class Replica:
                 self._report_row(record, None, now_us)
 
     def end_session(self, address: int, session_id: int) -> bool:
-        """Take a shutdown notice. Return whether it is of the held session, and the first one."""
+        """Take a shutdown notice, which may precede any row. Return whether it is new."""
         record = self.records[address]
-        if record is None or record.row.session_id != session_id or record.has_end_notice:
+        is_held = record is not None and record.row.session_id == session_id
+        if self._ended_ids.get(address) == session_id or (self.has_ended(address) and not is_held):
             return False
-        record.has_end_notice = True
-        if record.is_shown:
+        self._ended_ids[address] = session_id
+        if record is not None and is_held and record.is_shown:
             self._hide_owner(record)
         return True
+
+    def has_ended(self, address: int) -> bool:
+        """Return whether a notice has ended the held session. Its row may not say so."""
+        record = self.records[address]
+        return record is not None and self._ended_ids.get(address) == record.row.session_id
 
     def expire_owners(self, now_us: int) -> None:
         self.next_expiry_us = NEVER_US
@@ -174,7 +176,11 @@ class Replica:
         record = self.records[address]
         if record is not None and record.is_shown:
             return OwnerState.ALIVE
-        is_ended = record is not None and record.is_ended and record.evidence_us >= 0
+        is_ended = (
+            record is not None
+            and (record.row.is_ended or self.has_ended(address))
+            and record.evidence_us >= 0
+        )
         # Evidence from before the boot counts once newer evidence has had time to arrive.
         is_informed = record is not None and now_us >= CATCH_UP_TIMEOUT_US
         heard_us = self.heard_us[address] if is_informed else max(self.heard_us[address], 0)
@@ -217,7 +223,7 @@ class Replica:
         """A row made after this reader's boot is not older than anything it showed before."""
         return (
             record.whole_evidence_us >= 0
-            and not record.is_ended
+            and not (record.row.is_ended or self.has_ended(record.row.address))
             and now_us - self.heard_us[record.row.address] < GONE_TIMEOUT_US
         )
 

@@ -56,7 +56,7 @@ class Announcements:
         if address == self._context.address:
             row = whole_row = self._owner.row
             age_us = whole_age_us = self._owner.get_tick_age_us(now_us)
-        elif held is None:
+        elif held is None or (self._replica.has_ended(address) and not held.row.is_ended):
             return []
         else:
             row, age_us = held.row, now_us - held.evidence_us

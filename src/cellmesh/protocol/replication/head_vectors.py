@@ -1,6 +1,6 @@
 """Sparse version vectors of the rings, which show a server exactly which entries a node lacks.
 
-Each sender has a code of 3 bits of its entry count and 1 bit of a salted hash of its heads. A wrong
+Each sender has a code of 4 bits of its entry count and 1 bit of a salted hash of its heads. A wrong
 comparison costs only airtime, and another salt corrects it.
 """
 
@@ -10,26 +10,30 @@ from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import HEAD_CODE_BITS, SALT_BITS, HeadVector, Topic
 
 COUNT_MODULUS = 1 << HEAD_CODE_BITS - 1
-MAX_LEAD = 5  # A larger difference modulo `COUNT_MODULUS` more probably means a lag.
+MAX_LEAD = 9  # A larger difference modulo `COUNT_MODULUS` more probably means a lag.
+LAG_SALT_MODULUS = 4  # Such a sender is reported for one in so many salts.
 
 
 class HeadVectors:
     def __init__(self, state: NodeState) -> None:
         self._state = state
-        self._first_address = state.context.address  # The offset spreads the nodes' pages.
+        self._first_address = state.context.address  # The offset spreads the readers' pages.
 
-    def describe_page(self, max_sender_count: int) -> HeadVector:
-        first, salt = self._first_address, self._state.context.rng.getrandbits(SALT_BITS)
-        offsets = self._list_offsets(first)
-        end = offsets[max_sender_count] if len(offsets) > max_sender_count else MAX_NODE_COUNT
+    def describe_page(self, max_sender_count: int, like: HeadVector | None = None) -> HeadVector:
+        """Return the next page, or one within the range of `like`."""
+        first = self._first_address if like is None else like.first_address
+        end = MAX_NODE_COUNT if like is None else like.address_count
+        offsets = [each for each in self._list_offsets(first) if each < end]
+        end = offsets[max_sender_count] if len(offsets) > max_sender_count else end
+        salt = self._state.context.rng.getrandbits(SALT_BITS)
         codes = tuple(
             (offset, self._compute_code((first + offset) % MAX_NODE_COUNT, salt))
             for offset in offsets[:max_sender_count]
         )
         return HeadVector(first, end, salt, codes)
 
-    def advance_page(self, sent: HeadVector) -> None:
-        self._first_address = (sent.first_address + sent.address_count) % MAX_NODE_COUNT
+    def advance_page(self, last: HeadVector) -> None:
+        self._first_address = (last.first_address + last.address_count) % MAX_NODE_COUNT
 
     def find_leads(self, vector: HeadVector) -> dict[int, int]:
         """Return the senders that differ, each with the number of entries that `vector` lacks."""
@@ -42,7 +46,8 @@ class HeadVectors:
                 leads[sender] = self._count_entries(sender)
             elif codes[offset] != self._compute_code(sender, vector.salt):
                 lead = (self._count_entries(sender) - (codes[offset] >> 1)) % COUNT_MODULUS
-                leads[sender] = lead if lead <= MAX_LEAD else 0
+                if lead <= MAX_LEAD or vector.salt % LAG_SALT_MODULUS == 0:
+                    leads[sender] = lead * (lead <= MAX_LEAD)
         return leads
 
     def _list_offsets(self, first_address: int) -> list[int]:

@@ -13,7 +13,7 @@ from cellmesh.protocol.wire.frames import SALT_BITS, Content, Interval, Request,
 MAX_ADDRESS_COUNT = 40
 MAX_BUCKET_COUNT = 48
 MAX_NEAR_BUCKET_COUNT = 96
-MAX_SENDER_COUNT = 56  # In a vector of the heads.
+MAX_SENDER_COUNT = 50  # In a vector of the heads.
 SENDERS_PER_RANGE = 4  # A range takes as many bits as so many senders.
 MAX_VECTOR_RANGE_COUNT = 6  # Beside a vector.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
@@ -24,6 +24,10 @@ PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and sta
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+CALL_PER_ROW = 0.0002
+CALL_PER_RANGE = 0.03
+CALL_PER_REQUEST = 0.03
+MAX_CALL_REQUEST_COUNT = 8
 
 
 class Requester:
@@ -66,6 +70,8 @@ class Requester:
         self.absence.note_broadcast(self._state.router.root, self._period_us, now_us)
         for interval in content.request.intervals if content.request else ():
             self.absence.note_repeat(now_us - interval.start_age_us - self._grace_us)
+        if content.request and content.request.heads:  # All repeaters go on with the same page.
+            self._vectors.advance_page(content.request.heads)
         self._row_needs.note_broadcast(content.records)
         self.message_needs.note_broadcast(content, now_us)
         self.comparison.early_addresses -= {each.address for each in content.records}
@@ -101,6 +107,25 @@ class Requester:
         if is_same and not self._awaits_reply and request.server != self._context.address:
             self._awaits_reply, self._backoff_us = True, max(0, self._next_request_us - now_us)
             self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
+
+    def cancel_wait(self) -> None:
+        self._next_request_us, self._awaits_reply = 0, False
+
+    def expect_prompt_reply(self) -> None:
+        """The reply to the last request comes in the same round."""
+        self._next_request_us = self._reviewed_us + self._backoff_us // 2
+        self._awaits_reply = False
+
+    def get_call_probability(self) -> float:
+        """Return this node's share in the case for an exchange, which takes all nodes' time."""
+        needs = self.message_needs
+        probability = CALL_PER_ROW * len(self._intake.unresolved_us)
+        if needs.has_own_need or self.absence.times_us or (needs and self._state.can_collect):
+            mismatch = self.comparison.mismatches.get(Topic.HEADS)
+            count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
+            probability += CALL_PER_REQUEST * min(1 + count, MAX_CALL_REQUEST_COUNT)
+            probability += CALL_PER_RANGE * len(needs.list_missing_entries())
+        return probability
 
     def get_due_us(self) -> int:
         if not self._state.router.is_root:
@@ -161,22 +186,18 @@ class Requester:
             request.server,
             summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
             intervals=request.intervals if self._state.router.is_root else (),
-            heads=request.heads and self._vectors.describe_page(MAX_SENDER_COUNT),
+            heads=request.heads
+            and self._vectors.describe_page(2 * MAX_SENDER_COUNT, request.heads),
         )
-
-    def note_mutual_request_sent(self, request: Request) -> None:
-        self.mutual_request = None
-        if request.heads is not None:
-            self._vectors.advance_page(request.heads)
 
     def note_request_sent(
         self, request: Request, interval_us: int, now_us: int, is_near: bool = False
     ) -> None:
         owed, is_root = self.mutual_request, self._state.router.is_root
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.note_mutual_request_sent(request)
+            self.mutual_request = None
             return
-        if request.heads is not None:
+        if request.heads is not None and request.server != self._state.router.root:
             self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
         for missing in self.message_needs.list_missing_entries():

@@ -154,8 +154,11 @@ class Server:
         """Return the most recent rings first."""
         state, changed_us = self._state, self._intake.ring_changed_us
         leads = self._vectors.find_leads(vector)
+        senders = sorted(leads, key=lambda each: -changed_us.get(each, DISTANT_PAST_US))
+        if requester == state.router.root:  # Several repeaters answer, and may not hear each other.
+            self._context.rng.shuffle(senders)
         items: list[Entry | Notice] = []
-        for sender in sorted(leads, key=lambda each: -changed_us.get(each, DISTANT_PAST_US)):
+        for sender in senders:
             items += self._describe_ring(sender, leads[sender], requester)
         if not state.router.is_root:
             return items

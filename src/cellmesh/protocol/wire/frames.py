@@ -17,7 +17,7 @@ SESSION_TAG_BITS = 8
 DIGEST_BITS = 16
 BUCKET_HASH_BITS = 8
 SALT_BITS = 4
-HEAD_CODE_BITS = 4
+HEAD_CODE_BITS = 5
 SERIAL_BITS = 6  # A random serial tells a repeated control item from the echo of an earlier one.
 MAX_REPAIR_LEVEL = 7
 TIER_COUNT = 7
@@ -150,6 +150,7 @@ class Schedule(NamedTuple):
     polls: tuple[Poll, ...]
     invitations: tuple[Invitation, ...]  # In address order.
     tiers: tuple[tuple[int, ...], ...]  # `TIER_COUNT` groups of addresses; empty if unchanged.
+    has_exchange: bool = False  # Only in a large mesh.
 
     @property
     def turn_count(self) -> int:

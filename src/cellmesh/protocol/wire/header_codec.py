@@ -4,6 +4,7 @@ from functools import lru_cache
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network, NodeKind
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import (
@@ -110,6 +111,8 @@ def _write_schedule(writer: BitWriter, network: Network, schedule: Schedule) -> 
         codes = {address: code for code, tier in enumerate(schedule.tiers, 1) for address in tier}
         for address in list_roster_repeaters(network):
             writer.write_bits(codes.get(address, 0), TIER_COUNT.bit_length())
+    if is_large_mesh(network):
+        writer.write_flag(schedule.has_exchange)
 
 
 def get_max_offset_us(network: Network) -> int:
@@ -203,6 +206,7 @@ def _read_schedule(reader: BitReader, network: Network) -> Schedule:
         polls,
         invitations,
         tiers,
+        has_exchange=is_large_mesh(network) and reader.read_flag(),
     )
 
 
