@@ -3,6 +3,7 @@
 Up to two more follow with what does not fit into it, mostly rows. Relays repeat each frame.
 """
 
+from collections import deque
 from dataclasses import replace
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -36,6 +37,7 @@ YOUNG_UPTIME_US = 600 * SECOND_US
 LIVENESS_INTERVAL_US = 17 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size.
 REPEAT_SIZE_BYTES = 100
+CALM_ROUNDS, MAX_CALM_CHANGE_COUNT = 2, 8  # With so few changes, repeats fill the whole frame.
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8
@@ -88,6 +90,7 @@ class Broadcasting:
         self._agenda = agenda
         self._conductor = conductor
         self._period_us = 0
+        self._change_counts = deque([0], maxlen=CALM_ROUNDS)  # Of rows, at the last broadcasts.
         self._was_liveness_recent = False
         self._liveness_us = FIRST_LIVENESS_US
         self._later_frames: list[tuple[int, Packer]] = []  # The time and the plan of each.
@@ -242,7 +245,8 @@ class Broadcasting:
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
 
-        if not is_small_mesh(self._context.network):
+        owed = self._replicator.requester.mutual_request
+        if not (is_small_mesh(self._context.network) or (owed and owed.heads)):
             self._add_liveness(packer, now_us)
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
@@ -255,7 +259,10 @@ class Broadcasting:
         packer.max_size_bytes = size_bytes
         packer.add_rows(_is_unsent)
         packer.add_items(is_due)
-        if packer.addresses:
+        change_count = self._replicator.intake.row_change_count
+        is_calm = change_count - self._change_counts[0] <= MAX_CALM_CHANGE_COUNT
+        self._change_counts.append(change_count)
+        if packer.addresses and not is_calm:
             packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
@@ -287,7 +294,7 @@ class Broadcasting:
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
         requester, schedule = self._replicator.requester, packer.header.schedule
-        request = requester.build_mutual_request()
+        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
         if request is None and requester.get_due_us() <= now_us and schedule and schedule.polls:
             source = requester.get_entry_source()
             if source is None or not self._state.directory.is_repeater(source):

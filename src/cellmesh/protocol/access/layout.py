@@ -8,13 +8,17 @@ from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.mesh_size import is_large_mesh
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, SUMMONS_SLOT, Schedule
+from cellmesh.protocol.wire.frames import (
+    MAX_FRAME_SIZE_BYTES,
+    REQUEST_SIZE_BYTES,
+    SUMMONS_SLOT,
+    Schedule,
+)
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
 SUMMONS_PER_SLOT_COUNT = 3  # With more, a round has a second open slot.
 OPEN_SIZE_BYTES = 32
-REQUEST_SIZE_BYTES = 78
 CALL_SIZE_BYTES = 14
 REPORT_STEP_COUNT = 9  # A poll of so many steps holds a report.
 MESSAGE_SLOT_COUNT = 2  # Most messages fit these.

@@ -4,9 +4,9 @@ A reply with entries comes in the same round if a window is left, and any other 
 Requests that repeaters can hear are rationed.
 """
 
-from cellmesh.protocol.access.agenda import Action, Agenda
+from cellmesh.protocol.access.agenda import Agenda
 from cellmesh.protocol.access.exchange import Calls, get_power_reduction_db, list_request_windows
-from cellmesh.protocol.access.layout import Layout
+from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -33,16 +33,18 @@ REPEATER_CANDIDATE_COUNT = 2
 FAILURE_PENALTY_DB = 15
 SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
 REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
+EXCHANGE_REPEATER_PENALTY_DB = 18  # Its antenna hears all the other requests better too.
 DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
 MAX_RATED_MARGIN_DB = 60
 SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random within this range.
 WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
-COMPARISON_COUNT = 2  # In one round, if all repeaters differ from the root.
+COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
 OUTAGE_PROBABILITY = 0.6
 ROOT_MARGIN_DB = 26
 MIN_ROOT_MARGIN_DB = 6
+ROOT_ADDRESS_COUNT = 8
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
@@ -73,17 +75,16 @@ class LocalRepair:
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
         self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
-        if layout.has_call and requester.get_urgency():
+        if layout.has_call and requester.needs_exchange:
             self._agenda.plan_action(layout.call_us, self._send_call)
-        if state.is_core and self._plan_outage_request(layout, now_us):
-            return False
-        if state.can_collect and requester.needs_comparison and self._plan_comparison(layout):
+        if state.can_collect and self._plan_root_request(layout, schedule, now_us):
             return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
             return False
-        if schedule.has_exchange and self._plan_exchange_request(layout, now_us):
+        uses_exchange = schedule.has_exchange and requester.needs_exchange
+        if uses_exchange and self._plan_exchange_request(layout, now_us):
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             needs_root = requester.needs_root and (
@@ -116,7 +117,7 @@ class LocalRepair:
             self.calls.send_call(now_us)
 
     def _plan_exchange_request(self, layout: Layout, now_us: int) -> bool:
-        if not (servers := self._list_servers(now_us)):
+        if not (servers := self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us)):
             return False
         duration_us = self._measure_request_us(servers[0], now_us)
         *halves, whole = list_request_windows(
@@ -131,39 +132,41 @@ class LocalRepair:
                 return True
         return False
 
-    def _plan_comparison(self, layout: Layout) -> bool:
-        """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
-        draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
-        return draw < COMPARISON_COUNT and self._plan_root_frame(layout, self._send_request)
-
-    def _plan_outage_request(self, layout: Layout, now_us: int) -> bool:
-        root = self._state.router.root
-        return (
-            root is not None
-            and self._outage.build_request(root, layout.period_us, now_us) is not None
-            and self._context.rng.random() < OUTAGE_PROBABILITY
-            and self._plan_root_frame(layout, self._send_outage_request)
-        )
-
-    def _plan_root_frame(self, layout: Layout, action: Action) -> bool:
-        state = self._state
+    def _plan_root_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
+        """A few repeaters tell the root of an outage, or of their rings after a heal."""
+        state, rng = self._state, self._context.rng
         root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
         if root is None or root.margin_db < MIN_ROOT_MARGIN_DB:
             return False
         reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
         start_us = layout.get_slot_start_us(layout.message_slot)
         window = Window(start_us, layout.forward_us, reduction_db)
-        if layout.reply_us > layout.start_us:
-            window = list_request_windows(layout, 0)[-1]
-        self._plan = (root, window, layout)
-        self._agenda.plan_action(window.start_us, action)
-        return True
+        draw = rng.random() * len(list_roster_repeaters(self._context.network))
+        if self._outage.build_request(root.address, layout.period_us, now_us):
+            action, is_chosen = self._send_outage_request, rng.random() < OUTAGE_PROBABILITY
+        else:
+            action = self._send_comparison
+            is_chosen = self._requester.needs_comparison and draw < COMPARISON_COUNT
+            if schedule.has_exchange:  # The reply slot holds a vector of all the senders.
+                window = Window(layout.reply_us, layout.call_us - GUARD_US, 0)
+        if is_chosen:
+            self._plan = (root, window, layout)
+            self._agenda.plan_action(window.start_us, action)
+        return is_chosen
 
     def _send_outage_request(self, now_us: int) -> None:
         assert self._plan is not None
         root, window, layout = self._plan
         if request := self._outage.build_request(root.address, layout.period_us, now_us):
             self._transmit_request(request, window, now_us)
+
+    def _send_comparison(self, now_us: int) -> None:
+        assert self._plan is not None
+        requester, (root, window, layout) = self._requester, self._plan
+        size_bytes = self._context.radio.get_max_size_bytes(window.end_us - window.start_us)
+        request = requester.build_request(root.address, ROOT_ADDRESS_COUNT, size_bytes)
+        requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
+        self._transmit_request(request, window, now_us)
 
     def _pack_request(self, request: Request, reduction_db: int, now_us: int) -> Packer:
         header = Header(Role.REPLY, reduction_db)
@@ -176,7 +179,7 @@ class LocalRepair:
         if not packer.is_empty:
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
 
-    def _list_servers(self, now_us: int) -> list[Neighbour]:
+    def _list_servers(self, repeater_penalty_db: int, now_us: int) -> list[Neighbour]:
         """Return the neighbours to ask, in the order of preference."""
         state, requester = self._state, self._requester
         last, parent = self._plan and self._plan[0], state.router.parent
@@ -184,7 +187,7 @@ class LocalRepair:
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
-            penalty_db += REPEATER_PENALTY_DB * server.is_repeater
+            penalty_db += repeater_penalty_db * server.is_repeater
             penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             spread_db = SERVER_SPREAD_DB * self._context.rng.random()
@@ -196,7 +199,8 @@ class LocalRepair:
         servers.sort(key=rate_server, reverse=True)
         repeaters = [each for each in servers if each.is_repeater][:REPEATER_CANDIDATE_COUNT]
         # A whole crew may lack a message, and only repeaters keep every body.
-        if requester.lacks_messages and requester.attempt_count % 2 == 1:
+        is_near_held = self._is_large and not requester.message_needs.lacks_body
+        if requester.lacks_messages and requester.attempt_count % 2 == 1 and not is_near_held:
             return repeaters + servers[:CANDIDATE_COUNT]
         return servers[:CANDIDATE_COUNT] + repeaters
 
@@ -212,7 +216,7 @@ class LocalRepair:
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
-        for server in self._list_servers(now_us):
+        for server in self._list_servers(REPEATER_PENALTY_DB, now_us):
             windows = channel.list_poll_windows(server)
             is_rationed = server.is_repeater and self._is_large
             # Many requests to repeaters in the message slots would drown the messages.
@@ -245,11 +249,10 @@ class LocalRepair:
     def _send_request(self, now_us: int) -> None:
         assert self._plan is not None
         requester, (server, window, layout) = self._requester, self._plan
-        is_root = server.address == self._state.router.root
-        if requester.needs_comparison if is_root else requester.get_due_us() <= now_us:
+        if requester.get_due_us() <= now_us:
             request = requester.build_request(server.address)
             server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
-            if now_us < layout.reply_us and not is_root:
+            if now_us < layout.reply_us:
                 requester.expect_prompt_reply()
             self._transmit_request(request, window, now_us)

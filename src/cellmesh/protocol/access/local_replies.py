@@ -152,14 +152,12 @@ class LocalReplies:
     def _send_exchange_reply(self, now_us: int) -> None:
         assert self._round is not None
         state, repair = self._state, self._replicator.repair
-        has_reply = state.replies or repair.requester.mutual_request
+        has_reply = state.replies.items or any(map(_is_text, state.replies.rows.values()))
         if has_reply and repair.reply_target and state.duty.get_balance_us(now_us) > 0:
             reduction_db = get_power_reduction_db(state, repair.reply_target)
             self._transmit_reply(
                 Window(now_us, self._round[0].call_us - GUARD_US, reduction_db), now_us
             )
-            if not any(map(_is_text, state.replies.rows.values())):
-                state.replies.rows.clear()  # The next request names what is still missing.
 
     def _send_frame(self, now_us: int) -> None:
         self._transmit_reply(self._window, now_us)
@@ -180,10 +178,11 @@ class LocalReplies:
         packer = Packer(state, state.replies, header, size_bytes, now_us)
         if (liveness := self._replicator.repair.take_liveness(now_us)) is not None:
             packer.add_fields(can_overflow=True, liveness=liveness)
+        packer.add_items(lambda task: not task.send_count)
         if not self._is_parent:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
-        request = requester.build_mutual_request()
+        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
         if request is not None and packer.add_fields(can_overflow=True, request=request):
             requester.mutual_request = None
         packer.add_rows(lambda task: True)

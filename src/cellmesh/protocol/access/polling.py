@@ -93,6 +93,11 @@ class Polling:
             collector.is_answered = True
         elif collector and count and count >= MIN_FORWARDED_BACKLOG_COUNT:  # As after a heal.
             collector.stray_bytes = count * COMPLETE_SIZE_BYTES
+        elif (
+            collector and (request := frame.content.request) and request.heads and request.is_mutual
+        ):
+            collector.stray_bytes = MIN_FORWARDED_BACKLOG_COUNT * BRIEF_SIZE_BYTES  # For its reply.
+            collector.attempt_count = 0
 
     def note_beats(self, count: int) -> None:
         for each in self.collectors.values():

@@ -19,18 +19,20 @@ class HeadVectors:
         self._state = state
         self._first_address = state.context.address  # The offset spreads the readers' pages.
 
-    def describe_page(self, max_sender_count: int, like: HeadVector | None = None) -> HeadVector:
-        """Return the next page, or one within the range of `like`."""
+    def describe_page(self, size_bytes: float, like: HeadVector | None = None) -> HeadVector:
+        """Return the next page, or one within the range of `like`, with codes of `size_bytes`."""
         first = self._first_address if like is None else like.first_address
         end = MAX_NODE_COUNT if like is None else like.address_count
-        offsets = [each for each in self._list_offsets(first) if each < end]
-        end = offsets[max_sender_count] if len(offsets) > max_sender_count else end
-        salt = self._state.context.rng.getrandbits(SALT_BITS)
-        codes = tuple(
-            (offset, self._compute_code((first + offset) % MAX_NODE_COUNT, salt))
-            for offset in offsets[:max_sender_count]
-        )
-        return HeadVector(first, end, salt, codes)
+        salt, size_bits = self._state.context.rng.getrandbits(SALT_BITS), 0
+        codes: list[tuple[int, int]] = []
+        for offset in self._list_offsets(first):
+            gap = offset - (codes[-1][0] + 1 if codes else 0)
+            size_bits += HEAD_CODE_BITS + 2 * (gap + 2).bit_length() - 2
+            if offset >= end or (codes and size_bits > 8 * size_bytes):
+                end = min(end, offset)
+                break
+            codes.append((offset, self._compute_code((first + offset) % MAX_NODE_COUNT, salt)))
+        return HeadVector(first, end, salt, tuple(codes))
 
     def advance_page(self, last: HeadVector) -> None:
         self._first_address = (last.first_address + last.address_count) % MAX_NODE_COUNT

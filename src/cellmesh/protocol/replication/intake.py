@@ -21,6 +21,7 @@ from cellmesh.protocol.wire.frames import (
 class RowNews(NamedTuple):
     record: Record
     is_urgent: bool  # A text changed, or the session ended.
+    is_change: bool = True  # More than the tick is new.
 
 
 class Intake:
@@ -33,7 +34,7 @@ class Intake:
         self.backfilled_us: dict[int, int] = {}  # When repair last extended each ring.
         self.repaired_us = DISTANT_PAST_US  # When repair last brought an entry or a session.
         self.backfill_heard_us = DISTANT_PAST_US  # New to this node or not.
-        self.row_changed_us = 0
+        self.row_changed_us = self.row_change_count = 0
         self.is_own_data_confirmed = False  # Set by an acknowledgement; the caller clears it.
 
     def merge_records(self, frame: Frame, sent_us: int, now_us: int) -> list[RowNews]:
@@ -172,10 +173,12 @@ class Intake:
                     self.unresolved_us.pop(address, None)
                 if is_new:
                     is_urgent = row.is_ended if base is None else row.has_urgent_change(base)
-                    news.append(RowNews(record, is_urgent))
+                    is_change = base is None or base.order[1:] != row.order[1:]
+                    news.append(RowNews(record, is_urgent, is_change))
                     if base is None:
                         self.repaired_us = now_us
-                    if base is None or base.order[1:] != row.order[1:]:
+                    if is_change:
+                        self.row_change_count += 1
                         self.row_changed_us = now_us
                     if row.member is not None:
                         state.directory.add_member(row.member)

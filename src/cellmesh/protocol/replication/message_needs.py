@@ -6,6 +6,7 @@ then fetch that once, so a radio is slow to ask for it.
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.state import NodeState
@@ -16,6 +17,7 @@ SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no a
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
+MAX_SHARED_URGENCY = 0.25  # The requests are futile if the root lacks what these nodes hold.
 SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then more.
 DOUBLINGS_PER_ROUND = 0.6
 MAX_DOUBLING_COUNT = 12
@@ -64,6 +66,11 @@ class MessageNeeds:
         return is_own_mismatch or any(map(self._is_own_need, self.list_missing_entries()))
 
     @property
+    def lacks_body(self) -> bool:
+        """Whether a neighbour has probably answered with only the stub of a message."""
+        return any(map(self._is_addressed, self.list_missing_entries()))
+
+    @property
     def has_shared_range(self) -> bool:
         return not all(map(self._is_own_need, self.list_missing_entries()))
 
@@ -101,7 +108,9 @@ class MessageNeeds:
             int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
             MAX_DOUBLING_COUNT,
         )
-        return (SHARED_REQUEST_COUNT << max(0, round_count)) / len(state.context.network.roster)
+        request_count = SHARED_REQUEST_COUNT << max(0, round_count)
+        urgency = request_count / len(state.context.network.roster)
+        return min(urgency, MAX_SHARED_URGENCY) if is_large_mesh(state.context.network) else urgency
 
     def list_missing_entries(self) -> list[MissingEntry]:
         entries = [
@@ -134,12 +143,14 @@ class MessageNeeds:
         now_us = self._now_us
         if self._is_addressed(missing):
             return True
-        if now_us < self._merge_end_us and not self._is_own_need(missing):
+        if now_us < self._merge_end_us and not (
+            self._state.can_collect or self._is_own_need(missing)
+        ):
             return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
         if now_us - missing.announced_us < silence_us:
             return missing.is_blocking and missing.is_lost
-        if missing.id.sender in self._comparison.ahead_counts:
+        if missing.id.sender in self._comparison.ahead_counts and not self._has_new_root:
             return False
         return (
             self._is_own_need(missing)

@@ -46,8 +46,12 @@ class Packer:
         self.max_size_bytes = size_bytes
         self.can_overflow = True
         self.size_bytes = self.measure_content(self.content)
-        has_room = header.role is not Role.OFFER and size_bytes >= MIN_NOTICE_FRAME_BYTES
-        if has_room and (sessions := state.shutdowns.list_sessions()):
+        is_wide = header.role in (Role.GATHER, Role.BROADCAST) or header.schedule is not None
+        if (
+            is_wide
+            and size_bytes >= MIN_NOTICE_FRAME_BYTES
+            and (sessions := state.shutdowns.list_sessions())
+        ):
             self.add_fields(ended_sessions=sessions)
 
     @property

@@ -115,8 +115,12 @@ class Relaying:
             for record in content.records:
                 state.announcements.note_record(record)
         for backlog in self._list_backlogs(frame):
-            for record, is_urgent in news:
+            for record, is_urgent, is_change in news:
+                task = backlog.rows.get(record.address)
+                owed_count = task.remaining_count if task else 1
                 self._add_row(backlog, record, is_urgent, now_us)
+                if state.schedule and state.router.is_root and not is_change:
+                    backlog.rows[record.address].remaining_count = owed_count
                 slot = state.schedule and state.schedule.find_slot(record.address)
                 is_open = now_us in state.open_span_us and slot in (None, SUMMONS_SLOT)
                 if is_urgent or is_open or (frame.header.backlog_count is not None):

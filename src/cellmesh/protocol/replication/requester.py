@@ -8,14 +8,23 @@ from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.message_needs import MessageNeeds
 from cellmesh.protocol.replication.row_needs import RowNeeds
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import SALT_BITS, Content, Interval, Request, Summary, Topic
+from cellmesh.protocol.wire.frames import (
+    REQUEST_SIZE_BYTES,
+    SALT_BITS,
+    Content,
+    Interval,
+    Request,
+    Summary,
+    Topic,
+)
 
 MAX_ADDRESS_COUNT = 40
 MAX_BUCKET_COUNT = 48
 MAX_NEAR_BUCKET_COUNT = 96
-MAX_SENDER_COUNT = 50  # In a vector of the heads.
-SENDERS_PER_RANGE = 4  # A range takes as many bits as so many senders.
-MAX_VECTOR_RANGE_COUNT = 6  # Beside a vector.
+REQUEST_OVERHEAD_BYTES = 22
+VECTOR_OVERHEAD_BYTES = 8
+RANGE_SIZE_BYTES = 3.5
+MAX_VECTOR_RANGE_SHARE = 0.3  # Of a request that has a vector too.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
 ROWS_URGENCY = 0.8  # Hashes of the rows fill several slots.
 AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mismatch.
@@ -24,10 +33,9 @@ PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and sta
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
-CALL_PER_ROW = 0.0002
-CALL_PER_RANGE = 0.03
-CALL_PER_REQUEST = 0.03
+CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 8
+COMPARISON_CALL_PROBABILITY = 0.3
 
 
 class Requester:
@@ -51,6 +59,11 @@ class Requester:
     @property
     def lacks_messages(self) -> bool:
         return bool(self.message_needs)
+
+    @property
+    def needs_exchange(self) -> bool:
+        """Requests for rows would fill the request slot, so they stay beside the polls."""
+        return self.lacks_messages or bool(self.absence.times_us)
 
     @property
     def needs_root(self) -> bool:
@@ -118,14 +131,14 @@ class Requester:
 
     def get_call_probability(self) -> float:
         """Return this node's share in the case for an exchange, which takes all nodes' time."""
-        needs = self.message_needs
-        probability = CALL_PER_ROW * len(self._intake.unresolved_us)
-        if needs.has_own_need or self.absence.times_us or (needs and self._state.can_collect):
-            mismatch = self.comparison.mismatches.get(Topic.HEADS)
-            count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
-            probability += CALL_PER_REQUEST * min(1 + count, MAX_CALL_REQUEST_COUNT)
-            probability += CALL_PER_RANGE * len(needs.list_missing_entries())
-        return probability
+        needs, mismatch = self.message_needs, self.comparison.mismatches.get(Topic.HEADS)
+        if self._state.can_collect and self.needs_comparison:
+            return COMPARISON_CALL_PROBABILITY
+        if not (needs.has_own_need or self.absence.times_us):
+            return 0
+        count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
+        count = min(count, MAX_CALL_REQUEST_COUNT) + len(needs.list_missing_entries())
+        return CALL_PROBABILITY * (1 + count)
 
     def get_due_us(self) -> int:
         if not self._state.router.is_root:
@@ -156,18 +169,25 @@ class Requester:
             return None
         return self._intake.head_sources.get(missing[0].id.sender)
 
-    def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
+    def build_request(
+        self,
+        server: int,
+        address_count: int = MAX_ADDRESS_COUNT,
+        size_bytes: int = REQUEST_SIZE_BYTES,
+    ) -> Request:
         """A neighbour is first told when broadcasts were missed, which is shorter than a vector."""
         state, needs, topics = self._state, self.message_needs, self._list_topics()
         is_local = state.router.root not in (server, self._context.address)
         is_near = is_local and not state.directory.is_repeater(server)
         intervals = self._list_intervals() if is_local else ()
         ranges, heads = needs.list_ranges(), None
+        addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
         if Topic.HEADS in topics and all(each.topic is Topic.ROWS for each in intervals):
-            ranges = ranges[:MAX_VECTOR_RANGE_COUNT]
-            heads = self._vectors.describe_page(MAX_SENDER_COUNT - SENDERS_PER_RANGE * len(ranges))
+            ranges = ranges[: int(MAX_VECTOR_RANGE_SHARE * size_bytes / RANGE_SIZE_BYTES)]
+            used_bytes = RANGE_SIZE_BYTES * (len(ranges) + len(intervals)) + 2 * len(addresses)
+            heads = self._vectors.describe_page(size_bytes - REQUEST_OVERHEAD_BYTES - used_bytes)
         summaries: tuple[Summary, ...] = ()
-        if Topic.ROWS in topics:
+        if Topic.ROWS in topics and heads is None:
             summaries = (
                 self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
             )
@@ -175,11 +195,10 @@ class Requester:
             is_mutual = state.router.parent is not None and state.router.parent.address == server
         else:
             is_mutual = self.attempt_count > 0 or needs.is_mismatch_shared
-        addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
         is_mutual &= bool(summaries or heads)
         return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
-    def build_mutual_request(self) -> Request | None:
+    def build_mutual_request(self, size_bytes: int) -> Request | None:
         """The root also names the outage that it answers, which ends the readers' absences."""
         request = self.mutual_request
         return request and Request(
@@ -187,7 +206,7 @@ class Requester:
             summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
             intervals=request.intervals if self._state.router.is_root else (),
             heads=request.heads
-            and self._vectors.describe_page(2 * MAX_SENDER_COUNT, request.heads),
+            and self._vectors.describe_page(size_bytes - VECTOR_OVERHEAD_BYTES, request.heads),
         )
 
     def note_request_sent(

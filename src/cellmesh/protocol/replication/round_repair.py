@@ -18,7 +18,7 @@ from cellmesh.protocol.wire.frames import Entry, Item, Liveness, Notice, NoticeK
 
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
-JOIN_PROBABILITY = 0.2
+JOIN_PROBABILITY = 0.15
 WEAK_MEMORY_ROUNDS = 6
 LIVENESS_INTERVAL_US = 80 * SECOND_US
 FLOODED_AGE_US = 120 * SECOND_US
@@ -58,10 +58,6 @@ class RoundRepair:
             self._track_confirmations(frame, new_items)
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
-            for record, is_urgent in news:
-                if is_urgent and record.is_ended and self._target_weak_crew(now_us):
-                    form, priority = Form.COMPLETE, Priority.URGENT
-                    state.replies.add_row(record.address, form, priority, now_us, now_us, 1)
         elif news and role is not Role.REPLY and self._intake.row_changed_us == now_us:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
@@ -102,7 +98,7 @@ class RoundRepair:
 
     def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         role = frame.header.role
-        for record, is_urgent in news:
+        for record, is_urgent, _ in news:
             if is_urgent:
                 self._history.note_row(record.address, now_us)
         if role.is_downlink or role is Role.REPLY:

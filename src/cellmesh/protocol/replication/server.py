@@ -27,7 +27,7 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_ENTRY_COUNT = 32
-MAX_LOCAL_ITEM_COUNT = 60  # In the reply to a vector: about three frames.
+MAX_LOCAL_ITEM_COUNT = 100  # In the reply to a vector: about five frames.
 MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 240
