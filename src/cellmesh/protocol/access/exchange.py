@@ -1,11 +1,11 @@
-"""The exchange: a request slot and a reply slot in which the whole mesh repairs locally at once.
+"""The exchange: request slots and a reply slot, in which the whole mesh repairs locally at once.
 
 Beside the polls, a radio that the root hears well has hardly any window (`side_channel.py`). Such a
 radio sends an empty frame in the call slot. If the root senses any, the next round has an exchange.
 """
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.layout import GUARD_US, REQUEST_SLOT_COUNT, Layout
 from cellmesh.protocol.access.side_channel import Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.replication.neighbours import Neighbour
@@ -23,15 +23,14 @@ def get_power_reduction_db(state: NodeState, target: Neighbour) -> int:
     return spare_db // (2 * POWER_STEP_DB) * POWER_STEP_DB
 
 
-def list_request_windows(layout: Layout, reduction_db: int) -> list[Window]:
-    """Return the halves of the request slot, and then the whole slot."""
-    middle_us = (layout.start_us + layout.reply_us) // 2
-    spans_us = (
-        (layout.start_us, middle_us),
-        (middle_us, layout.reply_us),
-        (layout.start_us, layout.reply_us),
-    )
-    return [Window(start_us, end_us - GUARD_US, reduction_db) for start_us, end_us in spans_us]
+def get_request_window(layout: Layout, index: int, reduction_db: int) -> Window:
+    slot_us = (layout.reply_us - layout.start_us) // REQUEST_SLOT_COUNT
+    start_us = layout.start_us + index * slot_us
+    return Window(start_us, start_us + slot_us - GUARD_US, reduction_db)
+
+
+def get_reply_window(layout: Layout, reduction_db: int) -> Window:
+    return Window(layout.reply_us, layout.call_us - GUARD_US, reduction_db)
 
 
 class Calls:

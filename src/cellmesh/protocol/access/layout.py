@@ -8,17 +8,14 @@ from itertools import accumulate
 
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 from cellmesh.protocol.mesh_size import is_large_mesh
-from cellmesh.protocol.wire.frames import (
-    MAX_FRAME_SIZE_BYTES,
-    REQUEST_SIZE_BYTES,
-    SUMMONS_SLOT,
-    Schedule,
-)
+from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, SUMMONS_SLOT, Schedule
 
 GUARD_US = 16_000  # A disk sync, the turnaround and clock error.
 
 SUMMONS_PER_SLOT_COUNT = 3  # With more, a round has a second open slot.
 OPEN_SIZE_BYTES = 32
+REQUEST_SLOT_COUNT = 2
+REQUEST_SIZE_BYTES = 33
 CALL_SIZE_BYTES = 14
 REPORT_STEP_COUNT = 9  # A poll of so many steps holds a report.
 MESSAGE_SLOT_COUNT = 2  # Most messages fit these.
@@ -34,7 +31,7 @@ def get_slot_us(context: NodeContext, size_bytes: int = REPORT_SIZE_BYTES) -> in
 
 @dataclass(frozen=True, slots=True)
 class Layout:
-    start_us: int  # Also of the request slot, if the round has an exchange.
+    start_us: int  # Also of the request slots, if the round has an exchange.
     reply_us: int
     call_us: int
     has_call: bool
@@ -64,7 +61,8 @@ def compute_layout(context: NodeContext, schedule: Schedule, start_us: int) -> L
     # With a fast modem setting or a long preamble, the steps alone leave no room for content.
     extension_us = max(0, airtime_us[REPORT_SIZE_BYTES] + GUARD_US - REPORT_STEP_COUNT * step_us)
     has_call = is_large_mesh(context.network)
-    reply_us = start_us + schedule.has_exchange * get_slot_us(context, REQUEST_SIZE_BYTES)
+    request_us = get_slot_us(context, REQUEST_SIZE_BYTES)
+    reply_us = start_us + schedule.has_exchange * REQUEST_SLOT_COUNT * request_us
     call_us = reply_us + schedule.has_exchange * get_slot_us(context, MAX_FRAME_SIZE_BYTES)
     poll_us = call_us + has_call * get_slot_us(context, CALL_SIZE_BYTES)
     *polls_us, uplink_us = accumulate(

@@ -5,16 +5,23 @@ Requests that repeaters can hear are rationed.
 """
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.exchange import Calls, get_power_reduction_db, list_request_windows
-from cellmesh.protocol.access.layout import GUARD_US, Layout
+from cellmesh.protocol.access.exchange import (
+    Calls,
+    get_power_reduction_db,
+    get_reply_window,
+    get_request_window,
+)
+from cellmesh.protocol.access.layout import REQUEST_SLOT_COUNT, Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
+from cellmesh.protocol.access.root_requests import RootRequests
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.replication.requester import REQUEST_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
     POWER_STEP_DB,
@@ -23,11 +30,11 @@ from cellmesh.protocol.wire.frames import (
     Role,
     Schedule,
 )
-from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
 MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh's root has room.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
+LISTENING_ROUNDS = 1.4
 CANDIDATE_COUNT = 4
 REPEATER_CANDIDATE_COUNT = 2
 FAILURE_PENALTY_DB = 15
@@ -40,11 +47,9 @@ SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random with
 WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
-COMPARISON_COUNT = 3  # In one round, if all repeaters differ from the root.
-OUTAGE_PROBABILITY = 0.6
-ROOT_MARGIN_DB = 26
-MIN_ROOT_MARGIN_DB = 6
-ROOT_ADDRESS_COUNT = 8
+STALLED_ROUND_COUNT = 6  # Without the root's answer. A repeater then compares with any other.
+STALLED_PROBABILITY = 0.2
+MIN_PEER_MARGIN_DB = 10
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
@@ -54,7 +59,6 @@ UPLINK_PROBABILITY = 0.35
 class LocalRepair:
     def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
         self._requester = replicator.requester
-        self._outage = replicator.repair.outage
         self._intake = replicator.intake
         self._state = replicator.state
         self._context = replicator.state.context
@@ -62,8 +66,10 @@ class LocalRepair:
         self._agenda = agenda
         self._replies = LocalReplies(replicator, transmitter, agenda)
         self.links = self._replies.links
+        self._root_requests = RootRequests(replicator, agenda, self._transmit_request)
         self.calls = Calls(replicator.state, transmitter, agenda)
         self._plan: tuple[Neighbour, Window, Layout] | None = None
+        self._bulk_us = DISTANT_PAST_US  # The last round with a request in the reply slot.
         self._is_large = is_large_mesh(self._context.network)
         self._token_count = float(MAX_TOKEN_COUNT)
 
@@ -77,14 +83,15 @@ class LocalRepair:
         requester.begin_round(layout.uplink_us, now_us)
         if layout.has_call and requester.needs_exchange:
             self._agenda.plan_action(layout.call_us, self._send_call)
-        if state.can_collect and self._plan_root_request(layout, schedule, now_us):
+        if state.can_collect and self._root_requests.plan_request(layout, schedule, now_us):
             return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
             return False
         uses_exchange = schedule.has_exchange and requester.needs_exchange
-        if uses_exchange and self._plan_exchange_request(layout, now_us):
+        if uses_exchange:
+            self._plan_exchange_request(layout, now_us)
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             needs_root = requester.needs_root and (
@@ -116,57 +123,43 @@ class LocalRepair:
         if self._context.rng.random() < self._requester.get_call_probability():
             self.calls.send_call(now_us)
 
-    def _plan_exchange_request(self, layout: Layout, now_us: int) -> bool:
-        if not (servers := self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us)):
-            return False
-        duration_us = self._measure_request_us(servers[0], now_us)
-        *halves, whole = list_request_windows(
-            layout, get_power_reduction_db(self._state, servers[0])
+    def _plan_exchange_request(self, layout: Layout, now_us: int) -> None:
+        """A node that lacks much lists it all in the reply slot, and then listens for rounds."""
+        requester, servers = (
+            self._requester,
+            self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us),
         )
-        half = self._context.rng.choice(halves)
-        for window in (half, whole):
-            if duration_us <= window.end_us - window.start_us:
-                self._requester.cancel_wait()
-                self._plan = (servers[0], window, layout)
-                self._agenda.plan_action(window.start_us, self._send_request)
-                return True
-        return False
+        if self._state.can_collect and requester.message_needs.is_mismatch_shared:
+            servers = self._choose_stalled_peers(servers)
+        if (
+            not servers
+            or now_us
+            < max(self._bulk_us, requester.streamed_us) + LISTENING_ROUNDS * layout.period_us
+        ):
+            return
+        reduction_db = get_power_reduction_db(self._state, servers[0])
+        window = get_request_window(
+            layout, self._context.rng.randrange(REQUEST_SLOT_COUNT), reduction_db
+        )
+        if requester.lacks_much:
+            window, self._bulk_us = get_reply_window(layout, reduction_db), now_us
+        requester.cancel_wait()
+        self._plan = (servers[0], window, layout)
+        self._agenda.plan_action(window.start_us, self._send_request)
 
-    def _plan_root_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
-        """A few repeaters tell the root of an outage, or of their rings after a heal."""
+    def _choose_stalled_peers(self, servers: list[Neighbour]) -> list[Neighbour]:
+        """Return a repeater, perhaps of the other side, if none of this side reaches the root."""
         state, rng = self._state, self._context.rng
-        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        if root is None or root.margin_db < MIN_ROOT_MARGIN_DB:
-            return False
-        reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
-        start_us = layout.get_slot_start_us(layout.message_slot)
-        window = Window(start_us, layout.forward_us, reduction_db)
-        draw = rng.random() * len(list_roster_repeaters(self._context.network))
-        if self._outage.build_request(root.address, layout.period_us, now_us):
-            action, is_chosen = self._send_outage_request, rng.random() < OUTAGE_PROBABILITY
-        else:
-            action = self._send_comparison
-            is_chosen = self._requester.needs_comparison and draw < COMPARISON_COUNT
-            if schedule.has_exchange:  # The reply slot holds a vector of all the senders.
-                window = Window(layout.reply_us, layout.call_us - GUARD_US, 0)
-        if is_chosen:
-            self._plan = (root, window, layout)
-            self._agenda.plan_action(window.start_us, action)
-        return is_chosen
-
-    def _send_outage_request(self, now_us: int) -> None:
-        assert self._plan is not None
-        root, window, layout = self._plan
-        if request := self._outage.build_request(root.address, layout.period_us, now_us):
-            self._transmit_request(request, window, now_us)
-
-    def _send_comparison(self, now_us: int) -> None:
-        assert self._plan is not None
-        requester, (root, window, layout) = self._requester, self._plan
-        size_bytes = self._context.radio.get_max_size_bytes(window.end_us - window.start_us)
-        request = requester.build_request(root.address, ROOT_ADDRESS_COUNT, size_bytes)
-        requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
-        self._transmit_request(request, window, now_us)
+        if self._root_requests.unanswered_count < STALLED_ROUND_COUNT:
+            return [] if self._requester.message_needs.has_new_root else servers
+        peers = [
+            each
+            for each in state.neighbours.table.values()
+            if each.is_repeater
+            and each.margin_db >= MIN_PEER_MARGIN_DB
+            and each.address != state.router.root
+        ]
+        return [rng.choice(peers)] if peers and rng.random() < STALLED_PROBABILITY else []
 
     def _pack_request(self, request: Request, reduction_db: int, now_us: int) -> Packer:
         header = Header(Role.REPLY, reduction_db)
@@ -250,7 +243,10 @@ class LocalRepair:
         assert self._plan is not None
         requester, (server, window, layout) = self._requester, self._plan
         if requester.get_due_us() <= now_us:
-            request = requester.build_request(server.address)
+            size_bytes = REQUEST_SIZE_BYTES
+            if now_us < layout.call_us:
+                size_bytes = self._context.radio.get_max_size_bytes(window.end_us - window.start_us)
+            request = requester.build_request(server.address, size_bytes=size_bytes)
             server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
             if now_us < layout.reply_us:

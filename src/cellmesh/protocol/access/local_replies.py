@@ -4,7 +4,7 @@ A child is a radio that hears no repeater, so no poll drowns what its parent sen
 """
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.exchange import get_power_reduction_db
+from cellmesh.protocol.access.exchange import get_power_reduction_db, get_reply_window
 from cellmesh.protocol.access.indirect_links import PARENT_MARGIN_DB, IndirectLinks
 from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
@@ -155,9 +155,7 @@ class LocalReplies:
         has_reply = state.replies.items or any(map(_is_text, state.replies.rows.values()))
         if has_reply and repair.reply_target and state.duty.get_balance_us(now_us) > 0:
             reduction_db = get_power_reduction_db(state, repair.reply_target)
-            self._transmit_reply(
-                Window(now_us, self._round[0].call_us - GUARD_US, reduction_db), now_us
-            )
+            self._transmit_reply(get_reply_window(self._round[0], reduction_db), now_us)
 
     def _send_frame(self, now_us: int) -> None:
         self._transmit_reply(self._window, now_us)

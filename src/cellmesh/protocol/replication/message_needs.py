@@ -12,7 +12,7 @@ from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import SESSION_TAG_BITS, Content, Entry, MissingRange, Topic
 
-MAX_RANGE_COUNT = 10
+MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
@@ -55,7 +55,7 @@ class MessageNeeds:
         """Whether the heads differ from the root's although no missed broadcast explains it."""
         if Topic.HEADS not in self._comparison.mismatches:
             return False
-        return self._has_new_root or not self._absence.has_missed_since(
+        return self.has_new_root or not self._absence.has_missed_since(
             self._comparison.matched_us or 0, self._period_us, self._now_us
         )
 
@@ -75,7 +75,7 @@ class MessageNeeds:
         return not all(map(self._is_own_need, self.list_missing_entries()))
 
     @property
-    def _has_new_root(self) -> bool:
+    def has_new_root(self) -> bool:
         """Whether the root has changed since the heads last matched, as after a heal."""
         matched_us = self._comparison.matched_us
         return matched_us is not None and matched_us < self._absence.root_changed_us
@@ -88,7 +88,7 @@ class MessageNeeds:
             return False
         if not self.is_mismatch_shared:
             return True
-        return (self._has_new_root and state.can_collect) or (
+        return (self.has_new_root and state.can_collect) or (
             self._now_us >= self._merge_end_us
             and self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
         )
@@ -150,7 +150,7 @@ class MessageNeeds:
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
         if now_us - missing.announced_us < silence_us:
             return missing.is_blocking and missing.is_lost
-        if missing.id.sender in self._comparison.ahead_counts and not self._has_new_root:
+        if missing.id.sender in self._comparison.ahead_counts and not self.has_new_root:
             return False
         return (
             self._is_own_need(missing)
@@ -162,7 +162,7 @@ class MessageNeeds:
         if self._is_addressed(missing):
             return True
         since_us = missing.since_us - SHARED_RANGE_ROUNDS * self._period_us
-        return not self._has_new_root and (
+        return not self.has_new_root and (
             missing.since_us <= self.progress_us
             or self._comparison.matched_us is None
             or self._absence.has_missed_since(since_us, self._period_us, self._now_us)

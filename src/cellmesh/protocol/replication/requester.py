@@ -1,6 +1,6 @@
 """Decides when a node in rounds asks a neighbour, and builds the request."""
 
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.head_vectors import HeadVectors
@@ -9,7 +9,6 @@ from cellmesh.protocol.replication.message_needs import MessageNeeds
 from cellmesh.protocol.replication.row_needs import RowNeeds
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
-    REQUEST_SIZE_BYTES,
     SALT_BITS,
     Content,
     Interval,
@@ -21,9 +20,12 @@ from cellmesh.protocol.wire.frames import (
 MAX_ADDRESS_COUNT = 40
 MAX_BUCKET_COUNT = 48
 MAX_NEAR_BUCKET_COUNT = 96
-REQUEST_OVERHEAD_BYTES = 22
-VECTOR_OVERHEAD_BYTES = 8
-RANGE_SIZE_BYTES = 3.5
+REQUEST_SIZE_BYTES = 78  # With its frame. A vector of the heads fills what is left.
+REQUEST_OVERHEAD_BYTES = 18
+MAX_FEW_RANGE_COUNT = 4
+VECTOR_OVERHEAD_BYTES = 6
+MUTUAL_OVERHEAD_BYTES = 10
+RANGE_SIZE_BYTES = 3.7  # Also of an interval.
 MAX_VECTOR_RANGE_SHARE = 0.3  # Of a request that has a vector too.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
 ROWS_URGENCY = 0.8  # Hashes of the rows fill several slots.
@@ -34,7 +36,7 @@ INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
-MAX_CALL_REQUEST_COUNT = 8
+MAX_CALL_REQUEST_COUNT = 16
 COMPARISON_CALL_PROBABILITY = 0.3
 
 
@@ -53,6 +55,8 @@ class Requester:
         self._backoff_us = 0  # After the wait for the reply.
         self._near_requests_us: dict[int, int] = {}  # By sender.
         self._reviewed_us = 0  # The last digest or start of a round.
+        self.streamed_us = DISTANT_PAST_US  # The last reply that more will probably follow.
+        self.compared_server: int | None = None  # To which the root has sent its vector.
         self.attempt_count = 0  # Requests since the last one that brought anything.
         self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
@@ -64,6 +68,13 @@ class Requester:
     def needs_exchange(self) -> bool:
         """Requests for rows would fill the request slot, so they stay beside the polls."""
         return self.lacks_messages or bool(self.absence.times_us)
+
+    @property
+    def lacks_much(self) -> bool:
+        needs = self.message_needs
+        has_interval = any(each.topic is Topic.HEADS for each in self._list_intervals())
+        has_many_ranges = len(needs.list_missing_entries()) > MAX_FEW_RANGE_COUNT
+        return (needs.has_mismatch or has_many_ranges) and not has_interval
 
     @property
     def needs_root(self) -> bool:
@@ -85,6 +96,7 @@ class Requester:
             self.absence.note_repeat(now_us - interval.start_age_us - self._grace_us)
         if content.request and content.request.heads:  # All repeaters go on with the same page.
             self._vectors.advance_page(content.request.heads)
+            self.compared_server = content.request.server
         self._row_needs.note_broadcast(content.records)
         self.message_needs.note_broadcast(content, now_us)
         self.comparison.early_addresses -= {each.address for each in content.records}
@@ -137,7 +149,7 @@ class Requester:
         if not (needs.has_own_need or self.absence.times_us):
             return 0
         count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
-        count = min(count, MAX_CALL_REQUEST_COUNT) + len(needs.list_missing_entries())
+        count = min(count + len(needs.list_missing_entries()), MAX_CALL_REQUEST_COUNT)
         return CALL_PROBABILITY * (1 + count)
 
     def get_due_us(self) -> int:
@@ -180,14 +192,16 @@ class Requester:
         is_local = state.router.root not in (server, self._context.address)
         is_near = is_local and not state.directory.is_repeater(server)
         intervals = self._list_intervals() if is_local else ()
-        ranges, heads = needs.list_ranges(), None
         addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
-        if Topic.HEADS in topics and all(each.topic is Topic.ROWS for each in intervals):
-            ranges = ranges[: int(MAX_VECTOR_RANGE_SHARE * size_bytes / RANGE_SIZE_BYTES)]
-            used_bytes = RANGE_SIZE_BYTES * (len(ranges) + len(intervals)) + 2 * len(addresses)
-            heads = self._vectors.describe_page(size_bytes - REQUEST_OVERHEAD_BYTES - used_bytes)
+        room_bytes = size_bytes - REQUEST_OVERHEAD_BYTES - RANGE_SIZE_BYTES * len(intervals)
+        has_vector = Topic.HEADS in topics and all(each.topic is Topic.ROWS for each in intervals)
+        range_bytes = room_bytes * (MAX_VECTOR_RANGE_SHARE if has_vector else 1)
+        ranges, heads = needs.list_ranges()[: max(1, int(range_bytes / RANGE_SIZE_BYTES))], None
+        if has_vector:
+            room_bytes -= RANGE_SIZE_BYTES * len(ranges) + 2 * len(addresses)
+            heads = self._vectors.describe_page(room_bytes - VECTOR_OVERHEAD_BYTES)
         summaries: tuple[Summary, ...] = ()
-        if Topic.ROWS in topics and heads is None:
+        if Topic.ROWS in topics and heads is None and size_bytes == REQUEST_SIZE_BYTES:
             summaries = (
                 self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
             )
@@ -206,7 +220,7 @@ class Requester:
             summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
             intervals=request.intervals if self._state.router.is_root else (),
             heads=request.heads
-            and self._vectors.describe_page(size_bytes - VECTOR_OVERHEAD_BYTES, request.heads),
+            and self._vectors.describe_page(size_bytes - MUTUAL_OVERHEAD_BYTES, request.heads),
         )
 
     def note_request_sent(
@@ -219,7 +233,7 @@ class Requester:
         if request.heads is not None and request.server != self._state.router.root:
             self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
-        for missing in self.message_needs.list_missing_entries():
+        for missing in self.message_needs.list_missing_entries()[: len(request.ranges)]:
             missing.request_count += not is_prompt
             missing.requested_us = now_us
         self._note_addresses_sent(request.addresses, now_us)
@@ -294,7 +308,7 @@ class Requester:
             return list(self._intake.unresolved_us)
         if server == router.root:
             return self._row_needs.list_shared_addresses()
-        return [] if self.lacks_messages else self._row_needs.list_addresses()
+        return [] if self.needs_exchange else self._row_needs.list_addresses()
 
     def _list_intervals(self) -> tuple[Interval, ...]:
         """The ages hold for a request that is sent at any time before the next broadcast."""
@@ -302,7 +316,7 @@ class Requester:
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if self.message_needs.has_mismatch and comparison.matched_us is not None:
             count = comparison.mismatches[Topic.HEADS].request_count
-            if count < INTERVAL_ATTEMPT_COUNT:
+            if count < INTERVAL_ATTEMPT_COUNT and not self.message_needs.has_new_root:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
         return tuple(intervals)
 

@@ -18,6 +18,7 @@ from cellmesh.protocol.wire.frames import Entry, Item, Liveness, Notice, NoticeK
 
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
+STREAM_ITEM_COUNT = 10  # A reply with so many probably has a successor.
 JOIN_PROBABILITY = 0.15
 WEAK_MEMORY_ROUNDS = 6
 LIVENESS_INTERVAL_US = 80 * SECOND_US
@@ -63,6 +64,8 @@ class RoundRepair:
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
         if (role is Role.REPLY and self._has_requested_rows(frame, news)) or has_entries:
             sender.failure_count = 0
+            if has_entries and role is Role.REPLY and len(content.items) >= STREAM_ITEM_COUNT:
+                self.requester.streamed_us = now_us
             self.requester.note_progress(has_entries, now_us)
         is_reference = role.is_downlink or (role is Role.REPLY and sender is state.router.parent)
         if is_reference and not state.router.is_root:

@@ -27,7 +27,6 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_ENTRY_COUNT = 32
-MAX_LOCAL_ITEM_COUNT = 100  # In the reply to a vector: about five frames.
 MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which saves a round.
 RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 240
@@ -67,10 +66,7 @@ class Server:
             if summary.topic is Topic.ROWS:
                 addresses += self._list_differing_owners(summary, now_us)
         if request.heads is not None:
-            lacking = self._list_lacking_items(request.heads, requester, now_us)
-            items += lacking[
-                : max(0, MAX_LOCAL_ITEM_COUNT - len(backlog.items)) if is_local else None
-            ]
+            items += self._list_lacking_items(request.heads, requester, now_us)
         if is_local:  # A requester that needs a body must ask another node.
             items = [each for each in items if not self._is_useless_stub(each, request, requester)]
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:

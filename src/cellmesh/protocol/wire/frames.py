@@ -10,7 +10,6 @@ from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.values import MessageId
 
 MAX_FRAME_SIZE_BYTES = 255
-REQUEST_SIZE_BYTES = 78  # Of a frame with a vector of the heads, and of the request slot.
 MAX_COST = 255
 MAX_SCORE = 255
 MAX_HEAD_COUNT = 6  # In a preface.
