@@ -34,6 +34,7 @@ from cellmesh.protocol.wire.frames import (
 NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
 MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh's root has room.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
+BUSY_ROW_PROBABILITY = 0.25  # Replies to an exchange go on beside the polls.
 LISTENING_ROUNDS = 1.4
 CANDIDATE_COUNT = 4
 REPEATER_CANDIDATE_COUNT = 2
@@ -90,6 +91,8 @@ class LocalRepair:
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
             return False
         uses_exchange = schedule.has_exchange and requester.needs_exchange
+        if schedule.has_exchange and not uses_exchange and rng.random() >= BUSY_ROW_PROBABILITY:
+            return False
         if uses_exchange:
             self._plan_exchange_request(layout, now_us)
             return False

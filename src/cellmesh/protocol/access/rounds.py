@@ -15,6 +15,7 @@ from cellmesh.protocol.access.layout import (
     compute_layout,
 )
 from cellmesh.protocol.access.local_repair import LocalRepair
+from cellmesh.protocol.access.message_windows import WindowMonitor
 from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
 from cellmesh.protocol.access.shutdown_reports import ShutdownReports
 from cellmesh.protocol.access.transmitter import Transmitter
@@ -46,7 +47,8 @@ class RoundAccess:
         self._context = replicator.state.context
         self._transmitter = transmitter
         self._agenda = Agenda(transmitter)
-        self.conductor = Conductor(self._state)
+        self.windows = WindowMonitor(self._context, self._agenda)
+        self.conductor = Conductor(self._state, self.windows)
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
         self._shutdown_reports = ShutdownReports(self._state, transmitter, self._agenda)
@@ -58,6 +60,7 @@ class RoundAccess:
         self._monitor = SequenceMonitor(
             self._context, self._agenda, self._broadcasting.send_region_start, self._send_broadcast
         )
+        self._sensors = (self._member, self._monitor, self.windows, self._repair.calls)
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
@@ -66,7 +69,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._member.is_sensing or self._monitor.is_sensing or self._repair.calls.is_sensing
+        return any(each.is_sensing for each in self._sensors)
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -80,6 +83,7 @@ class RoundAccess:
         if state.router.is_root:
             self.conductor.note_frame(frame, arrival_us)
             self._monitor.note_frame(frame.sender, start_us, arrival_us)
+            self.windows.note_frame(start_us, arrival_us)
         elif header.role.is_downlink:
             self._member.leave_sequence()
             self._monitor.leave_sequence()
@@ -155,11 +159,9 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        if self._repair.calls.is_sensing:
-            self._repair.calls.handle_carrier_sense(now_us, is_busy)
-        else:
-            sensor = self._member if self._member.is_sensing else self._monitor
-            sensor.handle_carrier_sense(now_us, is_busy)
+        next(each for each in self._sensors if each.is_sensing).handle_carrier_sense(
+            now_us, is_busy
+        )
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
@@ -208,6 +210,7 @@ class RoundAccess:
         if router.is_root:
             self._repair.calls.plan_sensing(layout)
             self._monitor.join_sequence(order, layout.forward_us)
+            self.windows.begin_round(layout)
             return
         self._shutdown_reports.plan_reports(layout, now_us)
         # In a large mesh, frames for neighbours would often occupy the slot of its own message.

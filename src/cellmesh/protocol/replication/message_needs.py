@@ -6,7 +6,7 @@ then fetch that once, so a radio is slow to ask for it.
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.missing import MissingEntry
-from cellmesh.protocol.mesh_size import is_large_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.state import NodeState
@@ -113,12 +113,8 @@ class MessageNeeds:
         return min(urgency, MAX_SHARED_URGENCY) if is_large_mesh(state.context.network) else urgency
 
     def list_missing_entries(self) -> list[MissingEntry]:
-        entries = [
-            each
-            for each in self._state.inbox.missing_entries.values()
-            if each.should_request and (self._state.router.is_root or self._is_held_nearby(each))
-        ]
-        entries.sort(key=lambda each: (each.request_count, not each.is_blocking))
+        entries = list(filter(self._should_request, self._state.inbox.missing_entries.values()))
+        entries.sort(key=lambda each: (each.request_count, not each.is_blocking, each.id.number))
         return entries[:MAX_RANGE_COUNT]
 
     def list_ranges(self) -> tuple[MissingRange, ...]:
@@ -131,6 +127,18 @@ class MessageNeeds:
             )
             for each in self.list_missing_entries()
         )
+
+    def _should_request(self, missing: MissingEntry) -> bool:
+        """Beyond a small mesh, requests fail too often to show that no neighbour has an entry."""
+        state, stream = self._state, self._state.rings.get_stream(missing.id)
+        if stream and any(each.id == missing.id for each in stream.early_entries):
+            return False  # It is here, and waits for entry 1.
+        if state.router.is_root:
+            return missing.should_request
+        is_persistent = not (missing.is_lost or is_small_mesh(state.context.network))
+        if is_persistent and missing.is_blocking and missing.since_us <= self.progress_us:
+            return True
+        return (is_persistent or missing.should_request) and self._is_held_nearby(missing)
 
     def _is_addressed(self, missing: MissingEntry) -> bool:
         """Return whether a stub shows that the entry is a message to this radio."""
