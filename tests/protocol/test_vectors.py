@@ -231,10 +231,10 @@ def test_version_vector(start_mesh):
 
 
 @pytest.mark.parametrize(("summons_count", "message_slot"), [(3, 3), (4, 4)])
-def test_round_layout(summons_count, message_slot):
+def test_round_layout(network, summons_count, message_slot):
     summons = (frames.Invitation(20 + index, 15) for index in range(summons_count))
     schedule = BROADCAST[0].schedule._replace(invitations=(frames.Invitation(1, 1), *summons))
-    context = SimpleNamespace(radio=compute_radio_timing(RadioConfig()))
+    context = SimpleNamespace(radio=compute_radio_timing(RadioConfig()), network=network)
     layout = compute_layout(context, schedule, 0)
     starts_us = [12 * 40_960 + index * 349_824 for index in range(message_slot + 5)]
     starts_us[message_slot:] = [each + 81_920 for each in starts_us[message_slot:]]

@@ -245,12 +245,14 @@ class Broadcasting:
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
 
-        owed = self._replicator.requester.mutual_request
-        if not (is_small_mesh(self._context.network) or (owed and owed.heads)):
+        if not is_small_mesh(self._context.network):
             self._add_liveness(packer, now_us)
+        if (owed := self._replicator.requester.mutual_request) and owed.heads:
+            self._add_request(packer, now_us)  # It fills this frame, and a later one has the rest.
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
-        self._add_request(packer, now_us)
+        if packer.content.request is None:
+            self._add_request(packer, now_us)
         packer.add_rows(is_urgent)
         packer.add_items(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))

@@ -29,6 +29,8 @@ POLL_ITEM_BYTES = 26  # Of other items than new messages, before the rows that t
 ROW_RETRY_ROUNDS = 3
 EVIDENCE_TIMEOUT_US = 240 * SECOND_US
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
+ENTRY_COUNT = 3  # An entry counts as this many rows.
+MIN_COMPARISON_BYTES = 150
 OVERSIZE_COUNT = 14  # A first record that does not fit a poll counts as this many.
 LARGE_POLL_BYTES = 90  # A row that does not fit an empty poll of this size needs a forward.
 ENTRY_FRAME_OVERHEAD_BYTES = 30  # Of a poll with one entry, beside its body.
@@ -141,6 +143,7 @@ class Gathering:
             self._is_repeat and publisher.attempt_count
         ):
             packer.add_own_record()
+        self._add_comparison(packer, now_us)
         self._add_evidence(packer, now_us)
         packer.max_size_bytes = min(self._poll_size_bytes, packer.size_bytes + POLL_ITEM_BYTES)
         packer.add_items(lambda task: is_due(task) and task.priority is Priority.NORMAL)
@@ -217,6 +220,8 @@ class Gathering:
         sent_count = len(packer.content.items) + len(packer.addresses)
         count = sum(task.due_us <= now_us for task in state.backlog.list_tasks()) - sent_count
         count += OVERSIZE_COUNT * (count > 0 and not sent_count)
+        count += (ENTRY_COUNT - 1) * len(self._list_repair_entries(packer))
+        count += MAX_BACKLOG_COUNT * self._replicator.requester.is_comparison_due
 
         packer.header = packer.header._replace(backlog_count=min(count, MAX_BACKLOG_COUNT))
 
@@ -230,9 +235,36 @@ class Gathering:
 
         self._transmitter.transmit(packer.seal_frame(get_repeat_delay_us), now_us)
 
+    def _list_repair_entries(self, packer: Packer) -> list[Task]:
+        """Return the entries for the root that are neither sent nor in `packer`."""
+        return [
+            task
+            for item, task in self._state.backlog.items.items()
+            if isinstance(item, Entry)
+            and item.is_backfill
+            and not (task.send_count or task in packer.tasks)
+        ]
+
+    def _add_comparison(self, packer: Packer, now_us: int) -> None:
+        """A long poll brings the root a vector of nearly all senders, without contention."""
+        requester, root = self._replicator.requester, self._state.router.root
+        room_bytes = self._poll_size_bytes - packer.size_bytes
+        if root is None or not requester.is_comparison_due or room_bytes < MIN_COMPARISON_BYTES:
+            return
+        if not self._list_repair_entries(packer):
+            request = requester.build_request(root, 0, room_bytes)
+            if packer.add_fields(request=request):
+                requester.note_request_sent(request, self._period_us, now_us)
+                requester.is_comparison_due = self.should_request = False
+
     def _add_request(self, packer: Packer, now_us: int) -> None:
         requester, root = self._replicator.requester, self._state.router.root
-        if self.should_request and root is not None and requester.get_due_us() <= now_us:
+        if (
+            self.should_request
+            and packer.content.request is None
+            and root is not None
+            and requester.get_due_us() <= now_us
+        ):
             request = requester.build_request(root, REQUEST_ADDRESS_COUNT)
             if packer.add_fields(request=request):
                 interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)

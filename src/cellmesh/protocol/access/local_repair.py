@@ -35,6 +35,7 @@ NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink s
 MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh's root has room.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 BUSY_ROW_PROBABILITY = 0.25  # Replies to an exchange go on beside the polls.
+BOOST_DB_PER_ATTEMPT = 2 * POWER_STEP_DB
 LISTENING_ROUNDS = 1.4
 CANDIDATE_COUNT = 4
 REPEATER_CANDIDATE_COUNT = 2
@@ -80,11 +81,13 @@ class LocalRepair:
         count = LARGE_AUDIBLE_REQUESTS_PER_ROUND if self._is_large else AUDIBLE_REQUESTS_PER_ROUND
         refill = count / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
+        if state.owner.row.is_ended and not state.router.children:
+            return False
         self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
         if layout.has_call and requester.needs_exchange:
             self._agenda.plan_action(layout.call_us, self._send_call)
-        if state.can_collect and self._root_requests.plan_request(layout, schedule, now_us):
+        if state.can_collect and self._root_requests.plan_request(layout, now_us):
             return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
@@ -140,7 +143,8 @@ class LocalRepair:
             < max(self._bulk_us, requester.streamed_us) + LISTENING_ROUNDS * layout.period_us
         ):
             return
-        reduction_db = get_power_reduction_db(self._state, servers[0])
+        boost_db = BOOST_DB_PER_ATTEMPT * requester.attempt_count
+        reduction_db = max(0, get_power_reduction_db(self._state, servers[0]) - boost_db)
         window = get_request_window(
             layout, self._context.rng.randrange(REQUEST_SLOT_COUNT), reduction_db
         )

@@ -12,6 +12,7 @@ from cellmesh.protocol.access.visits import Visit
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Poll
 from cellmesh.protocol.wire.header_codec import (
+    MAX_BACKLOG_COUNT,
     MAX_LIST_SIZE,
     MAX_POLL_STEP_COUNT,
     MIN_POLL_STEP_COUNT,
@@ -93,10 +94,8 @@ class Polling:
             collector.is_answered = True
         elif collector and count and count >= MIN_FORWARDED_BACKLOG_COUNT:  # As after a heal.
             collector.stray_bytes = count * COMPLETE_SIZE_BYTES
-        elif (
-            collector and (request := frame.content.request) and request.heads and request.is_mutual
-        ):
-            collector.stray_bytes = MIN_FORWARDED_BACKLOG_COUNT * BRIEF_SIZE_BYTES  # For its reply.
+        if collector and (request := frame.content.request) and request.heads and request.is_mutual:
+            collector.stray_bytes = MAX_BACKLOG_COUNT * BRIEF_SIZE_BYTES  # For its reply.
             collector.attempt_count = 0
 
     def note_beats(self, count: int) -> None:

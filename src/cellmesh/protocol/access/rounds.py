@@ -147,7 +147,9 @@ class RoundAccess:
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
-            if self._state.owner.row.is_ended:
+        if self._state.owner.row.is_ended:
+            self._shutdown_reports.note_shutdown(now_us)
+            if self._layout is not None and not self._state.router.is_root:
                 self._shutdown_reports.plan_reports(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:

@@ -16,6 +16,7 @@ class Absence:
         self._heard_us: int | None = None  # The last broadcast.
         self._root: int | None = None  # Its origin.
         self._missed_us = 0  # The end of the last silence.
+        self._earlier_missed_us = 0  # Of the one before it, unless the last was long.
         self.root_changed_us = 0  # When another root last followed without a long silence.
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
@@ -24,6 +25,9 @@ class Absence:
         round_count = math.inf if self._heard_us is None else (now_us - self._heard_us) / period_us
         if root == self._root or round_count > MAX_TAKEOVER_ROUNDS:
             if round_count > MISSED_ROUNDS:
+                self._earlier_missed_us = (
+                    self._missed_us if round_count < 2 * MISSED_ROUNDS else now_us
+                )
                 self._missed_us = now_us
             if round_count > MIN_ABSENCE_ROUNDS and self._heard_us is not None:
                 start_us = self.times_us.start if self.times_us else self._heard_us
@@ -39,6 +43,9 @@ class Absence:
             or now_us - self._heard_us > MISSED_ROUNDS * period_us
             or self._missed_us > since_us
         )
+
+    def has_missed_twice_since(self, since_us: int) -> bool:
+        return self._earlier_missed_us > since_us
 
     def overlaps(self, times_us: range) -> bool:
         own_us = self.times_us

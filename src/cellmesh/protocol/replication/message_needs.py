@@ -4,13 +4,21 @@ A node that has missed no broadcast lacks only what all others lack too. The roo
 then fetch that once, so a radio is slow to ask for it.
 """
 
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import SESSION_TAG_BITS, Content, Entry, MissingRange, Topic
+from cellmesh.protocol.wire.frames import (
+    SESSION_TAG_BITS,
+    Content,
+    Entry,
+    MissingRange,
+    Notice,
+    NoticeKind,
+    Topic,
+)
 
 MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
@@ -36,6 +44,7 @@ class MessageNeeds:
         self._period_us = 1
         self._now_us = 0
         self._merge_end_us = 0
+        self._searched_us: dict[int, int] = {}  # By sender: the root's last search in its ring.
         self.progress_us = 0  # What repair has shown to be missing will not come by a repeat.
 
     def __bool__(self) -> bool:
@@ -45,6 +54,9 @@ class MessageNeeds:
         self._period_us, self._now_us = period_us, now_us
 
     def note_broadcast(self, content: Content, now_us: int) -> None:
+        for item in content.items:
+            if isinstance(item, Notice) and item.kind in (NoticeKind.MISSING, NoticeKind.LOST):
+                self._searched_us[item.id.sender] = now_us
         request = content.request
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
         if count >= MERGE_ENTRY_COUNT or (request and request.heads):
@@ -136,8 +148,6 @@ class MessageNeeds:
         if state.router.is_root:
             return missing.should_request
         is_persistent = not (missing.is_lost or is_small_mesh(state.context.network))
-        if is_persistent and missing.is_blocking and missing.since_us <= self.progress_us:
-            return True
         return (is_persistent or missing.should_request) and self._is_held_nearby(missing)
 
     def _is_addressed(self, missing: MissingEntry) -> bool:
@@ -156,7 +166,10 @@ class MessageNeeds:
         ):
             return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
-        if now_us - missing.announced_us < silence_us:
+        searched_us = missing.announced_us
+        if not is_small_mesh(self._state.context.network):  # Most readers' notices are not sent.
+            searched_us = self._searched_us.get(missing.id.sender, DISTANT_PAST_US)
+        if now_us - searched_us < silence_us + self._period_us:
             return missing.is_blocking and missing.is_lost
         if missing.id.sender in self._comparison.ahead_counts and not self.has_new_root:
             return False

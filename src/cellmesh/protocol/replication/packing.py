@@ -47,12 +47,9 @@ class Packer:
         self.can_overflow = True
         self.size_bytes = self.measure_content(self.content)
         is_wide = header.role in (Role.GATHER, Role.BROADCAST) or header.schedule is not None
-        if (
-            is_wide
-            and size_bytes >= MIN_NOTICE_FRAME_BYTES
-            and (sessions := state.shutdowns.list_sessions())
-        ):
-            self.add_fields(ended_sessions=sessions)
+        has_notices = (is_wide and size_bytes >= MIN_NOTICE_FRAME_BYTES) or state.owner.row.is_ended
+        if has_notices and state.schedule and (sessions := state.shutdowns.list_sessions()):
+            self.add_fields(ended_sessions=sessions if is_wide else sessions[:1])
 
     @property
     def is_empty(self) -> bool:

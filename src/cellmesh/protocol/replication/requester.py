@@ -37,7 +37,6 @@ ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 16
-COMPARISON_CALL_PROBABILITY = 0.3
 
 
 class Requester:
@@ -57,6 +56,7 @@ class Requester:
         self._reviewed_us = 0  # The last digest or start of a round.
         self.streamed_us = DISTANT_PAST_US  # The last reply that more will probably follow.
         self.compared_server: int | None = None  # To which the root has sent its vector.
+        self.is_comparison_due = False  # The next long poll is to carry a vector.
         self.attempt_count = 0  # Requests since the last one that brought anything.
         self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
@@ -144,8 +144,6 @@ class Requester:
     def get_call_probability(self) -> float:
         """Return this node's share in the case for an exchange, which takes all nodes' time."""
         needs, mismatch = self.message_needs, self.comparison.mismatches.get(Topic.HEADS)
-        if self._state.can_collect and self.needs_comparison:
-            return COMPARISON_CALL_PROBABILITY
         if not (needs.has_own_need or self.absence.times_us):
             return 0
         count = max(self.attempt_count, mismatch.request_count if mismatch else 0)

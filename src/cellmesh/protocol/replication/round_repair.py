@@ -140,11 +140,10 @@ class RoundRepair:
             for each in state.neighbours.table.values()
             if each.margin_db >= NEAR_MARGIN_DB and not each.is_repeater
         ]
-        if not (
-            near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us)
-        ):
+        if not (near and self.requester.absence.has_missed_twice_since(since_us)):
             return False
-        self.reply_target = min(near, key=lambda each: each.margin_db)
+        if not state.replies:
+            self.reply_target = min(near, key=lambda each: each.margin_db)
         return True
 
     def _queue_unannounced_data(self, now_us: int) -> None:
