@@ -48,7 +48,7 @@ class Gathering:
         self._transmitter = transmitter
         self._agenda = agenda
         self._period_us = 0
-        self._poll_size_bytes = 0
+        self._poll_size_bytes = self._compared_us = 0
         self._is_repeat = self._is_audible = False
         self._evidence_us: dict[int, int] = {}  # When each owner reported without a row.
         self._sent_evidence_us: dict[int, int] = {}
@@ -251,10 +251,13 @@ class Gathering:
         room_bytes = self._poll_size_bytes - packer.size_bytes
         if root is None or not requester.is_comparison_due or room_bytes < MIN_COMPARISON_BYTES:
             return
-        if not self._list_repair_entries(packer):
+        if self._compared_us < self._state.router.root_since_us or not self._list_repair_entries(
+            packer
+        ):
             request = requester.build_request(root, 0, room_bytes)
             if packer.add_fields(request=request):
                 requester.note_request_sent(request, self._period_us, now_us)
+                self._compared_us = now_us
                 requester.is_comparison_due = self.should_request = False
 
     def _add_request(self, packer: Packer, now_us: int) -> None:

@@ -52,6 +52,17 @@ class HeadVectors:
                     leads[sender] = lead * (lead <= MAX_LEAD)
         return leads
 
+    def count_lags(self, vector: HeadVector) -> int:
+        """Return the number of senders of which `vector` shows entries that this node lacks."""
+        senders = {
+            (vector.first_address + each) % MAX_NODE_COUNT: code for each, code in vector.codes
+        }
+        return sum(
+            sender not in self._state.rings.streams
+            or (self._count_entries(sender) - (code >> 1)) % COUNT_MODULUS > MAX_LEAD
+            for sender, code in senders.items()
+        )
+
     def _list_offsets(self, first_address: int) -> list[int]:
         return sorted((each - first_address) % MAX_NODE_COUNT for each in self._state.rings.streams)
 

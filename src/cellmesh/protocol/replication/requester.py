@@ -1,6 +1,7 @@
 """Decides when a node in rounds asks a neighbour, and builds the request."""
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.head_vectors import HeadVectors
@@ -35,6 +36,7 @@ PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and sta
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+MIN_MERGE_LAG_COUNT = 3
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 16
 
@@ -210,6 +212,16 @@ class Requester:
         is_mutual &= bool(summaries or heads)
         return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
+    def owe_request(self, request: Request, requester: int) -> None:
+        """A root that lags in several rings of one page sends a vector of all the senders."""
+        heads, owed = request.heads, self.mutual_request
+        if heads and self._state.router.is_root:
+            if owed and owed.heads:
+                return
+            if self._vectors.count_lags(heads) >= MIN_MERGE_LAG_COUNT:
+                heads = heads._replace(address_count=MAX_NODE_COUNT)
+        self.mutual_request = request._replace(server=requester, heads=heads)
+
     def build_mutual_request(self, size_bytes: int) -> Request | None:
         """The root also names the outage that it answers, which ends the readers' absences."""
         request = self.mutual_request
@@ -226,7 +238,7 @@ class Requester:
     ) -> None:
         owed, is_root = self.mutual_request, self._state.router.is_root
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.mutual_request = None
+            self.mutual_request = self._continue_vector(owed, request)
             return
         if request.heads is not None and request.server != self._state.router.root:
             self._vectors.advance_page(request.heads)
@@ -248,6 +260,17 @@ class Requester:
         delay_us = int(interval_us * factor)
         self._next_request_us = now_us + (min(delay_us, self._grace_us) if is_prompt else delay_us)
         self._awaits_reply, self._backoff_us = is_near, 0 if is_prompt else delay_us
+
+    @staticmethod
+    def _continue_vector(owed: Request, sent: Request) -> Request | None:
+        if not (owed.heads and sent.heads and sent.heads.address_count < owed.heads.address_count):
+            return None
+        count = sent.heads.address_count
+        heads = owed.heads._replace(
+            first_address=(owed.heads.first_address + count) % MAX_NODE_COUNT,
+            address_count=owed.heads.address_count - count,
+        )
+        return Request(owed.server, heads=heads)
 
     @property
     def _period_us(self) -> int:

@@ -19,7 +19,7 @@ from cellmesh.protocol.wire.frames import Entry, Item, Liveness, Notice, NoticeK
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
 STREAM_ITEM_COUNT = 10  # A reply with so many probably has a successor.
-JOIN_PROBABILITY = 0.15
+JOIN_PROBABILITY = 0.2
 WEAK_MEMORY_ROUNDS = 6
 LIVENESS_INTERVAL_US = 80 * SECOND_US
 FLOODED_AGE_US = 120 * SECOND_US
@@ -203,4 +203,4 @@ class RoundRepair:
         if self.reply_listener is not None and state.replies.items:
             self.reply_listener(now_us)
         if request.is_mutual or (state.router.is_root and request.intervals):
-            self.requester.mutual_request = request._replace(server=sender.address)
+            self.requester.owe_request(request, sender.address)
