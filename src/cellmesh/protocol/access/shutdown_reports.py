@@ -13,8 +13,8 @@ from cellmesh.protocol.wire.frames import Content, EndedSession, Header, Role
 
 OWNER_SLOT_COUNT = 3
 LAST_DELAYS_US = (24 * SECOND_US, 26 * SECOND_US)  # Just before the node stops.
-MAX_WITNESS_PROBABILITY = 0.5
-WITNESS_COUNT = 14  # So many would send in a round if all the neighbours had heard the owner.
+WITNESS_SLOT_COUNT = 2
+WITNESS_COUNT = 12  # For each of these in the first round, if all neighbours are witnesses.
 
 
 class ShutdownReports:
@@ -38,13 +38,12 @@ class ShutdownReports:
             sessions = [state.shutdowns.list_sessions()[0]] * OWNER_SLOT_COUNT
             if self._last_us > now_us:
                 self._agenda.plan_action(self._last_us, self._send_last_report)
+        elif witnessed := state.shutdowns.find_witnessed_session():
+            session, round_count = witnessed
+            probability = WITNESS_COUNT * round_count / max(1, len(state.neighbours.table))
+            sessions = [session for _ in range(WITNESS_SLOT_COUNT) if rng.random() < probability]
         else:
-            probability = WITNESS_COUNT / max(1, len(state.neighbours.table))
-            sessions = [
-                each
-                for each in state.shutdowns.list_witnessed_sessions()[-1:]
-                if rng.random() < min(probability, MAX_WITNESS_PROBABILITY)
-            ]
+            return
         if sessions:
             # The message slots are left to the ended row.
             starts_us = map(layout.get_slot_start_us, range(layout.message_slot))

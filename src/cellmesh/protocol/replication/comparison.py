@@ -10,6 +10,8 @@ MAX_ROWLESS_COUNT = 3  # The root withholds its digest of the rows while any row
 GUARD_DIGEST_COUNT = 5  # Of the root, which lack an entry that this node holds.
 GUARD_REQUEST_COUNT = 4
 GUARD_COUNT = 1.5  # Of the nodes in one neighbourhood, so many offer such an entry in a round.
+REPEATER_CROWD_SIZE = 6
+MAX_DOUBLING_COUNT = 4
 
 
 @dataclass(slots=True)
@@ -28,6 +30,7 @@ class Comparison:
         self.early_addresses: set[int] = set()  # Owners overheard since their last broadcast.
         # Senders whose last entry is own or overheard, and has been in no broadcast.
         self.unconfirmed_senders = {state.context.address}
+        self._guard_counts: dict[int, int] = {}  # By sender: the draws since the last offer.
         self._rowless_count = 0
         self._digests: tuple[int | None, int | None] = (None, None)
 
@@ -52,6 +55,7 @@ class Comparison:
                 # Repair from the neighbours has not ended it, so this node may be ahead.
                 if topic is Topic.HEADS and mismatch.request_count >= GUARD_REQUEST_COUNT:
                     for sender in sorted(self.unconfirmed_senders):
+                        self._guard_counts.pop(sender, None)  # It may as well be behind.
                         self._guard_entry(sender, now_us)
 
     def review_mismatches(self) -> None:
@@ -73,13 +77,23 @@ class Comparison:
             if count >= GUARD_DIGEST_COUNT:
                 self._guard_entry(sender, now_us)
         self.unconfirmed_senders = set(senders)
+        self._guard_counts = {
+            key: each for key, each in self._guard_counts.items() if key in senders
+        }
         return True
 
     def _guard_entry(self, sender: int, now_us: int) -> None:
-        context = self._state.context
-        crowd_size = 1 + (sender != context.address) * len(self._state.neighbours.table)
-        if context.rng.random() * crowd_size < GUARD_COUNT:
+        """Few neighbours may hold the entry, so the probability doubles until this node sends."""
+        state, context = self._state, self._state.context
+        crowd_size = REPEATER_CROWD_SIZE if state.can_collect else len(state.neighbours.table)
+        doubling_count = self._guard_counts.pop(sender, 0)
+        if (
+            sender == context.address
+            or context.rng.random() * (1 + crowd_size) < GUARD_COUNT * 2**doubling_count
+        ):
             self.offer_last_entry(sender, now_us)
+        else:
+            self._guard_counts[sender] = min(doubling_count + 1, MAX_DOUBLING_COUNT)
 
     def offer_last_entry(self, sender: int, now_us: int, send_count: int = 1) -> None:
         """Queue an entry that has not been broadcast. Its sender may be dead."""

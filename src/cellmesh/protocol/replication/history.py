@@ -1,6 +1,5 @@
 """When the broadcasts brought what no later one repeats, for the neighbours that missed them."""
 
-from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.values import MessageId
 
 MAX_ENTRY_COUNT = 200
@@ -16,9 +15,6 @@ class History:
             self._entries_us[message_id] = now_us
             if len(self._entries_us) > MAX_ENTRY_COUNT:
                 del self._entries_us[next(iter(self._entries_us))]
-
-    def get_entry_us(self, message_id: MessageId) -> int:
-        return self._entries_us.get(message_id, DISTANT_PAST_US)
 
     def note_row(self, address: int, now_us: int) -> None:
         self._rows_us[address] = now_us

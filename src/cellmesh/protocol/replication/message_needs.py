@@ -57,9 +57,8 @@ class MessageNeeds:
         for item in content.items:
             if isinstance(item, Notice) and item.kind in (NoticeKind.MISSING, NoticeKind.LOST):
                 self._searched_us[item.id.sender] = now_us
-        request = content.request
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
-        if count >= MERGE_ENTRY_COUNT or (request and request.heads):
+        if count >= MERGE_ENTRY_COUNT:
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property

@@ -20,8 +20,8 @@ MAX_FORWARD_COUNT = 3  # Heard in one round. The root has probably received one 
 @dataclass(slots=True)
 class Shutdown:
     end_us: int  # Of its repeats.
-    is_witnessed: bool = False  # This node heard the owner itself.
-    is_collected: bool = False  # This node heard it in a slot.
+    is_witnessed: bool = False  # This node heard it from the owner, or in a slot.
+    round_count: int = 0  # Since then.
     is_broadcast: bool = False
     forward_count: int = 0  # In this round.
     send_count: int = 0
@@ -42,8 +42,7 @@ class Shutdowns:
             if self._replica.end_session(*session) and role is not Role.REPLY:
                 self._table[session] = Shutdown(now_us + REPEAT_DURATION_US)
             if (shutdown := self._table.get(session)) is not None:
-                shutdown.is_witnessed |= frame.sender == session.address
-                shutdown.is_collected |= role is Role.OFFER
+                shutdown.is_witnessed |= frame.sender == session.address or role is Role.OFFER
                 shutdown.is_broadcast |= role.is_downlink
                 shutdown.forward_count += role is Role.GATHER
 
@@ -51,6 +50,7 @@ class Shutdowns:
         self._table = {key: each for key, each in self._table.items() if each.end_us > now_us}
         for shutdown in self._table.values():
             shutdown.forward_count = 0
+            shutdown.round_count += shutdown.is_witnessed
 
     def note_sent(self, sessions: tuple[EndedSession, ...]) -> None:
         for shutdown in filter(None, map(self._table.get, sessions)):
@@ -63,15 +63,20 @@ class Shutdowns:
         sessions += sorted(table, key=lambda each: table[each].send_count)
         return tuple(sessions[:MAX_ENDED_SESSION_COUNT])
 
-    def list_witnessed_sessions(self) -> list[EndedSession]:
-        """Return the notices that this node heard from their owners, and not from the root."""
-        return [
-            key for key, each in self._table.items() if each.is_witnessed and not each.is_broadcast
-        ]
+    def find_witnessed_session(self) -> tuple[EndedSession, int] | None:
+        """Return the oldest notice that the root has not broadcast, and its age in rounds."""
+        return next(
+            (
+                (key, each.round_count)
+                for key, each in self._table.items()
+                if each.is_witnessed and not each.is_broadcast
+            ),
+            None,
+        )
 
     @property
     def needs_forward(self) -> bool:
         return any(
-            each.is_collected and not each.is_broadcast and each.forward_count < MAX_FORWARD_COUNT
+            not each.is_broadcast and each.forward_count < MAX_FORWARD_COUNT
             for each in self._table.values()
         )
