@@ -208,6 +208,7 @@ class RoundAccess:
         self._member.leave_sequence()
         self._monitor.leave_sequence()
         state.shutdowns.begin_round(now_us)
+        self._replicator.requester.absence.note_round(layout.forward_us, schedule.period_us)
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
             self._repair.calls.plan_sensing(layout)

@@ -174,6 +174,7 @@ class Uplink:
             task.priority is Priority.URGENT
             or self._is_repair_round
             or is_receipt(task.item)
+            or (isinstance(task.item, Entry) and task.item.id.sender == self._context.address)
             or (task.item is None and self._state.router.children)
         )
 

@@ -5,6 +5,7 @@ import math
 from cellmesh.protocol.wire.frames import Interval, Topic
 
 MISSED_ROUNDS = 1.4  # A longer silence of the root probably hid one of its frames.
+SLOTS_SHARE = 0.4  # Of a typical round, before its forwards.
 MIN_ABSENCE_ROUNDS = 3.5  # A shorter one misses no status, because the root repeats these.
 MAX_TAKEOVER_ROUNDS = 14  # A shorter silence that a new root ends was the same for all.
 MAX_REQUEST_COUNT = 16
@@ -18,11 +19,18 @@ class Absence:
         self._missed_us = 0  # The end of the last silence.
         self._earlier_missed_us = 0  # Of the one before it, unless the last was long.
         self.root_changed_us = 0  # When another root last followed without a long silence.
+        self._silence_start_us = 0
         self._request_count = 0
         self._server: int | None = None  # The neighbour that was last asked, by any near node.
 
+    def note_round(self, forward_us: int, period_us: int) -> None:
+        """A round may be far longer than the mean, so a silence counts from near its forwards."""
+        self._silence_start_us = forward_us - int(SLOTS_SHARE * period_us)
+
     def note_broadcast(self, root: int | None, period_us: int, now_us: int) -> None:
-        round_count = math.inf if self._heard_us is None else (now_us - self._heard_us) / period_us
+        round_count = (
+            math.inf if self._heard_us is None else self._measure_silence_us(now_us) / period_us
+        )
         if root == self._root or round_count > MAX_TAKEOVER_ROUNDS:
             if round_count > MISSED_ROUNDS:
                 self._earlier_missed_us = (
@@ -40,7 +48,7 @@ class Absence:
         """Return whether this node has probably missed a broadcast after `since_us`."""
         return (
             self._heard_us is None
-            or now_us - self._heard_us > MISSED_ROUNDS * period_us
+            or self._measure_silence_us(now_us) > MISSED_ROUNDS * period_us
             or self._missed_us > since_us
         )
 
@@ -72,3 +80,6 @@ class Absence:
         if is_awaited:
             self.times_us = range(0)
         return is_awaited
+
+    def _measure_silence_us(self, now_us: int) -> int:
+        return now_us - max(self._heard_us or 0, self._silence_start_us)
