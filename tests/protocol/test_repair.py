@@ -2,6 +2,7 @@
 
 import pytest
 
+from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.wire.frames import Entry, Role
 from tests.support.inbox import read_texts
 from tests.support.valley import (
@@ -86,3 +87,81 @@ def test_both_sides_of_a_heal_get_the_messages_of_the_other(mesh):
     for sender in senders:
         readers = [each for each in radios if each != sender]
         wait_for_text(mesh, readers, f"from {sender}", timeout_s=240)
+
+
+def get_owner_states(mesh, readers, owner):
+    return {mesh.get_owner(reader, owner).state for reader in readers}
+
+
+def test_shutdown_notice_is_in_the_frames_of_owner_repeaters_and_root(mesh):
+    owner, *readers = list_nodes(mesh, is_repeater=False)
+    frames = mesh.capture_frames()
+    mesh.apply_action("shutdown", [owner])
+    mesh.wait_until(lambda: get_owner_states(mesh, readers, owner) == {OwnerState.GONE}, 120)
+    mesh.advance(60)
+    roles = {
+        body.header.role
+        for body in decode_frames(mesh, frames)
+        if any(each.address == owner for each in body.content.ended_sessions)
+    }
+    assert roles >= {Role.OFFER, Role.GATHER, Role.BROADCAST, Role.PASS}
+
+
+def test_owner_without_a_schedule_still_announces_its_shutdown(mesh):
+    owner = list_nodes(mesh, is_repeater=False)[0]
+    for sender in set(range(len(mesh.provisionings))) - {owner}:
+        mesh.set_link_blocked(sender, owner, True)
+    mesh.advance(20)
+    frames = mesh.capture_frames()
+    mesh.apply_action("shutdown", [owner])
+    mesh.advance(30)
+    bodies = decode_frames(mesh, [frame for frame in frames if frame.sender == owner])
+    assert [each.address for body in bodies for each in body.content.ended_sessions] == [owner]
+
+
+def test_notice_of_an_earlier_session_does_not_hide_the_next(mesh):
+    owner, *readers = list_nodes(mesh, is_repeater=False)
+    mesh.apply_action("shutdown", [owner])
+    mesh.advance(31)
+    mesh.apply_action("start", [owner])
+    mesh.wait_until(lambda: get_owner_states(mesh, readers, owner) == {OwnerState.GONE}, 90)
+    mesh.wait_until(lambda: get_owner_states(mesh, readers, owner) == {OwnerState.ALIVE}, 400, 5)
+
+
+def test_restarted_reader_is_sent_only_the_entries_that_it_lacks(mesh):
+    *senders, reader = list_nodes(mesh, is_repeater=False)[:9]
+    held_ids = {mesh.send_message(sender, "#all", f"held {sender}") for sender in senders}
+    for sender in senders:
+        wait_for_text(mesh, [reader], f"held {sender}", timeout_s=120)
+    mesh.advance(60)
+    mesh.apply_action("crash", [reader])
+    missed_id = mesh.send_message(senders[0], "#all", "missed")
+    mesh.advance(120)
+    mesh.apply_action("start", [reader])
+    frames = mesh.capture_frames()
+    wait_for_text(mesh, [reader], "missed", timeout_s=120)
+    sent_ids = {
+        item.id
+        for body in decode_frames(mesh, frames)
+        for item in body.content.items
+        if isinstance(item, Entry)
+    }
+    assert missed_id in sent_ids
+    assert sent_ids.isdisjoint(held_ids)
+
+
+def test_wiped_readers_of_a_large_mesh_call_for_exchanges_until_they_have_the_history():
+    mesh = start_valley(generate_valley(250, 16, duration_s=1800), settling_time_s=300)
+    radios = list_nodes(mesh, is_repeater=False)
+    texts = {f"history {sender}" for sender in radios[5::25]}
+    for sender in radios[5::25]:
+        mesh.send_message(sender, "#all", f"history {sender}")
+        mesh.advance(15)
+    mesh.advance(90)
+    readers = radios[1::20]
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, readers)
+    frames = mesh.capture_frames()
+    mesh.wait_until(lambda: all(texts <= set(read_texts(mesh, each)) for each in readers), 400, 10)
+    schedules = filter(None, (body.header.schedule for body in decode_frames(mesh, frames)))
+    assert any(schedule.has_exchange for schedule in schedules)
