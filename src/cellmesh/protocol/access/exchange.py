@@ -1,7 +1,7 @@
 """The exchange: request slots and a reply slot, in which the whole mesh repairs locally at once.
 
 Beside the polls, a radio that the root hears well has hardly any window (`side_channel.py`). Such a
-radio sends an empty frame in the call slot. If the root senses any, the next round has an exchange.
+radio sends a frame in the call slot. If the root senses any, the next round has an exchange.
 """
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -10,7 +10,7 @@ from cellmesh.protocol.access.side_channel import Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import POWER_STEP_DB, Content, Header, Role
+from cellmesh.protocol.wire.frames import POWER_STEP_DB, Content, Header, Request, Role
 
 MIN_MARGIN_DB = 16
 SENSE_OFFSET_SYMBOLS = 12  # Into the call slot.
@@ -42,8 +42,10 @@ class Calls:
         self.is_sensing = False
         self.is_called = False  # The root has sensed a call in this round.
 
-    def send_call(self, now_us: int) -> None:
-        transmission = self._state.envelope.seal_frame(now_us, Header(Role.REPLY), Content())
+    def send_call(self, request: Request | None, now_us: int) -> None:
+        transmission = self._state.envelope.seal_frame(
+            now_us, Header(Role.REPLY), Content(request=request)
+        )
         self._transmitter.transmit(transmission, now_us)
 
     def plan_sensing(self, layout: Layout) -> None:

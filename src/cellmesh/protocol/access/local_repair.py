@@ -127,7 +127,7 @@ class LocalRepair:
 
     def _send_call(self, now_us: int) -> None:
         if self._context.rng.random() < self._requester.get_call_probability():
-            self.calls.send_call(now_us)
+            self.calls.send_call(self._requester.build_call_request(), now_us)
 
     def _plan_exchange_request(self, layout: Layout, now_us: int) -> None:
         """A node that lacks much lists it all in the reply slot, and then listens for rounds."""

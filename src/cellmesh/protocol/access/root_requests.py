@@ -52,6 +52,8 @@ class RootRequests:
         window, action = Window(start_us, layout.forward_us, reduction_db), self._send_comparison
         if self._outage.build_request(root.address, layout.period_us, now_us):
             action, probability = self._send_outage_request, OUTAGE_PROBABILITY
+            index = self._context.rng.randrange(layout.slot_count)  # Many repeaters may send.
+            window = window._replace(start_us=layout.get_slot_start_us(index))
         if not probability or self._context.rng.random() >= probability:
             return False
         self._plan = (root.address, window, layout.period_us)

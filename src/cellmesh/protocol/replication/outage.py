@@ -20,7 +20,7 @@ class Outage:
 
     def note_request(self, request: Request, sender: int, now_us: int) -> None:
         for interval in request.intervals:
-            if interval.topic is Topic.ROWS:
+            if interval.topic is Topic.ROWS or request.server == sender:
                 self._absences_us[sender] = (now_us, now_us - interval.start_age_us)
 
     def note_answer(self, now_us: int) -> None:

@@ -36,6 +36,7 @@ PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and sta
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+SAMPLED_ATTEMPT_COUNT = 2
 MIN_MERGE_LAG_COUNT = 3
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 16
@@ -151,6 +152,14 @@ class Requester:
         count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
         count = min(count + len(needs.list_missing_entries()), MAX_CALL_REQUEST_COUNT)
         return CALL_PROBABILITY * (1 + count)
+
+    def build_call_request(self) -> Request | None:
+        """Early calls are a sample of the readers, from which the repeaters detect an outage."""
+        intervals = self._list_intervals()[-1:]
+        is_early = self.attempt_count <= SAMPLED_ATTEMPT_COUNT
+        return (
+            Request(self._context.address, intervals=intervals) if intervals and is_early else None
+        )
 
     def get_due_us(self) -> int:
         if not self._state.router.is_root:

@@ -73,6 +73,8 @@ class RoundRepair:
         # Under carrier sense, a request names its own sender as the server.
         if content.request and (role.is_downlink or content.request.server != frame.sender):
             self._receive_request(frame, content.request, sender, now_us)
+        elif content.request and role is Role.REPLY and state.can_collect:  # A call.
+            self._note_absence(content.request, sender.address, now_us)
         if state.router.is_root and self._root_us != state.router.root_since_us:
             self._root_us = state.router.root_since_us
             self._queue_unannounced_data(now_us)
@@ -166,6 +168,16 @@ class RoundRepair:
             if now_us - changed_us[sender] < FLOODED_AGE_US:
                 self.requester.comparison.offer_last_entry(sender, now_us, FLOODED_SEND_COUNT)
 
+    def _note_absence(self, request: Request, requester: int, now_us: int) -> None:
+        state, address = self._state, self._state.context.address
+        self.outage.note_request(request, requester, now_us)
+        if state.router.is_root and state.schedule:
+            outage = self.outage.build_request(address, state.schedule.period_us, now_us)
+            if outage is not None:
+                self.outage.note_answer(now_us)
+                self._server.answer_request(outage, address, Role.REPLY, now_us)
+                self.requester.owe_request(outage, address)
+
     def _should_join_reply(self, role: Role, request: Request) -> bool:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
         return (
@@ -187,7 +199,7 @@ class RoundRepair:
             self.outage.note_answer(now_us)
             return
         if state.can_collect and not sender.is_repeater:
-            self.outage.note_request(request, sender.address, now_us)
+            self._note_absence(request, sender.address, now_us)
         if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
             self.requester.note_near_request(request, sender.address, now_us)
         if len(request.addresses) >= NEEDY_ADDRESS_COUNT or (request.heads and role is Role.REPLY):
