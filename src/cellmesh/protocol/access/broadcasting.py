@@ -263,6 +263,7 @@ class Broadcasting:
         packer.add_items(is_due)
         change_count = self._replicator.intake.row_change_count
         is_calm = change_count - self._change_counts[0] <= MAX_CALM_CHANGE_COUNT
+        is_calm &= not (packer.content.items or is_small_mesh(self._context.network))
         self._change_counts.append(change_count)
         if packer.addresses and not is_calm:
             packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES)
