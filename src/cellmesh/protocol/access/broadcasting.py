@@ -3,6 +3,7 @@
 Up to two more follow with what does not fit into it, mostly rows. Relays repeat each frame.
 """
 
+from collections import deque
 from dataclasses import replace
 
 from cellmesh.protocol.access.agenda import Agenda
@@ -36,6 +37,7 @@ YOUNG_UPTIME_US = 600 * SECOND_US
 LIVENESS_INTERVAL_US = 17 * SECOND_US  # In a small mesh, the rows alone keep their owners alive.
 # Beside new rows, repeats fill a frame up to this size.
 REPEAT_SIZE_BYTES = 100
+CALM_ROUNDS, MAX_CALM_CHANGE_COUNT = 2, 8  # With so few changes, repeats fill the whole frame.
 REPAIR_SIZE_BYTES = 190  # Repair fills a frame up to this size while new rows wait.
 DIGEST_SIZE_BYTES = 5
 MAX_HELD_COUNT = 8
@@ -88,14 +90,15 @@ class Broadcasting:
         self._agenda = agenda
         self._conductor = conductor
         self._period_us = 0
+        self._change_counts = deque([0], maxlen=CALM_ROUNDS)  # Of rows, at the last broadcasts.
         self._was_liveness_recent = False
         self._liveness_us = FIRST_LIVENESS_US
         self._later_frames: list[tuple[int, Packer]] = []  # The time and the plan of each.
 
-    def send_broadcast(self, now_us: int) -> tuple[Schedule, int]:
+    def send_broadcast(self, has_exchange: bool, now_us: int) -> tuple[Schedule, int]:
         """Return the next round's schedule and start."""
         state, radio, conductor = self._state, self._context.radio, self._conductor
-        schedule = conductor.plan_round(now_us)
+        schedule = conductor.plan_round(now_us)._replace(has_exchange=has_exchange)
         self._period_us = schedule.period_us
         if (successor := conductor.choose_successor(now_us)) is not None:
             score = state.router.root_score
@@ -189,6 +192,8 @@ class Broadcasting:
         for priority in Priority:
             selected = {task for task in tasks if task.priority is priority}
             packer.add_items(selected.__contains__)
+            if priority is Priority.NORMAL:  # Repaired messages go before routine rows.
+                packer.add_items(lambda task: task in tasks and isinstance(task.item, Entry))
             packer.add_rows(selected.__contains__)
         return packer
 
@@ -242,9 +247,12 @@ class Broadcasting:
 
         if not is_small_mesh(self._context.network):
             self._add_liveness(packer, now_us)
+        if (owed := self._replicator.requester.mutual_request) and owed.heads:
+            self._add_request(packer, now_us)  # It fills this frame, and a later one has the rest.
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
-        self._add_request(packer, now_us)
+        if packer.content.request is None:
+            self._add_request(packer, now_us)
         packer.add_rows(is_urgent)
         packer.add_items(is_urgent)
         packer.add_items(lambda task: task.priority is Priority.NORMAL and _is_unsent(task))
@@ -253,7 +261,11 @@ class Broadcasting:
         packer.max_size_bytes = size_bytes
         packer.add_rows(_is_unsent)
         packer.add_items(is_due)
-        if packer.addresses:
+        change_count = self._replicator.intake.row_change_count
+        is_calm = change_count - self._change_counts[0] <= MAX_CALM_CHANGE_COUNT
+        is_calm &= not (packer.content.items or is_small_mesh(self._context.network))
+        self._change_counts.append(change_count)
+        if packer.addresses and not is_calm:
             packer.max_size_bytes = min(size_bytes, REPEAT_SIZE_BYTES)
         packer.add_rows(is_due)
         packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
@@ -285,7 +297,7 @@ class Broadcasting:
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
         requester, schedule = self._replicator.requester, packer.header.schedule
-        request = requester.build_mutual_request()
+        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
         if request is None and requester.get_due_us() <= now_us and schedule and schedule.polls:
             source = requester.get_entry_source()
             if source is None or not self._state.directory.is_repeater(source):

@@ -17,6 +17,7 @@ from cellmesh.protocol.access.layout import (
 from cellmesh.protocol.access.local_repair import LocalRepair
 from cellmesh.protocol.access.message_windows import WindowMonitor
 from cellmesh.protocol.access.sequence import SequenceMember, SequenceMonitor
+from cellmesh.protocol.access.shutdown_reports import ShutdownReports
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
@@ -50,6 +51,7 @@ class RoundAccess:
         self.conductor = Conductor(self._state, self.windows)
         self._uplink = Uplink(replicator, transmitter, self._agenda)
         self._repair = LocalRepair(replicator, transmitter, self._agenda)
+        self._shutdown_reports = ShutdownReports(self._state, transmitter, self._agenda)
         self._gathering = Gathering(replicator, transmitter, self._agenda)
         self._member = SequenceMember(
             self._context, self._agenda, self._gathering.has_forward, self._gathering.send_forward
@@ -58,6 +60,7 @@ class RoundAccess:
         self._monitor = SequenceMonitor(
             self._context, self._agenda, self._broadcasting.send_region_start, self._send_broadcast
         )
+        self._sensors = (self._member, self._monitor, self.windows, self._repair.calls)
         self._layout: Layout | None = None
         self._next_round_us = NEVER_US
         self._start_us = DISTANT_PAST_US  # Of the last round that was announced.
@@ -66,7 +69,7 @@ class RoundAccess:
 
     @property
     def is_sensing(self) -> bool:
-        return self._member.is_sensing or self._monitor.is_sensing or self.windows.is_sensing
+        return any(each.is_sensing for each in self._sensors)
 
     def get_deadline_us(self) -> int:
         return min(self._next_round_us, self._agenda.next_us, self._timeout_us)
@@ -144,6 +147,10 @@ class RoundAccess:
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:
             self._uplink.plan_frame(self._layout, now_us)
+        if self._state.owner.row.is_ended:
+            self._shutdown_reports.note_shutdown(now_us)
+            if self._layout is not None and not self._state.router.is_root:
+                self._shutdown_reports.plan_reports(self._layout, now_us)
 
     def handle_timer(self, now_us: int) -> None:
         if self._agenda.next_us <= min(now_us, self._next_round_us):
@@ -154,8 +161,9 @@ class RoundAccess:
             self._handle_timeout(now_us)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        sensor = next(s for s in (self._member, self._monitor, self.windows) if s.is_sensing)
-        sensor.handle_carrier_sense(now_us, is_busy)
+        next(each for each in self._sensors if each.is_sensing).handle_carrier_sense(
+            now_us, is_busy
+        )
 
     def _set_schedule(self, schedule: Schedule, start_us: int, now_us: int) -> None:
         state = self._state
@@ -182,7 +190,7 @@ class RoundAccess:
         self._agenda.clear_actions()
 
     def _send_broadcast(self, now_us: int) -> None:
-        schedule, start_us = self._broadcasting.send_broadcast(now_us)
+        schedule, start_us = self._broadcasting.send_broadcast(self._repair.calls.is_called, now_us)
         self._set_schedule(schedule, start_us, now_us)
 
     def _begin_round(self, now_us: int) -> None:
@@ -199,11 +207,15 @@ class RoundAccess:
         self._agenda.clear_actions()
         self._member.leave_sequence()
         self._monitor.leave_sequence()
+        state.shutdowns.begin_round(now_us)
+        self._replicator.requester.absence.note_round(layout.forward_us, schedule.period_us)
         order = tuple(each for each in schedule.core if each != router.root)
         if router.is_root:
+            self._repair.calls.plan_sensing(layout)
             self._monitor.join_sequence(order, layout.forward_us)
             self.windows.begin_round(layout)
             return
+        self._shutdown_reports.plan_reports(layout, now_us)
         # In a large mesh, frames for neighbours would often occupy the slot of its own message.
         is_sending = (
             is_large_mesh(self._context.network)

@@ -1,26 +1,45 @@
 """Decides when a node in rounds asks a neighbour, and builds the request."""
 
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
+from cellmesh.protocol.replication.head_vectors import HeadVectors
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.message_needs import MessageNeeds
 from cellmesh.protocol.replication.row_needs import RowNeeds
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import SALT_BITS, Content, Interval, Request, Summary, Topic
+from cellmesh.protocol.wire.frames import (
+    SALT_BITS,
+    Content,
+    Interval,
+    Request,
+    Summary,
+    Topic,
+)
 
 MAX_ADDRESS_COUNT = 40
-MAX_BUCKET_COUNTS = (32, 48)  # By topic.
-MAX_NEAR_BUCKET_COUNTS = (48, 96)
-OWNERS_PER_BUCKET = (3, 1)
+MAX_BUCKET_COUNT = 48
+MAX_NEAR_BUCKET_COUNT = 96
+REQUEST_SIZE_BYTES = 78  # With its frame. A vector of the heads fills what is left.
+REQUEST_OVERHEAD_BYTES = 18
+MAX_FEW_RANGE_COUNT = 4
+VECTOR_OVERHEAD_BYTES = 6
+MUTUAL_OVERHEAD_BYTES = 10
+RANGE_SIZE_BYTES = 3.7  # Also of an interval.
+MAX_VECTOR_RANGE_SHARE = 0.3  # Of a request that has a vector too.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
 ROWS_URGENCY = 0.8  # Hashes of the rows fill several slots.
 AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mismatch.
 CROWD_MEMORY_ROUNDS = 6
 PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and start no search.
-INTERVAL_ATTEMPT_COUNT = 3  # After each such number of requests for a mismatch, one has hashes.
+INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+SAMPLED_ATTEMPT_COUNT = 2
+MIN_MERGE_LAG_COUNT = 3
+CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
+MAX_CALL_REQUEST_COUNT = 16
 
 
 class Requester:
@@ -32,17 +51,33 @@ class Requester:
         self.absence = Absence()
         self.message_needs = MessageNeeds(state, self.comparison, self.absence)
         self._row_needs = RowNeeds(state, intake)
+        self._vectors = HeadVectors(state)
         self._next_request_us = 0
         self._awaits_reply = False
         self._backoff_us = 0  # After the wait for the reply.
         self._near_requests_us: dict[int, int] = {}  # By sender.
         self._reviewed_us = 0  # The last digest or start of a round.
+        self.streamed_us = DISTANT_PAST_US  # The last reply that more will probably follow.
+        self.compared_server: int | None = None  # To which the root has sent its vector.
+        self.is_comparison_due = False  # The next long poll is to carry a vector.
         self.attempt_count = 0  # Requests since the last one that brought anything.
         self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
     def lacks_messages(self) -> bool:
         return bool(self.message_needs)
+
+    @property
+    def needs_exchange(self) -> bool:
+        """Requests for rows would fill the request slot, so they stay beside the polls."""
+        return self.lacks_messages or bool(self.absence.times_us)
+
+    @property
+    def lacks_much(self) -> bool:
+        needs = self.message_needs
+        has_interval = any(each.topic is Topic.HEADS for each in self._list_intervals())
+        has_many_ranges = len(needs.list_missing_entries()) > MAX_FEW_RANGE_COUNT
+        return (needs.has_mismatch or has_many_ranges) and not has_interval
 
     @property
     def needs_root(self) -> bool:
@@ -62,6 +97,9 @@ class Requester:
         self.absence.note_broadcast(self._state.router.root, self._period_us, now_us)
         for interval in content.request.intervals if content.request else ():
             self.absence.note_repeat(now_us - interval.start_age_us - self._grace_us)
+        if content.request and content.request.heads:  # All repeaters go on with the same page.
+            self._vectors.advance_page(content.request.heads)
+            self.compared_server = content.request.server
         self._row_needs.note_broadcast(content.records)
         self.message_needs.note_broadcast(content, now_us)
         self.comparison.early_addresses -= {each.address for each in content.records}
@@ -98,6 +136,31 @@ class Requester:
             self._awaits_reply, self._backoff_us = True, max(0, self._next_request_us - now_us)
             self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
 
+    def cancel_wait(self) -> None:
+        self._next_request_us, self._awaits_reply = 0, False
+
+    def expect_prompt_reply(self) -> None:
+        """The reply to the last request comes in the same round."""
+        self._next_request_us = self._reviewed_us + self._backoff_us // 2
+        self._awaits_reply = False
+
+    def get_call_probability(self) -> float:
+        """Return this node's share in the case for an exchange, which takes all nodes' time."""
+        needs, mismatch = self.message_needs, self.comparison.mismatches.get(Topic.HEADS)
+        if not (needs.has_own_need or self.absence.times_us):
+            return 0
+        count = max(self.attempt_count, mismatch.request_count if mismatch else 0)
+        count = min(count + len(needs.list_missing_entries()), MAX_CALL_REQUEST_COUNT)
+        return CALL_PROBABILITY * (1 + count)
+
+    def build_call_request(self) -> Request | None:
+        """Early calls are a sample of the readers, from which the repeaters detect an outage."""
+        intervals = self._list_intervals()[-1:]
+        is_early = self.attempt_count <= SAMPLED_ATTEMPT_COUNT
+        return (
+            Request(self._context.address, intervals=intervals) if intervals and is_early else None
+        )
+
     def get_due_us(self) -> int:
         if not self._state.router.is_root:
             return self._next_request_us if self.get_urgency() else NEVER_US
@@ -127,33 +190,56 @@ class Requester:
             return None
         return self._intake.head_sources.get(missing[0].id.sender)
 
-    def build_request(self, server: int, address_count: int = MAX_ADDRESS_COUNT) -> Request:
-        """A neighbour is told when broadcasts were missed, in place of hashes."""
+    def build_request(
+        self,
+        server: int,
+        address_count: int = MAX_ADDRESS_COUNT,
+        size_bytes: int = REQUEST_SIZE_BYTES,
+    ) -> Request:
+        """A neighbour is first told when broadcasts were missed, which is shorter than a vector."""
         state, needs, topics = self._state, self.message_needs, self._list_topics()
         is_local = state.router.root not in (server, self._context.address)
-        intervals = self._list_intervals() if is_local else []
-        if any(each.topic is Topic.HEADS for each in intervals):
-            topics.remove(Topic.HEADS)
         is_near = is_local and not state.directory.is_repeater(server)
-        summaries = tuple(
-            self._summarize(each, MAX_NEAR_BUCKET_COUNTS if is_near else MAX_BUCKET_COUNTS)
-            for each in topics
-        )
+        intervals = self._list_intervals() if is_local else ()
+        addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
+        room_bytes = size_bytes - REQUEST_OVERHEAD_BYTES - RANGE_SIZE_BYTES * len(intervals)
+        has_vector = Topic.HEADS in topics and all(each.topic is Topic.ROWS for each in intervals)
+        range_bytes = room_bytes * (MAX_VECTOR_RANGE_SHARE if has_vector else 1)
+        ranges, heads = needs.list_ranges()[: max(1, int(range_bytes / RANGE_SIZE_BYTES))], None
+        if has_vector:
+            room_bytes -= RANGE_SIZE_BYTES * len(ranges) + 2 * len(addresses)
+            heads = self._vectors.describe_page(room_bytes - VECTOR_OVERHEAD_BYTES)
+        summaries: tuple[Summary, ...] = ()
+        if Topic.ROWS in topics and heads is None and size_bytes == REQUEST_SIZE_BYTES:
+            summaries = (
+                self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
+            )
         if is_near:  # Only a parent passes on what it learns.
             is_mutual = state.router.parent is not None and state.router.parent.address == server
         else:
             is_mutual = self.attempt_count > 0 or needs.is_mismatch_shared
-        addresses = tuple(sorted(self._list_addresses(server)[:address_count]))
-        is_mutual &= bool(summaries)
-        return Request(server, addresses, needs.list_ranges(), summaries, is_mutual, (*intervals,))
+        is_mutual &= bool(summaries or heads)
+        return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
-    def build_mutual_request(self) -> Request | None:
+    def owe_request(self, request: Request, requester: int) -> None:
+        """A root that lags in several rings of one page sends a vector of all the senders."""
+        heads, owed = request.heads, self.mutual_request
+        if heads and self._state.router.is_root:
+            if owed and owed.heads:
+                return
+            if self._vectors.count_lags(heads) >= MIN_MERGE_LAG_COUNT:
+                heads = heads._replace(address_count=MAX_NODE_COUNT)
+        self.mutual_request = request._replace(server=requester, heads=heads)
+
+    def build_mutual_request(self, size_bytes: int) -> Request | None:
         """The root also names the outage that it answers, which ends the readers' absences."""
         request = self.mutual_request
         return request and Request(
             request.server,
-            summaries=tuple(self._summarize(s.topic, MAX_BUCKET_COUNTS) for s in request.summaries),
+            summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
             intervals=request.intervals if self._state.router.is_root else (),
+            heads=request.heads
+            and self._vectors.describe_page(size_bytes - MUTUAL_OVERHEAD_BYTES, request.heads),
         )
 
     def note_request_sent(
@@ -161,10 +247,12 @@ class Requester:
     ) -> None:
         owed, is_root = self.mutual_request, self._state.router.is_root
         if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.mutual_request = None
+            self.mutual_request = self._continue_vector(owed, request)
             return
+        if request.heads is not None and request.server != self._state.router.root:
+            self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
-        for missing in self.message_needs.list_missing_entries():
+        for missing in self.message_needs.list_missing_entries()[: len(request.ranges)]:
             missing.request_count += not is_prompt
             missing.requested_us = now_us
         self._note_addresses_sent(request.addresses, now_us)
@@ -172,7 +260,7 @@ class Requester:
             self.absence.note_request(request.server)
         for topic in self._list_topics():
             mismatch = self.comparison.mismatches[topic]
-            if mismatch.request_count >= PROMPT_ATTEMPT_COUNT:
+            if self.attempt_count >= PROMPT_ATTEMPT_COUNT:
                 mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
@@ -181,6 +269,17 @@ class Requester:
         delay_us = int(interval_us * factor)
         self._next_request_us = now_us + (min(delay_us, self._grace_us) if is_prompt else delay_us)
         self._awaits_reply, self._backoff_us = is_near, 0 if is_prompt else delay_us
+
+    @staticmethod
+    def _continue_vector(owed: Request, sent: Request) -> Request | None:
+        if not (owed.heads and sent.heads and sent.heads.address_count < owed.heads.address_count):
+            return None
+        count = sent.heads.address_count
+        heads = owed.heads._replace(
+            first_address=(owed.heads.first_address + count) % MAX_NODE_COUNT,
+            address_count=owed.heads.address_count - count,
+        )
+        return Request(owed.server, heads=heads)
 
     @property
     def _period_us(self) -> int:
@@ -239,20 +338,19 @@ class Requester:
             return list(self._intake.unresolved_us)
         if server == router.root:
             return self._row_needs.list_shared_addresses()
-        return [] if self.lacks_messages else self._row_needs.list_addresses()
+        return [] if self.needs_exchange else self._row_needs.list_addresses()
 
-    def _list_intervals(self) -> list[Interval]:
+    def _list_intervals(self) -> tuple[Interval, ...]:
         """The ages hold for a request that is sent at any time before the next broadcast."""
         now_us, comparison = self._reviewed_us + self._grace_us // 2, self.comparison
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if self.message_needs.has_mismatch and comparison.matched_us is not None:
             count = comparison.mismatches[Topic.HEADS].request_count
-            if count % (INTERVAL_ATTEMPT_COUNT + 1) < INTERVAL_ATTEMPT_COUNT:
+            if count < INTERVAL_ATTEMPT_COUNT and not self.message_needs.has_new_root:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
-        return intervals
+        return tuple(intervals)
 
-    def _summarize(self, topic: Topic, max_counts: tuple[int, int]) -> Summary:
-        digests = self._state.digests
-        owner_count = len(digests.list_hashes(topic))
-        bucket_count = min(owner_count // OWNERS_PER_BUCKET[topic] + 4, max_counts[topic])
-        return digests.summarize(topic, self._context.rng.getrandbits(SALT_BITS), bucket_count)
+    def _summarize_rows(self, max_count: int) -> Summary:
+        digests, salt = self._state.digests, self._context.rng.getrandbits(SALT_BITS)
+        bucket_count = min(len(digests.list_hashes(Topic.ROWS)) + 4, max_count)
+        return digests.summarize(Topic.ROWS, salt, bucket_count)

@@ -18,6 +18,7 @@ from cellmesh.protocol.wire.frames import Entry, Item, Liveness, Notice, NoticeK
 
 NEEDY_ADDRESS_COUNT = 20  # A neighbour that lacks so many rows is a poor server.
 NEEDY_FAILURE_COUNT = 2
+STREAM_ITEM_COUNT = 10  # A reply with so many probably has a successor.
 JOIN_PROBABILITY = 0.2
 WEAK_MEMORY_ROUNDS = 6
 LIVENESS_INTERVAL_US = 80 * SECOND_US
@@ -30,7 +31,6 @@ NEAR_MARGIN_DB = 40  # The reply to such a neighbour probably reaches this node 
 class RoundRepair:
     def __init__(self, state: NodeState, intake: Intake) -> None:
         self._state = state
-        self._intake = intake
         self._intake = intake
         self._history = History()
         self.outage = Outage()
@@ -52,19 +52,20 @@ class RoundRepair:
     ) -> None:
         state, content, role = self._state, frame.content, frame.header.role
         self._record_history(frame, news, now_us)
+        ended_addresses = [each.record.address for each in news if each.record.is_ended]
+        if ended_addresses or content.ended_sessions:
+            state.shutdowns.note_frame(frame, ended_addresses, now_us)
         if content.items:
             self._track_confirmations(frame, new_items)
         if role.is_downlink and not state.router.is_root:
             self.requester.note_broadcast(content, now_us)
-            for record, is_urgent in news:
-                if is_urgent and record.is_ended and self._target_weak_crew(now_us):
-                    form, priority = Form.COMPLETE, Priority.URGENT
-                    state.replies.add_row(record.address, form, priority, now_us, now_us, 1)
         elif news and role is not Role.REPLY and self._intake.row_changed_us == now_us:
             self.requester.comparison.early_addresses.update(each.record.address for each in news)
         has_entries = any(not isinstance(each, Entry) or each.is_backfill for each in new_items)
         if (role is Role.REPLY and self._has_requested_rows(frame, news)) or has_entries:
             sender.failure_count = 0
+            if has_entries and role is Role.REPLY and len(content.items) >= STREAM_ITEM_COUNT:
+                self.requester.streamed_us = now_us
             self.requester.note_progress(has_entries, now_us)
         is_reference = role.is_downlink or (role is Role.REPLY and sender is state.router.parent)
         if is_reference and not state.router.is_root:
@@ -72,6 +73,8 @@ class RoundRepair:
         # Under carrier sense, a request names its own sender as the server.
         if content.request and (role.is_downlink or content.request.server != frame.sender):
             self._receive_request(frame, content.request, sender, now_us)
+        elif content.request and role is Role.REPLY and state.can_collect:  # A call.
+            self._note_absence(content.request, sender.address, now_us)
         if state.router.is_root and self._root_us != state.router.root_since_us:
             self._root_us = state.router.root_since_us
             self._queue_unannounced_data(now_us)
@@ -100,7 +103,7 @@ class RoundRepair:
 
     def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         role = frame.header.role
-        for record, is_urgent in news:
+        for record, is_urgent, _ in news:
             if is_urgent:
                 self._history.note_row(record.address, now_us)
         if role.is_downlink or role is Role.REPLY:
@@ -139,11 +142,10 @@ class RoundRepair:
             for each in state.neighbours.table.values()
             if each.margin_db >= NEAR_MARGIN_DB and not each.is_repeater
         ]
-        if not (
-            near and self.requester.absence.has_missed_since(since_us, schedule.period_us, now_us)
-        ):
+        if not (near and self.requester.absence.has_missed_twice_since(since_us)):
             return False
-        self.reply_target = min(near, key=lambda each: each.margin_db)
+        if not state.replies:
+            self.reply_target = min(near, key=lambda each: each.margin_db)
         return True
 
     def _queue_unannounced_data(self, now_us: int) -> None:
@@ -166,11 +168,21 @@ class RoundRepair:
             if now_us - changed_us[sender] < FLOODED_AGE_US:
                 self.requester.comparison.offer_last_entry(sender, now_us, FLOODED_SEND_COUNT)
 
+    def _note_absence(self, request: Request, requester: int, now_us: int) -> None:
+        state, address = self._state, self._state.context.address
+        self.outage.note_request(request, requester, now_us)
+        if state.router.is_root and state.schedule:
+            outage = self.outage.build_request(address, state.schedule.period_us, now_us)
+            if outage is not None:
+                self.outage.note_answer(now_us)
+                self._server.answer_request(outage, address, Role.REPLY, now_us)
+                self.requester.owe_request(outage, address)
+
     def _should_join_reply(self, role: Role, request: Request) -> bool:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
         return (
             role.is_downlink
-            and bool(request.summaries)
+            and request.heads is not None
             and self._state.is_core
             and self.requester.message_needs.is_mismatch_shared
             and self._state.context.rng.random() < JOIN_PROBABILITY
@@ -187,10 +199,10 @@ class RoundRepair:
             self.outage.note_answer(now_us)
             return
         if state.can_collect and not sender.is_repeater:
-            self.outage.note_request(request, sender.address, now_us)
+            self._note_absence(request, sender.address, now_us)
         if role is Role.REPLY and sender.margin_db >= NEAR_MARGIN_DB:
             self.requester.note_near_request(request, sender.address, now_us)
-        if len(request.addresses) >= NEEDY_ADDRESS_COUNT:
+        if len(request.addresses) >= NEEDY_ADDRESS_COUNT or (request.heads and role is Role.REPLY):
             sender.failure_count = max(sender.failure_count, NEEDY_FAILURE_COUNT)
         elif is_addressed:
             sender.failure_count = 0
@@ -203,4 +215,4 @@ class RoundRepair:
         if self.reply_listener is not None and state.replies.items:
             self.reply_listener(now_us)
         if request.is_mutual or (state.router.is_root and request.intervals):
-            self.requester.mutual_request = request._replace(server=sender.address)
+            self.requester.owe_request(request, sender.address)
