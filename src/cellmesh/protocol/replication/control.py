@@ -104,7 +104,8 @@ class Control:
             self._receipt_ids.append(notice.id)
         elif notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
-            if state.schedule and state.router.is_root:
+            is_direct = source is not None and source.address == notice.id.sender
+            if state.schedule and (state.router.is_root or (state.is_core and is_direct)):
                 self._answer_query(notice, source, now_us)
             if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
@@ -157,11 +158,13 @@ class Control:
         )
 
     def _answer_query(self, query: Notice, source: Neighbour | None, now_us: int) -> None:
-        """The root repeats the receipt if it has seen one, and otherwise the message."""
+        """Repeat the receipt if this repeater has seen one. If not, the root repeats the entry."""
         state = self._state
         if query.id in self._receipt_ids:
             state.backlog.items.pop(query, None)
-            state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, query.id))
+            self._relaying.originate_item(Notice(NoticeKind.RECEIPT, query.id), now_us, now_us)
+        elif not state.router.is_root:
+            return
         elif (entry := state.rings.get_whole_entry(query.id)) is not None:
             self._relaying.originate_item(replace(entry, is_backfill=True), now_us, now_us)
         elif source is not None:

@@ -19,6 +19,7 @@ from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
+    MAX_REPAIR_LEVEL,
     SERIAL_BITS,
     SUMMONS_SLOT,
     Correction,
@@ -78,6 +79,7 @@ class Relaying:
         self._serials_us: dict[tuple[Item, int], int] = {}
         self._control_us: dict[Item, int] = {}
         self._overheard_us: dict[MessageId, int] = {}
+        self._collected_us: dict[MessageId, int] = {}  # Direct messages, heard from their senders.
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
 
@@ -133,6 +135,7 @@ class Relaying:
         self._serials_us = {key: us for key, us in self._serials_us.items() if us > since_us}
         self._control_us = {key: us for key, us in self._control_us.items() if us > since_us}
         self._overheard_us = {key: us for key, us in self._overheard_us.items() if us > since_us}
+        self._collected_us = {key: us for key, us in self._collected_us.items() if us > since_us}
 
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
@@ -173,6 +176,8 @@ class Relaying:
         drop_overheard_item(self._state, frame, item, now_us)
         is_unheard = self._queue_item(frame, item, is_new, now_us)
         state = self._state
+        if state.can_collect:
+            self._return_receipt(frame, item, now_us)
         if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
             task.holders.add(frame.sender)
         return is_unheard
@@ -209,6 +214,22 @@ class Relaying:
             backlog.add_item(item, priority, due_us, now_us, send_count)
             self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _return_receipt(self, frame: Frame, item: Item, now_us: int) -> None:
+        """In a census the relays miss whole crews, so a repeater near the sender repeats it."""
+        state = self._state
+        if isinstance(item, Entry) and is_direct(item.recipient) and frame.sender == item.id.sender:
+            self._collected_us[item.id] = now_us
+        elif (
+            isinstance(item, Notice)
+            and item.kind is NoticeKind.RECEIPT
+            and frame.header.role.is_downlink
+            and self._collected_us.pop(item.id, None) is not None
+            and state.schedule is not None
+            and state.schedule.repair_level == MAX_REPAIR_LEVEL
+            and self._is_receipt_forwarded
+        ):
+            state.backlog.add_item(item, Priority.URGENT, now_us, now_us, 1)
 
     def _end_direct_repeats(self, message_id: MessageId) -> None:
         """The root repeats a direct message more often than others until its receipt arrives."""
