@@ -17,7 +17,7 @@ STALE_ROOT_ROUNDS = 2.5
 # Each request that the root hears adds its weight to a demand that falls by one in each second.
 REQUEST_WEIGHT_S = 25
 RETURN_WEIGHT_S = 35  # A node that is back, and so has much to repair.
-COLLISION_WEIGHT_S = 20  # A message window in which the root has decoded nothing.
+COLLISION_WEIGHT_S = 10  # A message window in which the root has decoded nothing.
 ABSENCE_S = 150  # It was unheard for this long,
 PARTITION_S = 60  # or for this long, and follows another root.
 MAX_REPAIR_DEMAND_S = 70

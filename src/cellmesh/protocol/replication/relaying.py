@@ -80,6 +80,7 @@ class Relaying:
         self._control_us: dict[Item, int] = {}
         self._overheard_us: dict[MessageId, int] = {}
         self._collected_us: dict[MessageId, int] = {}  # Direct messages, heard from their senders.
+        self._returned_receipts: list[Notice] = []
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
 
@@ -139,6 +140,8 @@ class Relaying:
 
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
+        while self._returned_receipts and not frame.header.role.is_downlink:  # A pass cancels it.
+            state.backlog.add_item(self._returned_receipts.pop(), Priority.URGENT, now_us, now_us, 1)
         if state.backlog.rows or state.replies.rows:
             drop_overheard_rows(self._state, frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
@@ -229,7 +232,7 @@ class Relaying:
             and state.schedule.repair_level == MAX_REPAIR_LEVEL
             and self._is_receipt_forwarded
         ):
-            state.backlog.add_item(item, Priority.URGENT, now_us, now_us, 1)
+            self._returned_receipts.append(item)
 
     def _end_direct_repeats(self, message_id: MessageId) -> None:
         """The root repeats a direct message more often than others until its receipt arrives."""
