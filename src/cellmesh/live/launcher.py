@@ -24,10 +24,11 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint
 from cellmesh.live.messages import Assignment, Dismiss, Message
 from cellmesh.live.player import ScenarioPlayer, log_action_errors
-from cellmesh.live.processes import ChildProcess, describe_exit_status
+from cellmesh.live.processes import ChildProcess
 from cellmesh.live.remote_listener import RemoteListener
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.scenario.model import Action
+from cellmesh.simulation.forking import describe_exit_status
 
 # Agents wake their receivers in parallel. See journal/live-timing.md.
 MAX_NODE_COUNT_PER_AGENT = 128

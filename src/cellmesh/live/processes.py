@@ -71,9 +71,3 @@ def abort_process(name: str, error: Any, message: str = "") -> NoReturn:
     else:
         _logger.error("%s failed. %s", name, message, exc_info=error)
     os._exit(1)
-
-
-def describe_exit_status(exit_status: int) -> str:
-    if exit_status < 0:
-        return f"was ended by signal {-exit_status}"
-    return f"exited with status {exit_status}"

@@ -13,10 +13,11 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.messages import Assignment, BeginShutdown, Message, NodeStateChanged
 from cellmesh.live.node_process import run_node
-from cellmesh.live.processes import ChildProcess, describe_exit_status
+from cellmesh.live.processes import ChildProcess
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import SHUTDOWN_TIMEOUT_US
 from cellmesh.scenario.model import Action
+from cellmesh.simulation.forking import describe_exit_status
 from cellmesh.simulation.provisioning import create_node_clock
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import StoreError

@@ -91,6 +91,13 @@ def kill_processes(process_ids: Iterable[int]) -> None:
         os.waitpid(process_id, 0)
 
 
+def describe_exit_status(exit_status: int) -> str:
+    """A negative `exit_status` is the negated number of a signal."""
+    if exit_status < 0:
+        return f"was killed by signal {-exit_status}"
+    return f"exited with status {exit_status}"
+
+
 def _run_child(
     run: Callable[[], object], kept_descriptors: Collection[int], parent_id: int
 ) -> None:

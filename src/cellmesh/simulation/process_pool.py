@@ -17,6 +17,7 @@ import msgspec
 from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.simulation.forking import (
+    describe_exit_status,
     disable_wakeup_preemption,
     fill_heap_gaps,
     fork_process,
@@ -179,12 +180,12 @@ class ProcessPool:
         exit_status = self._reap_node(node)
         if exit_status == 0:
             return None
-        return SimulationError(f"node {self._names[node]!r} {_describe_exit(exit_status)}")
+        return SimulationError(f"node {self._names[node]!r} {describe_exit_status(exit_status)}")
 
     def _drop_node(self, node: int, error: OSError) -> SimulationError:
         process_id = self.process_ids[node]
         os.kill(process_id, signal.SIGKILL)
-        cause = _describe_exit(self._reap_node(node))
+        cause = describe_exit_status(self._reap_node(node))
         if isinstance(error, BlockingIOError | TimeoutError):
             cause = f"did not answer within node_timeout_s={self._node_timeout_s:g}"
         return SimulationError(f"node {self._names[node]!r} (process {process_id}) {cause}")
@@ -197,9 +198,3 @@ class ProcessPool:
         self.process_ids.clear()
         for stream in self._streams.values():
             stream.close()
-
-
-def _describe_exit(exit_status: int) -> str:
-    if exit_status < 0:
-        return f"was killed by {signal.Signals(-exit_status).name}"
-    return f"exited with status {exit_status}"
