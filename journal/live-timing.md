@@ -73,6 +73,33 @@ work. Reading each frame before any node handles it would meet the mark and give
 sooner, so I did not do that. A real gain needs a cheaper decoder, or one that can start while the
 frame is on the air.
 
+## On one idle machine with 32 cores
+
+A log of every reception on `thousand`, in the first 90 s: a broadcast reaches its first receiver
+after 1 to 4 ms, and each further one 21 to 33 µs later. That is 0.7 to 1.1 ms of one core for each
+receiver. The node's own work is 0.3 to 0.5 ms of it at the median, and the rest is the agent's send,
+the wake-up, the event loop and the log itself. A frame of under 50 bytes costs 0.12 ms in a warm
+process and 0.3 to 0.8 ms here, presumably because 1,000 processes leave nothing in the CPU caches.
+
+| Variant | p99 with that log, one run each |
+|---|---|
+| As built | 19, 24 ms |
+| Nodes under `SCHED_BATCH` | 16 ms |
+| That, pinned, and with rare garbage collection | 21 ms |
+| `uvloop` in the nodes | 24 ms |
+| `uvloop` and `SCHED_BATCH` | 24 ms |
+| That, 64 nodes for each agent, and a filled heap | 15 ms |
+
+These differ by less than the machine's speed did between runs: the CPU time of a reception ranged
+from 0.38 to 0.51 ms, and p99 followed it. In one run with `uvloop` the benchmark could no longer read
+the nodes' counts; I did not look for the cause, and dropped it. Without the log, alternately, p99 was
+27, 26 and 25 ms as built and 26, 24 and 21 ms with `SCHED_BATCH`, which was kept.
+
+**Wrong guess: the first minutes are typical.** Broadcasts are short and few then. Thirteen minutes
+after boot p99 was 41 ms. A full frame costs a warm process 0.35 to 0.6 ms, half of it in decoding.
+Decoding it while it is on the air could remove at most that half, which would still miss 20 ms, and
+would give the protocol a frame before its reception. It was not built.
+
 ## What real power losses found
 
 - The checkpoint of the scenario's progress was not synced, on the guess that write-back would bound

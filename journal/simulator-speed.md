@@ -148,6 +148,46 @@ can make it miss its window. One seed cannot show that this is harmless, so the 
 The rounds of fewer than 32 nodes have 11% of the grants and take 9 of the 30 ms. Building the root's
 broadcast was about 3% of an in-process profile, or 2 ms, and no other node can run beside it.
 
+## Two wake-ups for each grant
+
+The profile had shown 33 µs of the channel process's CPU for each grant, and I had taken that as the
+cost of a round trip. A probe with 200 echo processes counted two context switches for each: Linux
+keeps one wait queue for a Unix socket, so reading a node's report wakes that node in its `recv`.
+
+| The child waits in | Parent's send | Parent's receive | Context switches of the child |
+|---|---|---|---|
+| `recv` | 13 µs | 18 µs | 2 |
+| `poll`, then `recv` (kept) | 15 µs | 4.6 µs | 1 |
+| `read` on a pipe | 13 µs | 2.8 µs | 1 |
+
+Pipes would double the descriptors for 3 µs. `millbrook --duration 200` on 32 idle cores, milliseconds
+in rounds for each simulated second, two runs each:
+
+| Variant | ms |
+|---|---|
+| `recv` | 22.1, 23.8 |
+| `poll` | 21.6, 19.9 |
+| `poll`, and nodes under `SCHED_BATCH` (kept) | 17.4, 18.9 |
+| `poll`, and each process pinned to a core | 18.3, 21.1 |
+| That, and a channel process that spins instead of blocking | 18.2, 19.7 |
+| Pinned and `SCHED_BATCH` | 20.1, 19.1 |
+
+`SCHED_BATCH` had gained nothing before, presumably because the second wake-up hid it. Pinning halves
+the time of the sends, and loses as much to cores with unequal shares.
+
+Reading a flag or an Exp-Golomb code without a nested call took a full frame's reception from 394 to
+338 µs in a replay of five nodes' grants (best of two runs on a shared machine).
+
+With all three, whole runs went from 29.5 to 38 to 42 times real time. The machines of the earlier
+runs waited much longer for their host's cores, so part of that difference is not the code's.
+
+## Growth with self-contained records
+
+`district` ten times over grew by 3.4 MB in each repetition. Without messages it stays within 2 MB
+over all ten. The difference of two `tracemalloc` snapshots, one repetition apart, lists ring entries,
+their stored records and inbox entries, which is 160 B for each message and node. A ring holds 128
+messages and this run sends about 8 for each node, so nearly no ring fills. Nothing was changed.
+
 ## Not tried
 
 - Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
