@@ -186,7 +186,7 @@ runs waited much longer for their host's cores, so part of that difference is no
 `district` ten times over grew by 3.4 MB in each repetition. Without messages it stays within 2 MB
 over all ten. The difference of two `tracemalloc` snapshots, one repetition apart, lists ring entries,
 their stored records and inbox entries, which is 160 B for each message and node. A ring holds 128
-messages and this run sends about 8 for each node, so nearly no ring fills. Nothing was changed.
+messages and this run sends about 8 for each node, so no ring fills. Nothing was changed.
 
 ## Not tried
 

@@ -177,7 +177,7 @@ def test_killed_launcher_leaves_no_process_even_a_stopped_one(start_command, tmp
 @needs_proc
 @pytest.mark.parametrize(
     ("signal_number", "expected"),
-    [(signal.SIGKILL, "was killed by signal 9"), (signal.SIGSTOP, "did not answer")],
+    [(signal.SIGKILL, "was killed by SIGKILL"), (signal.SIGSTOP, "did not answer")],
 )
 def test_lost_or_hung_node_ends_the_run(start_command, tmp_path, signal_number, expected):
     launcher = start_command(*LONG_RUN, "--node-timeout", "5")

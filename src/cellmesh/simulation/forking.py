@@ -15,6 +15,7 @@ from cellmesh.errors import InputError
 RESERVED_DESCRIPTOR_COUNT = 64
 _FIRST_INHERITED_DESCRIPTOR = 3
 _PR_SET_PDEATHSIG = 1  # From <linux/prctl.h>.
+_SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 # CPython allocates objects of up to 512 bytes from pools, in size classes 16 bytes apart.
 _POOLED_SIZES_BYTES = range(48, 513, 16)
 _FILLER_SIZE_BYTES = 1 << 20  # For each size class. Loading `thousand` leaves up to 660 kB free.
@@ -94,7 +95,7 @@ def kill_processes(process_ids: Iterable[int]) -> None:
 def describe_exit_status(exit_status: int) -> str:
     """A negative `exit_status` is the negated number of a signal."""
     if exit_status < 0:
-        return f"was killed by signal {-exit_status}"
+        return f"was killed by {_SIGNAL_NAMES.get(-exit_status, 'a real-time signal')}"
     return f"exited with status {exit_status}"
 
 
