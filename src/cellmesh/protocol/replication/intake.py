@@ -17,6 +17,8 @@ from cellmesh.protocol.wire.frames import (
     StreamHead,
 )
 
+YOUNG_SESSION_S = 180  # By then a restarted sender has usually heard of its earlier streams.
+
 
 class RowNews(NamedTuple):
     record: Record
@@ -80,8 +82,8 @@ class Intake:
                 items.append(item)
             elif item.id.number == 1:
                 opened_streams.add(item.id[:2])
-                if item.id.sender == frame.sender and not self._is_session_known(frame):
-                    # Its sender may have lost a disk. A relay's copy names the earlier streams.
+                if item.id.sender == frame.sender and self._may_have_lost_disk(frame, item):
+                    # A relay's copy names the earlier streams.
                     self._state.inbox.defer_stream(item.id, now_us)
                 items += (item, *rings.take_early_entries(item.id))
             elif item.id[:2] in opened_streams or not rings.defer_entry(item):
@@ -141,9 +143,13 @@ class Intake:
         state.digests.update_heads(sender)
         self.ring_changed_us[sender] = now_us
 
-    def _is_session_known(self, frame: Frame) -> bool:
-        held = self._state.replica.records[frame.sender]
-        return held is not None and held.row.session_id == frame.session[1]
+    def _may_have_lost_disk(self, frame: Frame, entry: Entry) -> bool:
+        """Return whether the sender's session is new to this node, or to a leaf still young."""
+        held, (epoch, session_id) = self._state.replica.records[frame.sender], frame.session
+        if held is None or held.row.session_id != session_id:
+            return True
+        is_young = epoch > 1 and frame.counter < YOUNG_SESSION_S
+        return (is_young or entry.id.session_id != session_id) and not self._state.router.is_relay
 
     def _acknowledge_entry(self, item: Entry | Notice) -> None:
         if self._state.outbox.is_pending(item.id):
