@@ -8,6 +8,103 @@ conflict. A held message must arrive within 2 minutes of quiet, and a gap notice
 a connected node holds is a safety violation. A reader cannot tell "nobody has it" from "the holder
 has not answered yet". The fault search found every case below.
 
+## Silent losses, jammed windows and slow receipts
+
+Half of the live audits of `crew` had a `silent_loss`. A script that plays the audit's load and faults
+in virtual time showed it in 3 of 16 seeds, and made the frames visible. It also counts the messages
+that arrive after a later one, which is the same fault with a luckier end.
+
+### A lost disk's messages were overtaken
+
+A wiped sender opens a stream without links. A reader that had missed the old stream delivered the
+new one, and knew of no hole until its heads were repaired, which took up to 10 minutes.
+
+| Change, cumulative | Seeds | Overtaken | Silent losses |
+|---|---|---|---|
+| None | 1 to 16 | 329 | 9 |
+| Holders name the unlinked streams beside entry 1; an epoch floor names them to the sender | 1 to 15 | 64 | 0 |
+| A reader waits 15 s for a relay's copy; the changes to the message window below | 1 to 15 | 52 | 0 |
+| The changes to gap notices and receipts below | 16 to 39 | 60 | 0 |
+
+The largest remaining groups that were traced are unacknowledged messages, which a few radios had
+overheard before their sender's disk was lost.
+
+- *Holding every first message until the digests match* was not built. Most messages of a large mesh
+  are the first of their stream, and in the audit the digests differ for minutes.
+- *A mutable preface* cannot work: an isolated sender does not know whether anyone heard it.
+- *Ordering streams by the arrival of entry 1* needs no wire field, but puts the old stream last,
+  because its entry 1 is fetched later.
+
+The audit's one `confirmed_write_lost` remains possible: a wiped owner writes, and restarts before any
+contact. A random id of the disk in each stamp would separate that from a plain restore, but not from
+a restore across a wipe, and it would change the stored stamps. It was not built.
+
+### One message window collapsed
+
+The root added windows for the messages that arrived. With 7 to 13 senders in one window none arrived,
+for up to 400 s, and the root heard no request that would have suspended the rounds. A sender with a
+backlog sent its unsent entries first, so each collision left a hole at every reader, whose requests
+then used the same window.
+
+The root now senses each window, and a sender repeats its oldest entries. 20 radios of `crew` that send
+3 messages each had all 60 acknowledged after 90 to 165 s (10 seeds); before, 8 of the 10 seeds had not
+finished after 395 s. Twice the weight of a collision toward a suspension gave a mean of 138 s against
+148 s, which is noise. Most of the time is spent under carrier sense.
+
+### Gap notices in congestion
+
+| Observed | Change |
+|---|---|
+| A valley with three times the message load had 70 avoidable notices. Its root reported the entries of a falsely gone sender lost. | No timeout runs, and the root presumes no loss, while the node lacks recent entries of more than three senders. The same run then had none. |
+| Seed 200469: the far half of a chain was heard once in minutes. | The same while two other owners are silent but not yet gone. Counting gone owners too held a message for 30 minutes after three crashes. |
+| Seed 200854: `FOUND` was sent once, and lost between two weak hops. | It is urgent at every hop, and the timeout grows with the path costs. |
+| Searches were a large part of the items in these chains: 459 `MISSING` notices in 600 s. | No search starts under carrier sense while repair is heard. |
+
+Each rule can only delay a notice. A notice still rests on silence.
+
+### Receipts in a cold mesh
+
+A direct message between the ends of `millbrook`, 6 to 24 s after all nodes boot. Seeds 21 to 40 were
+not tuned on, except for the last row, whose fault they showed.
+
+| | Message p50, p90 (s) | Receipt p50 (s) | Receipt later than 180 s |
+|---|---|---|---|
+| Before | 70, 108 | 172 | 7 of 20, 3 of them never |
+| The changes below | 44, 84 | 104 | 4 of 20 |
+| A pass no longer cancels the receipt that a repeater returns | 44, 84 | 90 | 2 of 20 |
+
+- **An acknowledgement ended the path.** A repeater overheard a message before it was the sender's
+  parent. When it became the parent, the entry was not new, so it sent `HELD` and forwarded nothing.
+- **A receipt was retried after 7 rounds,** in the open slot, and waited 4.5 rounds at a repeater. It
+  now travels like a message. In a warm `millbrook` its p90 fell from 152 to 170 s to 86 to 90 s, for
+  about 2% of the air.
+- **A query needed a shown recipient,** which takes 12 minutes in a cold mesh, and came after 380 s.
+- **The relays of a census miss the ends of the valley,** for several rounds in a row. A repeater that
+  heard the sender now returns the receipt itself. The slow cases that were traced after that are
+  senders that hear no schedule for minutes.
+
+### The tail under rounds
+
+Of 354 messages of `millbrook` (two seeds), 3% lost their uplink and 3% their forward, and 1 to 2% of
+the readers missed the first broadcast. The rest of the delay is the round: 21 to 23 s, and 30 to 35 s
+in a burst. No change to the message path can bring p99 below two rounds.
+
+On `district`, two senders that collided in the open slot collided again in the window. The first
+retry now also takes a random report slot. With the sensed collisions, p99 went from 29 and 26 s
+(seeds 1 and 2) to 17 and 21 s; seeds 3 to 5 give 15, 20 and 18 s. Each run has only 110 messages.
+
+With three times the message load, the uplink was bistable. Each row is 2,000 s, for seeds 14 and 15.
+
+| | Delivered | p50 (s) |
+|---|---|---|
+| Before | 99.9%, 87.5% | 37, 93 |
+| Receipts like messages (a mistake under this load) | 93.3%, not run | 69 |
+| That only with one or two windows | 95.9%, 99.3% | 59, 75 |
+| A region of the forward sequence may take 10 s instead of 5 | 99.9%, 99.9% | 37, 38 |
+
+The limit of 5 s cut off the last repeaters of a region, so their senders retried and filled the
+windows. A limit of 16 s was never reached.
+
 ## Order without a preface, and holders that answer late
 
 | Observed | Change |
