@@ -76,8 +76,8 @@ not tuned on, except for the last row, whose fault they showed.
 - **An acknowledgement ended the path.** A repeater overheard a message before it was the sender's
   parent. When it became the parent, the entry was not new, so it sent `HELD` and forwarded nothing.
 - **A receipt was retried after 7 rounds,** in the open slot, and waited 4.5 rounds at a repeater. It
-  now travels like a message. In a warm `millbrook` its p90 fell from 152 to 170 s to 86 to 90 s, for
-  about 2% of the air.
+  now travels like a message. In a warm `millbrook` that took its p90 from about 160 s to 88 s, for
+  2% of the air, which a large mesh now spends only during its census.
 - **A query needed a shown recipient,** which takes 12 minutes in a cold mesh, and came after 380 s.
 - **The relays of a census miss the ends of the valley,** for several rounds in a row. A repeater that
   heard the sender now returns the receipt itself. The slow cases that were traced after that are
@@ -104,6 +104,10 @@ With three times the message load, the uplink was bistable. Each row is 2,000 s,
 
 The limit of 5 s cut off the last repeaters of a region, so their senders retried and filled the
 windows. A limit of 16 s was never reached.
+
+On `thousand` (2,100 s, seeds 1 and 2), message p99 was 164 s before all this (seed 1), 83 and 199 s
+with receipts as messages, and 83 and 81 s with that only during the census. A large mesh uses the
+latter, so its receipts are slower again once it is warm.
 
 ## Order without a preface, and holders that answer late
 

@@ -120,7 +120,7 @@ class Uplink:
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
         if not self._state.can_collect:
-            self._prioritize_receipts(schedule, now_us)
+            self._prioritize_receipts(now_us)
         self._deferred_tasks = {
             task
             for task in self._state.backlog.items.values()
@@ -140,8 +140,8 @@ class Uplink:
             else slot == SUMMONS_SLOT
         )
 
-    def _prioritize_receipts(self, schedule: Schedule, now_us: int) -> None:
-        priority = Priority.URGENT if has_room_for_receipts(schedule) else Priority.NORMAL
+    def _prioritize_receipts(self, now_us: int) -> None:
+        priority = Priority.URGENT if has_room_for_receipts(self._state) else Priority.NORMAL
         for item, task in self._state.backlog.items.items():
             if is_receipt(item):
                 if priority < task.priority:

@@ -12,7 +12,7 @@ from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
-from cellmesh.protocol.replication.relaying import Relaying, has_room_for_receipts
+from cellmesh.protocol.replication.relaying import Relaying, is_message_burst
 from cellmesh.protocol.replication.repair_lag import RepairLag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
@@ -206,7 +206,7 @@ class Control:
         entries = state.outbox.list_unconfirmed_entries(self._get_receipt_timeout_us(), now_us)
         if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
             return
-        if state.schedule is not None and not has_room_for_receipts(state.schedule):
+        if state.schedule is not None and is_message_burst(state.schedule):
             return
         scale_delay_us = self._context.scale_delay_us
         is_repairing = now_us - self._intake.backfill_heard_us < scale_delay_us(QUERY_CALM_S)

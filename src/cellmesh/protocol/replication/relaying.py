@@ -67,9 +67,16 @@ def is_receipt(item: Item | None) -> bool:
     return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
 
 
-def has_room_for_receipts(schedule: Schedule | None) -> bool:
-    """In rounds a receipt travels like a message, unless a burst of messages needs the slots."""
-    return schedule is not None and schedule.window_count <= MAX_RECEIPT_WINDOW_COUNT
+def is_message_burst(schedule: Schedule) -> bool:
+    return schedule.window_count > MAX_RECEIPT_WINDOW_COUNT
+
+
+def has_room_for_receipts(state: NodeState) -> bool:
+    """Return whether receipts travel like messages. A large mesh has room only in its census."""
+    schedule = state.schedule
+    if schedule is None or is_message_burst(schedule):
+        return False
+    return schedule.repair_level == MAX_REPAIR_LEVEL or not is_large_mesh(state.context.network)
 
 
 class Relaying:
@@ -282,7 +289,7 @@ class Relaying:
     @property
     def _is_receipt_forwarded(self) -> bool:
         state = self._state
-        return has_room_for_receipts(state.schedule) and state.is_core and not state.router.is_root
+        return has_room_for_receipts(state) and state.is_core and not state.router.is_root
 
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
@@ -338,7 +345,7 @@ class Relaying:
     def _awaits_receipt(self, entry: Entry, now_us: int) -> bool:
         return (
             is_direct(entry.recipient)
-            and has_room_for_receipts(self._state.schedule)
+            and has_room_for_receipts(self._state)
             and entry.recipient != self._context.address
             and Notice(NoticeKind.RECEIPT, entry.id) not in self._control_us
             and self._state.replica.get_state(entry.recipient, now_us) is not OwnerState.GONE
