@@ -144,7 +144,7 @@ class ContentionAccess:
             self._beacon_us,
             self._answer_us,
             max(state.publisher.get_due_us(), batch_us),
-            max(self._reconciler.get_due_us(), batch_us - self._pacing.batch_interval_us // 3),
+            max(self._reconciler.get_due_us(), batch_us - self._pacing.batch_interval_us // 2),
         )
         for task in state.backlog.list_tasks():
             is_batched = task.priority is not Priority.REPAIR and (
@@ -175,11 +175,13 @@ class ContentionAccess:
         router.has_news = False
         packer = self._offers.fill_urgent(own_tasks, has_own_row, now_us)
         if is_rested:
-            request = self._reconciler.build_request(self._pacing.batch_interval_us, now_us)
-            self._offers.add_routine(packer, request, now_us)
+            self._offers.add_routine(packer, self._reconciler.build_request(now_us), now_us)
+            if (request := packer.content.request) is not None:
+                request = self._reconciler.refresh_request(request, packer.content, now_us)
+                self._offers.update_request(packer, request, now_us)
             self._pacing.note_routine_data(now_us)
         if router.is_relay:
-            self._offers.add_summaries(packer, now_us)
+            self._offers.add_liveness(packer, now_us)
         self._transmit_frame(packer, now_us)
         for task in own_tasks[1:]:
             task.due_us = own_tasks[0].due_us
@@ -189,6 +191,7 @@ class ContentionAccess:
         context, pacing, content = self._context, self._pacing, packer.content
         airtime_us = context.radio.airtime_us[packer.size_bytes]
         end_us = now_us + airtime_us
+        is_first_report = content.own_record is not None and not self._state.publisher.attempt_count
         if content.own_record is not None:
             retry_us = end_us + pacing.draw_row_timeout_us()
             self._state.publisher.note_sent(content.own_record, retry_us)
@@ -198,7 +201,7 @@ class ContentionAccess:
         self._transmitter.transmit(
             packer.seal_frame(lambda task: airtime_us + pacing.draw_repeat_delay_us(task)), now_us
         )
-        pacing.charge_airtime(airtime_us, now_us)
+        pacing.charge_airtime(airtime_us, is_first_report, now_us)
         # The next hop forwards now, and its receivers may be hidden from this node.
         self._backoff_us = end_us + context.draw_delay_us(0.3, 0.7)
         has_sent_data = bool(content.items or content.records)

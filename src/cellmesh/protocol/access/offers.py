@@ -17,11 +17,9 @@ from cellmesh.protocol.wire.frames import (
     NoticeKind,
     Request,
     Role,
-    Topic,
 )
 
 FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
-DIGESTS_SIZE_BYTES = 5
 LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
 RECEIPT_DELAY_S = 30
 # After this many unacknowledged frames, a sender retries only its oldest entries.
@@ -81,8 +79,10 @@ class OfferBuilder:
 
         if request is not None:
             size_bytes = packer.size_bytes
-            packer.add_fields(can_overflow=True, request=request)
-            packer.max_size_bytes += min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
+            packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
+            packer.add_fields(request=request)
+            extra_bytes = min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
+            packer.max_size_bytes = FRAME_SIZE_BYTES + extra_bytes
         if self._are_rows_starved:
             packer.add_rows(is_unsent)
         packer.add_items(
@@ -101,12 +101,17 @@ class OfferBuilder:
         )
         packer.add_rows(is_due)
 
-    def add_summaries(self, packer: Packer, now_us: int) -> None:
-        """Add what a relay says for its neighbourhood."""
-        self._add_liveness(packer, now_us)
-        limit_bytes = max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
-        packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, limit_bytes)
-        packer.add_digests([Topic.HEADS])
+    def update_request(self, packer: Packer, request: Request, now_us: int) -> None:
+        """Replace the frame's request, and tell the neighbours whether more data is queued."""
+        has_queue = any(
+            not task.send_count
+            and not is_receipt(task)
+            and task.due_us <= now_us + self._context.scale_delay_us(LOOKAHEAD_S)
+            for task in set(self._state.backlog.list_tasks()).difference(packer.tasks)
+        )
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        packer.add_fields(request=request._replace(is_mutual=has_queue))
+        packer.max_size_bytes = limit_bytes
 
     def _create_due_filter(self, now_us: int) -> TaskFilter:
         soon_us = now_us + self._context.scale_delay_us(LOOKAHEAD_S) * self._state.router.is_relay
@@ -122,7 +127,7 @@ class OfferBuilder:
             if len(packer.content.items) == item_count:
                 return
 
-    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+    def add_liveness(self, packer: Packer, now_us: int) -> None:
         """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
         state, rng = self._state, self._context.rng
         if now_us < self._liveness_us or not state.publisher.report_delay_us:

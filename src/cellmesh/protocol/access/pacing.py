@@ -3,7 +3,7 @@
 Collisions cause retries, and retries cause collisions, so the rates follow the measured load.
 """
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, REPORT_SIZE_BYTES, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.load import BUSY_LOAD
@@ -82,8 +82,11 @@ class Pacing:
             2 * self._state.publisher.report_delay_us,
         )
 
-    def charge_airtime(self, airtime_us: int, now_us: int) -> None:
+    def charge_airtime(self, airtime_us: int, is_first_report: bool, now_us: int) -> None:
+        """The report delay already limits a leaf's first attempts."""
         self.review_load(now_us)
+        if is_first_report and not self._state.router.is_relay:
+            airtime_us = max(0, airtime_us - self._context.radio.airtime_us[REPORT_SIZE_BYTES])
         self._ration.charge_airtime(int(airtime_us * self._context.rng.uniform(0.8, 1.2)), now_us)
 
     def review_load(self, now_us: int) -> None:
@@ -157,7 +160,7 @@ class Pacing:
         if crowd_size <= PROMPT_CROWD_SIZE:
             return share, LEAF_BURST_S
         factor = min(max(MIN_LEAF_FACTOR, (MAX_LEAF_LOAD - load) / (MAX_LEAF_LOAD - BUSY_LOAD)), 1)
-        return share * factor, LEAF_BURST_S * max(0.3, PROMPT_CROWD_SIZE / crowd_size)
+        return share * factor, LEAF_BURST_S * min(1, max(0.3, 100 / crowd_size))
 
     def _count_relays(self, now_us: int) -> int:
         since_us = now_us - self._context.scale_delay_us(5 * RELAY_BEACON_INTERVAL_S)

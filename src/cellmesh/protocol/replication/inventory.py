@@ -1,37 +1,46 @@
-"""Version vectors of one byte for each address. They show what differs, and which side is ahead.
+"""Version vectors of one symbol for each address. They show what differs, and which side is ahead.
 
-A byte is 0 if nothing is held. Otherwise it has 5 bits of a counter, which is a row's tick or a
-sender's entry count, and 3 bits of a salted hash. A wrong comparison only costs airtime.
+A symbol is 0 if nothing is held. Otherwise it has a counter, which is a row's tick or a sender's
+entry count, and 3 bits of a salted hash. A wrong comparison only costs airtime.
 """
 
 import struct
 import zlib
+from collections.abc import Collection
+from enum import IntEnum
+from functools import lru_cache
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import Row
+from cellmesh.protocol.cells.rows import TICK_US, Row
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.sketch import (
+    MAX_SYMBOL_COUNT,
+    compute_sketch,
+    get_sketch_size_bytes,
+    recover_symbols,
+)
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import Summary, Topic
+from cellmesh.protocol.wire.frames import SALT_BITS, Summary, Topic
 
-# A vector covers one page of addresses. Its first byte has the page's index and its sender's load.
-PAGE_SIZE = 48
-PAGE_BITS = 5
-LOAD_LEVEL_COUNT = 8
-COUNTER_MODULUS = 31
+# A summary covers one page of addresses. Its first byte has its sender's load, its coding and the
+# page's index.
+PAGE_SIZE = MAX_SYMBOL_COUNT
+PAGE_BITS = 4
+CODING_BITS = 2
+LOAD_LEVEL_COUNT = 4
+MAX_EXCERPT_COUNT = 24
+COUNTER_MODULUS = 30  # It keeps a symbol within the field of a sketch.
 HASH_BITS = 3
 HASH_MASK = (1 << HASH_BITS) - 1
 MAX_LEAD = 12  # A larger difference between two counters has no reliable sign.
+MAX_ROW_AGE_US = 880 * SECOND_US  # An older row counts as not held.
 ROW_FORMAT = struct.Struct(">I?4q")
-HEAD_FORMAT = struct.Struct(">II")
 
 
-class Version(NamedTuple):
-    counter: int
-    checksum: int
-
-    def encode_byte(self, salt: int) -> int:
-        salted = self.checksum >> 2 * salt | self.checksum << 32 - 2 * salt
-        return self.counter % COUNTER_MODULUS + 1 << HASH_BITS | salted & HASH_MASK
+class Coding(IntEnum):
+    VECTOR = 0  # All symbols, without trailing zeros.
+    SKETCH = 1  # See `sketch.py`.
+    EXCERPT = 2  # Pairs of an index and its symbol.
 
 
 class Difference(NamedTuple):
@@ -39,27 +48,61 @@ class Difference(NamedTuple):
     own_counter: int | None  # None if this node holds nothing.
     other_counter: int | None  # Modulo COUNTER_MODULUS; None if the neighbour holds nothing.
     is_hash_equal: bool
+    lead: int  # Positive if this node is ahead, negative if it is behind, 0 if that is unknown.
 
-    @property
-    def lead(self) -> int:
-        """Return by how much this node is ahead; 0 if that is unknown."""
-        if self.own_counter is None or self.other_counter is None:
-            return 0
-        lead = (self.own_counter - self.other_counter + MAX_LEAD) % COUNTER_MODULUS - MAX_LEAD
-        return lead if lead <= min(MAX_LEAD, self.own_counter) else 0
+
+class Comparison(NamedTuple):
+    addresses: Collection[int]  # All that the summary describes.
+    differences: list[Difference]
 
 
 def get_page(summary: Summary) -> int:
     return summary.hashes[0] % (1 << PAGE_BITS)
 
 
+def get_coding(summary: Summary) -> int:
+    return (summary.hashes[0] >> PAGE_BITS) % (1 << CODING_BITS)
+
+
 def get_sender_load(summary: Summary) -> float:
-    return ((summary.hashes[0] >> PAGE_BITS) + 0.5) / LOAD_LEVEL_COUNT
+    return ((summary.hashes[0] >> PAGE_BITS + CODING_BITS) + 0.5) / LOAD_LEVEL_COUNT
+
+
+def _encode_symbol(counter: int, checksum: int, salt: int) -> int:
+    salted = checksum >> 2 * salt | checksum << 32 - 2 * salt
+    return counter % COUNTER_MODULUS + 1 << HASH_BITS | salted & HASH_MASK
+
+
+@lru_cache(maxsize=4096)
+def _encode_row_symbol(row: Row, salt: int) -> int:
+    checksum = zlib.crc32(ROW_FORMAT.pack(row.session_id, *row.order[1:]))
+    return _encode_symbol(row.tick, checksum, salt)
+
+
+def _compute_ring_lead(own_count: int, other_counter: int) -> int:
+    lead = (own_count - other_counter + MAX_LEAD) % COUNTER_MODULUS - MAX_LEAD
+    if own_count < COUNTER_MODULUS and lead > own_count:
+        return lead - COUNTER_MODULUS
+    return lead if lead <= MAX_LEAD else 0
+
+
+def _compute_row_lead(own_tick: int, other_counter: int, age_us: int) -> int:
+    """No later row, of this session or of the next, is more ticks on than this row is old."""
+    elapsed_count = age_us // TICK_US
+    lag = (other_counter - own_tick) % COUNTER_MODULUS
+    if min(lag, other_counter) > elapsed_count:
+        return COUNTER_MODULUS - lag
+    return -lag if lag <= min(elapsed_count, MAX_LEAD) else 0
 
 
 class Inventory:
     def __init__(self, state: NodeState) -> None:
         self._state = state
+        self._address = state.context.address
+        self._sent_row = state.owner.row
+
+    def note_own_row_sent(self) -> None:
+        self._sent_row = self._state.owner.row
 
     def list_pages(self, topic: Topic) -> list[int]:
         state = self._state
@@ -67,65 +110,114 @@ class Inventory:
             addresses = list(state.rings.streams)
         else:
             addresses = [record.row.address for record in state.replica.known_records]
-        return sorted({address // PAGE_SIZE for address in (*addresses, state.context.address)})
+        return sorted({address // PAGE_SIZE for address in (*addresses, self._address)})
 
-    def describe_page(self, topic: Topic, page: int, omitted: set[int], now_us: int) -> Summary:
-        """The `omitted` addresses are described as absent, which asks for complete records."""
-        salt = self._state.context.rng.getrandbits(4)
-        values = bytes(
-            0 if version is None or address in omitted else version.encode_byte(salt)
-            for address, version in self._list_versions(topic, page, now_us)
-        )
-        level = min(int(self._state.load.get_load(now_us) * LOAD_LEVEL_COUNT), LOAD_LEVEL_COUNT - 1)
-        return Summary(topic, salt, (level << PAGE_BITS | page, *values.rstrip(b"\0")))
+    def describe_page(
+        self, topic: Topic, page: int, difference_count: int, omitted: Collection[int], now_us: int
+    ) -> Summary:
+        """Return a summary for a neighbour that differs in up to `difference_count` addresses.
 
-    def compare_page(self, summary: Summary, now_us: int) -> list[Difference]:
-        page, values = get_page(summary), list(summary.hashes[1:])
-        values += [0] * (PAGE_SIZE - len(values))
-        differences = []
-        versions = self._list_versions(summary.topic, page, now_us)
-        for (address, version), other in zip(versions, values, strict=False):
-            own = 0 if version is None else version.encode_byte(summary.salt)
-            if own != other:
-                differences.append(
-                    Difference(
-                        address,
-                        None if version is None else version.counter,
-                        (other >> HASH_BITS) - 1 if other >> HASH_BITS else None,
-                        (own ^ other) & HASH_MASK == 0,
-                    )
-                )
-        return differences
+        The `omitted` addresses are described as absent, which asks for complete records.
+        """
+        salt = self._state.context.rng.getrandbits(SALT_BITS)
+        symbols = self._list_symbols(topic, page, salt, omitted, now_us)
+        vector, size_bytes = bytes(symbols).rstrip(b"\0"), get_sketch_size_bytes(difference_count)
+        if len(vector) <= size_bytes * 3 // 2:
+            return Summary(topic, salt, (self._encode_prefix(page, Coding.VECTOR, now_us), *vector))
+        prefix = self._encode_prefix(page, Coding.SKETCH, now_us)
+        return Summary(topic, salt, (prefix, *compute_sketch(symbols, size_bytes)))
+
+    def describe_addresses(
+        self, topic: Topic, addresses: list[int], omitted: Collection[int], now_us: int
+    ) -> Summary:
+        """Return the shortest summary that includes `addresses`, which are of one page."""
+        page = addresses[0] // PAGE_SIZE
+        whole = self.describe_page(topic, page, PAGE_SIZE, omitted, now_us)
+        addresses = addresses[:MAX_EXCERPT_COUNT]
+        if len(whole.hashes) <= 2 * len(addresses):
+            return whole
+        symbols = self._list_symbols(topic, page, whole.salt, omitted, now_us)
+        indexes = [address % PAGE_SIZE for address in addresses]
+        pairs = [value for index in indexes for value in (index, symbols[index])]
+        return whole._replace(hashes=(self._encode_prefix(page, Coding.EXCERPT, now_us), *pairs))
+
+    def compare_summary(self, summary: Summary, now_us: int) -> Comparison | None:
+        """Return None if `summary` is a sketch that is too small for the differences."""
+        topic, page, values = summary.topic, get_page(summary), summary.hashes[1:]
+        own_symbols = self._list_symbols(topic, page, summary.salt, (), now_us)
+        first = page * PAGE_SIZE
+        addresses: Collection[int] = range(first, first + len(own_symbols))
+        if get_coding(summary) == Coding.EXCERPT:
+            pairs = dict(zip(values[::2], values[1::2], strict=False))
+            addresses = {first + index for index in pairs}
+            symbols = [pairs.get(index, own) for index, own in enumerate(own_symbols)]
+        elif get_coding(summary) == Coding.VECTOR:
+            symbols = [*values, *[0] * PAGE_SIZE]
+        elif own_symbols and (recovered := recover_symbols(own_symbols, values)):
+            symbols = recovered
+        else:
+            return None
+        differences = [
+            self._describe_difference(topic, address, own, other, now_us)
+            for address, (own, other) in enumerate(zip(own_symbols, symbols, strict=False), first)
+            if own != other
+        ]
+        return Comparison(addresses, differences)
 
     def get_row_age_us(self, address: int, now_us: int) -> int:
         """Return the age of the evidence in a held row."""
         record = self._state.replica.records[address]
         return 0 if record is None else now_us - record.whole_evidence_us
 
-    def _list_versions(
-        self, topic: Topic, page: int, now_us: int
-    ) -> list[tuple[int, Version | None]]:
-        addresses = range(len(self._state.replica.records))[page * PAGE_SIZE :][:PAGE_SIZE]
-        if topic is Topic.HEADS:
-            return [(address, self._get_ring_version(address)) for address in addresses]
-        return [(address, self._get_row_version(address, now_us)) for address in addresses]
+    def get_row(self, address: int) -> Row | None:
+        """For this node, return its last sent row: a later one waits for its report on purpose."""
+        if address == self._address:
+            row = self._state.owner.row
+            return self._sent_row if self._sent_row.session_id == row.session_id else row
+        record = self._state.replica.records[address]
+        return None if record is None else record.whole_row
 
-    def _get_row_version(self, address: int, now_us: int) -> Version | None:
-        state = self._state
-        record = state.replica.records[address]
-        row: Row
-        if address == state.context.address:
-            row = state.owner.row
-        elif record is None or now_us - state.replica.heard_us[address] >= GONE_TIMEOUT_US:
-            return None
+    def _encode_prefix(self, page: int, coding: Coding, now_us: int) -> int:
+        level = min(int(self._state.load.get_load(now_us) * LOAD_LEVEL_COUNT), LOAD_LEVEL_COUNT - 1)
+        return (level << CODING_BITS | coding) << PAGE_BITS | page
+
+    def _describe_difference(
+        self, topic: Topic, address: int, own: int, other: int, now_us: int
+    ) -> Difference:
+        other_counter = (other >> HASH_BITS) - 1 if other >> HASH_BITS else None
+        is_hash_equal = (own ^ other) & HASH_MASK == 0
+        if not own:
+            return Difference(address, None, other_counter, False, -1)
+        row = self.get_row(address) if topic is Topic.ROWS else None
+        counter = self._count_entries(address) if row is None else row.tick
+        if other_counter is None:
+            return Difference(address, counter, None, False, counter + 1)
+        if row is None:
+            lead = _compute_ring_lead(counter, other_counter)
         else:
-            row = record.whole_row
-        return Version(row.tick, zlib.crc32(ROW_FORMAT.pack(row.session_id, *row.order[1:])))
+            lead = _compute_row_lead(counter, other_counter, self.get_row_age_us(address, now_us))
+        return Difference(address, counter, other_counter, is_hash_equal, lead)
 
-    def _get_ring_version(self, sender: int) -> Version | None:
-        rings = self._state.rings
-        if sender not in rings.streams:
-            return None
-        checksum = sum(zlib.crc32(HEAD_FORMAT.pack(*head)) for head in rings.list_heads(sender))
-        entry_count = sum(stream.entry_count for stream in rings.list_streams(sender))
-        return Version(entry_count, checksum % (1 << 32))
+    def _count_entries(self, sender: int) -> int:
+        return sum(stream.entry_count for stream in self._state.rings.streams[sender].values())
+
+    def _list_symbols(
+        self, topic: Topic, page: int, salt: int, omitted: Collection[int], now_us: int
+    ) -> list[int]:
+        state, first = self._state, page * PAGE_SIZE
+        addresses = range(len(state.replica.records))[first : first + PAGE_SIZE]
+        symbols = [0] * len(addresses)
+        if topic is Topic.HEADS:
+            for sender, checksum in state.digests.list_hashes(topic).items():
+                if sender in addresses and sender in state.rings.streams:
+                    count = self._count_entries(sender)
+                    symbols[sender - first] = _encode_symbol(count, checksum % (1 << 32), salt)
+            return symbols
+        since_us = now_us - MAX_ROW_AGE_US
+        rows = [
+            each.whole_row for each in state.replica.known_records if each.evidence_us > since_us
+        ]
+        for row in filter(None, (*rows, self.get_row(self._address))):
+            if row.address in addresses and row.address not in omitted:
+                symbols[row.address - first] = _encode_row_symbol(row, salt)
+        return symbols

@@ -1,17 +1,19 @@
 """Under carrier sense, queues what a neighbour's open request shows that it lacks.
 
-The neighbours on the tree answer at once. Any other holder answers a need that persists, after a
-random delay, unless it hears another node do so. Repair therefore works on a broken tree too.
+A relay answers its neighbours on the tree at once. Any other holder volunteers for a need that
+persists, after a random delay, unless it hears another node do so. Repair therefore works on a
+broken tree too, and from a leaf toward its parent.
 """
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
-from cellmesh.protocol.cells.records import Form
-from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.cells.records import TEXT_KINDS, Form
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
-from cellmesh.protocol.replication.backlog import Priority
-from cellmesh.protocol.replication.inventory import Difference, Inventory
-from cellmesh.protocol.replication.load import BUSY_LOAD
+from cellmesh.protocol.replication.announcements import PROOF_MARGIN_US
+from cellmesh.protocol.replication.backlog import Priority, Task
+from cellmesh.protocol.replication.backoff import draw_crowd_delay_us
+from cellmesh.protocol.replication.inventory import Comparison, Difference, Inventory
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
@@ -25,25 +27,36 @@ from cellmesh.protocol.wire.frames import (
     Topic,
 )
 
-REPLY_S = 1.5  # The airtime of a full reply. Volunteers wait for two.
 NEED_MEMORY_S = 100
 # A need is answered each time up to this count, and then less often: the answer may be useless.
 PROMPT_ANSWER_COUNT = 5
 LATE_ANSWER_INTERVAL = 3
-VOLUNTEER_NEED_COUNT = 2
-VOLUNTEER_CROWD_SIZE = 2.5
-BUSY_NEED_COUNT = 4
-VOLUNTEER_MARGIN_DB = 2
-WEAK_VOLUNTEER_NEED_COUNT = 4
-SERVICE_S = 40  # A volunteer that has served a neighbour answers it at once for this long.
+# How often a need must show before a child, another good neighbour or a weak one volunteers.
+CHILD_NEED_COUNT = 2
+VOLUNTEER_NEED_COUNT = 3
+WEAK_VOLUNTEER_NEED_COUNT = 5
+VOLUNTEER_MARGIN_DB = 3
+REPLY_S = 2  # Volunteers wait for the responsible node's reply.
+VOLUNTEER_WINDOW_S = 3
+VOLUNTEER_WINDOW_PER_NEIGHBOUR_S = 0.3
+OWN_WINDOW_S = 1.5  # For a leaf's own data.
+OWN_WINDOW_PER_NEIGHBOUR_S = 0.15
+SERVICE_S = 12  # A volunteer with more to send answers the same neighbour at once for this long.
 MAX_RANGE_ENTRY_COUNT = 32
 MAX_GUESS_COUNT = 2  # The newest entries are what is missing, unless the streams differ.
 MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
-MIN_PROOF_TICK = 2  # A reader with an earlier row cannot prove the session of a short record.
-FRESH_EVIDENCE_US = 400 * SECOND_US  # Younger evidence needs no repair if the cells are equal.
-SHUTDOWN_AGE_US = 150 * SECOND_US
-MAX_ROW_AGE_US = 870 * SECOND_US
+MAX_BRIEF_ANSWER_COUNT = 2
+MAX_ROW_AGE_US = 780 * SECOND_US  # A neighbour may already count an older row as not held.
+
+Key = Item | int  # An item, or the address of a row.
+
+
+@dataclass(slots=True)
+class Offer:
+    requesters: set[int]
+    is_volunteered: bool
+    subject: tuple[Topic, int] | None  # The symbol that showed the need; None for a range.
 
 
 class Supplier:
@@ -52,12 +65,11 @@ class Supplier:
         self._context = state.context
         self._inventory = inventory
         self._needs: dict[tuple[object, ...], tuple[int, int]] = {}  # (count, last time)
-        self._offers: dict[Item | int, tuple[int, bool]] = {}  # (requester, is volunteered)
+        self._offers: dict[Key, Offer] = {}
         self._served_us: dict[int, int] = {}
         self._requester: Neighbour
-        self._is_responsible = False
-        self._volunteer_count = 0
-        self._due_us = self._now_us = 0
+        self._is_responsible = self._is_serving = False
+        self._due_us = self._own_due_us = self._now_us = 0
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
     def begin_answer(self, requester: Neighbour, is_responsible: bool, now_us: int) -> None:
@@ -65,164 +77,212 @@ class Supplier:
         context = self._context
         served_us = self._served_us.get(requester.address, DISTANT_PAST_US)
         self._requester, self._now_us = requester, now_us
-        self._is_responsible = is_responsible or now_us < served_us + context.scale_delay_us(
-            SERVICE_S
-        )
-        # In a crowd, and on a busy channel, few nodes answer a need that is not yet old.
-        crowd_share = len(self._state.neighbours.table) / VOLUNTEER_CROWD_SIZE
-        self._volunteer_count = VOLUNTEER_NEED_COUNT + int(context.rng.random() * crowd_share)
-        self._volunteer_count += BUSY_NEED_COUNT * (
-            self._state.load.get_uplink_load(now_us) > BUSY_LOAD
-        )
-        window_s = 3 + len(self._state.neighbours.table) / 2
-        if not self._is_responsible:
-            delay_us = context.draw_delay_us(2 * REPLY_S, 2 * REPLY_S + window_s)
-        elif requester.route is not None and requester.route.parent == context.address:
-            delay_us = context.draw_delay_us(0.02, 0.1)
+        self._is_responsible = is_responsible
+        self._is_serving = now_us < served_us + context.scale_delay_us(SERVICE_S)
+        self.reply_us = NEVER_US
+        if is_responsible and requester.route and requester.route.parent == context.address:
+            self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.02, 0.1)
+        elif is_responsible or self._is_serving:
+            self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.2, 0.6)
         else:
-            delay_us = context.draw_delay_us(0.3, 0.6)
-        self._due_us, self.reply_us = now_us + delay_us, NEVER_US
-
-    def supply_row(self, address: int, form: Form) -> None:
-        is_held = address == self._context.address or self._state.replica.records[address]
-        if is_held and self._admit_need(address, form):
-            self._offer_row(address, form)
+            crowd_size = len(self._state.neighbours.table)
+            window_s = OWN_WINDOW_S + OWN_WINDOW_PER_NEIGHBOUR_S * crowd_size
+            self._own_due_us = now_us + context.draw_delay_us(0.3, window_s)
+            self._due_us = self._draw_volunteer_due_us(now_us)
 
     def supply_range(self, missing: MissingRange) -> None:
         for stream in self._state.rings.list_streams(missing.sender):
             if stream.session_id % (1 << SESSION_TAG_BITS) == missing.session_tag:
                 entries = stream.list_entries(missing.first_number, missing.entry_count)
                 if entries and self._admit_need(*missing[:3], entries[0].id.number):
-                    self._offer_items(entries[:MAX_RANGE_ENTRY_COUNT])
+                    self._offer_items(entries[:MAX_RANGE_ENTRY_COUNT], missing.sender, None)
 
-    def supply_row_difference(self, difference: Difference) -> None:
-        if difference.own_counter is None:
-            return
-        address, lead = difference.address, difference.lead
-        age_us = self._inventory.get_row_age_us(address, self._now_us)
-        record = self._state.replica.records[address]
-        is_shutdown = record is not None and record.row.is_ended and age_us < SHUTDOWN_AGE_US
-        is_heartbeat = lead and difference.is_hash_equal and not is_shutdown
-        if age_us > MAX_ROW_AGE_US or (
-            is_heartbeat and age_us + lead * TICK_US < FRESH_EVIDENCE_US
-        ):
-            return
-        task = self._state.backlog.rows.get(address)
-        if lead and task is not None and not task.send_count:
-            return
-        if is_shutdown and task is None and lead >= 0 and difference.other_counter is not None:
-            self._offer_row(address, Form.COMPLETE)  # Its owner no longer repeats it.
-        count = self._admit_need(Topic.ROWS, address, difference.other_counter, lead < 0)
-        # A lead that neither side removes is between two sessions.
-        is_young = lead > 0 and difference.own_counter - lead < MIN_PROOF_TICK
-        if count > (2 if lead > 0 else 3) or (count and (is_young or not lead)):
-            self._offer_row(address, Form.COMPLETE)
-        elif count and lead > 0:
-            self._offer_row(address, Form.BRIEF)
+    def supply_differences(self, topic: Topic, comparison: Comparison) -> None:
+        differences = {each.address: each for each in comparison.differences}
+        for key, offer in list(self._offers.items()):
+            if offer.subject is not None and offer.subject[0] is topic:
+                address = offer.subject[1]
+                if address in comparison.addresses and address not in differences:
+                    self._withdraw_offer(key, self._requester.address)
+        for difference in comparison.differences:
+            if difference.own_counter is None:
+                continue
+            if topic is Topic.ROWS:
+                self._supply_row(difference)
+            else:
+                self._supply_ring(difference, difference.own_counter)
 
-    def note_content(self, content: Content, sender: int) -> None:
+    def note_content(self, content: Content, sender: int, now_us: int) -> None:
         """Withdraw the offers that another node, or the requester itself, has just sent."""
-        backlog = self._state.backlog
+        rivals: set[int] = set()  # The requesters that another node is serving.
         for key in self._list_offered_keys(content):
-            requester, is_volunteered = self._offers[key]
-            task = backlog.rows.get(key) if isinstance(key, int) else backlog.items.get(key)
-            if task is None or task.priority is not Priority.REPAIR:
-                del self._offers[key]
-            elif sender in task.holders and (is_volunteered or sender == requester):
-                del self._offers[key]
+            offer, task = self._offers[key], self._get_task(key)
+            if task is None or sender in task.holders or not isinstance(key, int):
+                if offer.is_volunteered:
+                    rivals |= offer.requesters
+                for requester in set(offer.requesters) if offer.is_volunteered else [sender]:
+                    self._withdraw_offer(key, requester)
+        if rivals:
+            due_us = self._draw_volunteer_due_us(now_us)
+            for key, offer in self._offers.items():
+                task = self._get_task(key)
+                if task is not None and offer.is_volunteered and offer.requesters <= rivals:
+                    task.due_us = max(task.due_us, due_us)
+            for requester in rivals - {sender}:
+                self._served_us.pop(requester, None)
+
+    def note_sent(self, content: Content, now_us: int) -> None:
+        keys = self._list_offered_keys(content)
+        served = {each for key in keys for each in self._offers.pop(key).requesters}
+        for key, offer in list(self._offers.items()):
+            if offer.is_volunteered and (requesters := offer.requesters & served):
+                # The rest waits for the next request, which shows whether this link works.
+                for requester in requesters:
+                    self._served_us[requester] = now_us
+                    self._withdraw_offer(key, requester)
+
+    def expire_history(self, now_us: int) -> None:
+        since_us = now_us - self._get_memory_us()
+        self._needs = {key: need for key, need in self._needs.items() if need[1] > since_us}
+        self._offers = {key: offer for key, offer in self._offers.items() if self._get_task(key)}
+
+    def _draw_volunteer_due_us(self, now_us: int) -> int:
+        crowd_size = len(self._state.neighbours.table)
+        window_s = VOLUNTEER_WINDOW_S + VOLUNTEER_WINDOW_PER_NEIGHBOUR_S * crowd_size
+        delay_us = draw_crowd_delay_us(self._context, crowd_size, window_s)
+        return now_us + self._context.scale_delay_us(REPLY_S) + delay_us
+
+    def _get_memory_us(self) -> int:
+        return self._context.scale_delay_us(NEED_MEMORY_S)
+
+    def _get_task(self, key: Key) -> Task | None:
+        backlog = self._state.backlog
+        return backlog.rows.get(key) if isinstance(key, int) else backlog.items.get(key)
+
+    def _list_offered_keys(self, content: Content) -> list[Key]:
+        if not self._offers:
+            return []
+        records = filter(None, (content.own_record, *content.records))
+        keys: list[Key] = [*content.items, *(each.address for each in records)]
+        return [key for key in dict.fromkeys(keys) if key in self._offers]
+
+    def _withdraw_offer(self, key: Key, requester: int) -> None:
+        offer, task, backlog = self._offers[key], self._get_task(key), self._state.backlog
+        offer.requesters.discard(requester)
+        if not offer.requesters:
+            del self._offers[key]
+            if task is not None and task.priority is Priority.REPAIR:
                 if isinstance(key, int):
                     del backlog.rows[key]
                 else:
                     del backlog.items[key]
 
-    def note_sent(self, content: Content, now_us: int) -> None:
-        for key in self._list_offered_keys(content):
-            requester, is_volunteered = self._offers.pop(key)
-            if is_volunteered and isinstance(key, Entry):
-                self._served_us[requester] = now_us
-
-    def expire_history(self, now_us: int) -> None:
-        backlog, since_us = self._state.backlog, now_us - self._get_memory_us()
-        self._needs = {key: need for key, need in self._needs.items() if need[1] > since_us}
-        self._offers = {
-            key: offer
-            for key, offer in self._offers.items()
-            if key in backlog.items or key in backlog.rows
-        }
-
-    def _get_memory_us(self) -> int:
-        return self._context.scale_delay_us(NEED_MEMORY_S)
-
-    def _list_offered_keys(self, content: Content) -> set[Item | int]:
-        if not self._offers:
-            return set()
-        return self._offers.keys() & {*content.items, *(each.address for each in content.records)}
-
-    def _admit_need(self, *subject: object) -> int:
-        """Return how often the requester has shown this need, or 0 if this node stays silent."""
-        key = (self._requester.address, *subject)
+    def _admit_need(self, owner: int, *subject: object) -> int:
+        """Return how often this node has answered the need, this time included; 0 for silence."""
+        state, requester = self._state, self._requester
+        key = (requester.address, owner, *subject)
         count, seen_us = self._needs.get(key, (0, DISTANT_PAST_US))
         count = count + 1 if self._now_us - seen_us < self._get_memory_us() else 1
         self._needs[key] = (count, self._now_us)
+        if requester is state.router.parent and owner == self._context.address:
+            pass
+        elif self._is_responsible or self._is_serving:
+            pass
+        elif requester is state.router.parent:
+            count -= CHILD_NEED_COUNT - 1
+        elif state.neighbours.estimate_link_margin_db(requester, self._now_us) >= VOLUNTEER_MARGIN_DB:
+            count -= VOLUNTEER_NEED_COUNT - 1
+        else:
+            count -= WEAK_VOLUNTEER_NEED_COUNT - 1
         if count > PROMPT_ANSWER_COUNT and count % LATE_ANSWER_INTERVAL:
             return 0
-        if self._is_responsible:
-            return count
-        if count < self._volunteer_count:
-            return 0
-        if count >= WEAK_VOLUNTEER_NEED_COUNT:
-            self._needs[key] = (1, self._now_us)  # Other volunteers take their turns.
-            return count
-        margin_db = self._state.neighbours.estimate_link_margin_db(self._requester, self._now_us)
-        return count if margin_db >= VOLUNTEER_MARGIN_DB else 0
+        return max(0, count)
 
-    def supply_ring_difference(self, difference: Difference) -> bool:
-        """Send the newest entries. If that does not help, send the heads, and return True."""
-        if (entry_count := difference.own_counter) is None:
+    def _supply_row(self, difference: Difference) -> None:
+        state, address, lead = self._state, difference.address, difference.lead
+        row = self._inventory.get_row(address)
+        age_us = self._inventory.get_row_age_us(address, self._now_us)
+        if row is None or age_us > MAX_ROW_AGE_US:
+            return
+        if address == self._context.address and state.publisher.attempt_count:
+            if self._requester is state.router.parent:
+                state.publisher.hasten_retry(self._own_due_us)
+            return
+        task = state.backlog.rows.get(address)
+        form = Form.BRIEF if self._accepts_brief_record(row, difference, age_us) else Form.COMPLETE
+        if task is not None and not task.send_count:
+            if lead > 0:
+                task.form = max(task.form, form)
+            if address not in self._offers:
+                return
+        count = self._admit_need(address, difference.own_counter, difference.other_counter)
+        # A lag that the neighbour does not remove is between two sessions.
+        count -= 3 if lead < 0 else difference.other_counter != row.tick % 30 and not lead
+        if count > 0:
+            form = Form.COMPLETE if count > MAX_BRIEF_ANSWER_COUNT else form
+            self._offer_row(address, form)
+
+    @staticmethod
+    def _accepts_brief_record(row: Row, difference: Difference, age_us: int) -> bool:
+        """Return whether the neighbour's row, if it is of this session, has the texts and proof."""
+        if difference.other_counter is None or difference.lead < 0:
             return False
+        if not difference.lead and difference.other_counter != row.tick % 30:
+            return False
+        other_tick = row.tick - difference.lead
+        return age_us + PROOF_MARGIN_US <= other_tick * TICK_US and not any(
+            cell and cell.sequence >> SUBTICK_BITS >= other_tick
+            for cell in (row.cells[kind] for kind in TEXT_KINDS)
+        )
+
+    def _supply_ring(self, difference: Difference, entry_count: int) -> None:
+        """Send the newest entries. If that does not help, send the heads."""
         rings, sender, lead = self._state.rings, difference.address, difference.lead
-        count = self._admit_need(Topic.HEADS, sender, entry_count)
-        if difference.other_counter is None and entry_count <= MAX_GUESSED_ENTRY_COUNT:
-            lead = entry_count
+        count = self._admit_need(sender, Topic.HEADS, entry_count, difference.other_counter)
+        if difference.other_counter is None:
+            lead = entry_count if entry_count <= MAX_GUESSED_ENTRY_COUNT else 0
         items: list[Item] = []
         if lead > 0 and 0 < count <= MAX_GUESS_COUNT:
             for stream in rings.list_streams(sender)[::-1]:
                 if lead > 0:
                     items[:0] = stream.list_entries(max(1, stream.entry_count - lead + 1), 0)
                 lead -= stream.entry_count
-        if count > 1 or (count and not items and difference.lead >= 0):
+        if count > 1 + (difference.lead < 0) or (count and not items and difference.lead >= 0):
             for head in rings.list_heads(sender):
                 stream = rings.streams[sender][head.session_id]
                 # A preface decides which streams count as heads.
-                items += stream.list_entries(1, 1) if stream.preface else ()
+                items += stream.list_entries(1, 1) if stream.preface and count > 2 else ()
                 items.append(Notice(NoticeKind.HEAD, stream.get_id(head.entry_count)))
-        self._offer_items(items)
-        return count > 1
+        self._offer_items(items, sender, (Topic.HEADS, sender))
 
-    def _note_reply(self) -> None:
-        if self._is_responsible:
+    def _get_due_us(self, owner: int) -> int:
+        return self._own_due_us if owner == self._context.address else self._due_us
+
+    def _note_offer(self, key: Key, subject: tuple[Topic, int] | None) -> None:
+        offer = self._offers.setdefault(key, Offer(set(), True, subject))
+        offer.requesters.add(self._requester.address)
+        offer.is_volunteered &= not self._is_responsible
+        if self._is_responsible or self._is_serving:
             self.reply_us = self._due_us
 
-    def _offer_items(self, items: list[Item] | list[Entry]) -> None:
-        backlog = self._state.backlog
+    def _offer_items(
+        self, items: list[Item] | list[Entry], sender: int, subject: tuple[Topic, int] | None
+    ) -> None:
+        backlog, due_us = self._state.backlog, self._get_due_us(sender)
         for item in items[: max(0, MAX_QUEUED_COUNT - len(backlog.items))]:
             task = backlog.items.get(item)
-            self._note_reply()
-            if task is None:
-                self._offers[item] = (self._requester.address, not self._is_responsible)
+            if task is None or item in self._offers:
+                self._note_offer(item, subject)
                 backfill = replace(item, is_backfill=True) if isinstance(item, Entry) else item
-                backlog.add_item(backfill, Priority.REPAIR, self._due_us, self._now_us, 1)
+                backlog.add_item(backfill, Priority.REPAIR, due_us, self._now_us, 1)
             elif self._is_responsible and not task.awaits_acknowledgement:
+                self.reply_us = due_us
                 task.holders.discard(self._requester.address)
-                task.due_us, task.send_count = min(task.due_us, self._due_us), 0
+                task.due_us, task.send_count = min(task.due_us, due_us), 0
 
     def _offer_row(self, address: int, form: Form) -> None:
         backlog = self._state.backlog
-        task = backlog.rows.get(address)
-        if task is None or task.send_count:
-            self._note_reply()
-        if task is not None and not task.send_count:
-            task.form = max(task.form, form)
-        elif task is None or self._is_responsible:
-            self._offers[address] = (self._requester.address, not self._is_responsible)
-            backlog.add_row(address, form, Priority.REPAIR, self._due_us, self._now_us, 1)
+        if address in self._offers or address not in backlog.rows or self._is_responsible:
+            self._note_offer(address, (Topic.ROWS, address))
+            due_us = self._get_due_us(address)
+            backlog.add_row(address, form, Priority.REPAIR, due_us, self._now_us, 1)
