@@ -19,7 +19,9 @@ from cellmesh.protocol.wire.frames import (
     Role,
 )
 
-FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
+FRAME_SIZE_BYTES = 130  # Longer frames meet more hidden terminals.
+BRIEF_FRAME_SIZE_BYTES = 49
+EARLY_SIZE_BYTES = 16
 LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
 RECEIPT_DELAY_S = 30
 # After this many unacknowledged frames, a sender retries only its oldest entries.
@@ -71,18 +73,48 @@ class OfferBuilder:
         packer.add_rows(is_urgent)
         return packer
 
-    def add_routine(self, packer: Packer, request: Request | None, now_us: int) -> None:
+    def add_routine(
+        self, packer: Packer, request: Request | None, is_brief: bool, now_us: int
+    ) -> None:
+        """`is_brief` limits a leaf to a short frame, which asks for a grant if more is due."""
+        has_more = False
+        if is_brief:
+            packer.max_size_bytes, packer.can_overflow = BRIEF_FRAME_SIZE_BYTES, False
+            has_more = request is not None and not packer.add_fields(request=request)
+            if has_more and request is not None:
+                packer.add_fields(request=request._replace(ranges=request.ranges[:2], summaries=()))
+            packer.add_items(self._create_due_filter(now_us))
+            packer.add_rows(self._create_due_filter(now_us))
+        else:
+            self._add_due_data(packer, now_us)
+            if request is not None:
+                self.replace_request(packer, request)
+        if not self._state.router.is_relay:  # What its parent lacks goes along early.
+            packer.max_size_bytes = min(packer.max_size_bytes, packer.size_bytes + EARLY_SIZE_BYTES)
+            packer.add_rows(lambda task: True)
+        is_due = self._create_due_filter(now_us)
+        tasks = set(self._state.backlog.list_tasks()).difference(packer.tasks)
+        is_relay = self._state.router.is_relay
+        has_more |= any(
+            is_due(task) and not (task.send_count or (is_relay and is_receipt(task)))
+            for task in tasks
+        )
+        if has_more:
+            request = packer.content.request or Request(self._context.address)
+            self.replace_request(packer, request._replace(is_mutual=True))
+
+    @staticmethod
+    def replace_request(packer: Packer, request: Request) -> None:
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        packer.add_fields(request=request)
+        packer.max_size_bytes = limit_bytes
+
+    def _add_due_data(self, packer: Packer, now_us: int) -> None:
         is_due = self._create_due_filter(now_us)
 
         def is_unsent(task: Task) -> bool:
             return is_due(task) and not task.send_count
 
-        if request is not None:
-            size_bytes = packer.size_bytes
-            packer.max_size_bytes = MAX_FRAME_SIZE_BYTES
-            packer.add_fields(request=request)
-            extra_bytes = min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
-            packer.max_size_bytes = FRAME_SIZE_BYTES + extra_bytes
         if self._are_rows_starved:
             packer.add_rows(is_unsent)
         packer.add_items(
@@ -100,18 +132,6 @@ class OfferBuilder:
             self._are_rows_starved or packer.content.records
         )
         packer.add_rows(is_due)
-
-    def update_request(self, packer: Packer, request: Request, now_us: int) -> None:
-        """Replace the frame's request, and tell the neighbours whether more data is queued."""
-        has_queue = any(
-            not task.send_count
-            and not is_receipt(task)
-            and task.due_us <= now_us + self._context.scale_delay_us(LOOKAHEAD_S)
-            for task in set(self._state.backlog.list_tasks()).difference(packer.tasks)
-        )
-        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
-        packer.add_fields(request=request._replace(is_mutual=has_queue))
-        packer.max_size_bytes = limit_bytes
 
     def _create_due_filter(self, now_us: int) -> TaskFilter:
         soon_us = now_us + self._context.scale_delay_us(LOOKAHEAD_S) * self._state.router.is_relay

@@ -3,24 +3,16 @@
 Collisions cause retries, and retries cause collisions, so the rates follow the measured load.
 """
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, REPORT_SIZE_BYTES, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
-from cellmesh.protocol.replication.load import BUSY_LOAD
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import Entry
 
 # A node that serves others may use (CHANNEL_SHARE - the load that it hears) / OWN_LOAD_WEIGHT.
 CHANNEL_SHARE = 0.75
 OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
-SERVING_CROWD_SIZE = 14  # In a larger crowd, several leaves may be serving at once.
-LEAF_CHANNEL_SHARE = 0.6  # What all leaves use together, at most.
-# From BUSY_LOAD to this load, the leaves of a crowd reduce their share, down to the factor.
-MAX_LEAF_LOAD = 0.85
-MIN_LEAF_FACTOR = 0.3
-RELAY_BURST_S = 1.6
-LEAF_BURST_S = 2.5
+BURST_S = 1.6
 
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 0.8
@@ -42,15 +34,11 @@ STARVATION_TIMEOUT_S = 20
 MAX_URGENT_BACKOFF_FACTOR = 12
 
 
-def is_backfill(task: Task) -> bool:
-    return isinstance(task.item, Entry) and task.item.is_backfill
-
-
 class Pacing:
     def __init__(self, state: NodeState) -> None:
         self._state = state
         self._context = context = state.context
-        self._ration = AirtimeBudget(LEAF_CHANNEL_SHARE, context.scale_delay_us(LEAF_BURST_S))
+        self._ration = AirtimeBudget(CHANNEL_SHARE, context.scale_delay_us(BURST_S))
         self._silence_us = 0
         self._starvation_us = NEVER_US
         self.written_us = DISTANT_PAST_US  # When the node last changed a cell or sent a message.
@@ -82,11 +70,8 @@ class Pacing:
             2 * self._state.publisher.report_delay_us,
         )
 
-    def charge_airtime(self, airtime_us: int, is_first_report: bool, now_us: int) -> None:
-        """The report delay already limits a leaf's first attempts."""
+    def charge_airtime(self, airtime_us: int, now_us: int) -> None:
         self.review_load(now_us)
-        if is_first_report and not self._state.router.is_relay:
-            airtime_us = max(0, airtime_us - self._context.radio.airtime_us[REPORT_SIZE_BYTES])
         self._ration.charge_airtime(int(airtime_us * self._context.rng.uniform(0.8, 1.2)), now_us)
 
     def review_load(self, now_us: int) -> None:
@@ -98,7 +83,7 @@ class Pacing:
             crowd_size = sum(record.is_shown for record in state.replica.known_records)
         crowd_size = max(crowd_size, len(neighbours)) + 1
         self._set_intervals(crowd_size, now_us)
-        share, burst_s = self._compute_ration(crowd_size, now_us)
+        share = self._compute_share(now_us)
         has_reserve = state.duty.has_reserve(now_us)
         if not has_reserve:
             share = min(share, state.duty.share)
@@ -106,7 +91,7 @@ class Pacing:
         if not context.is_repeater and (is_recovered or not has_reserve):
             state.router.is_exhausted = not has_reserve
         self._ration.charge_airtime(0, now_us)
-        self._ration.share, self._ration.burst_us = share, context.scale_delay_us(burst_s)
+        self._ration.share = share
 
     def draw_beacon_delay_us(self, has_sent_data: bool, now_us: int) -> int:
         context, router = self._context, self._state.router
@@ -146,21 +131,9 @@ class Pacing:
             delay_us //= 2
         self._state.publisher.report_delay_us = delay_us
 
-    def _compute_ration(self, crowd_size: int, now_us: int) -> tuple[float, float]:
-        """Return the share of the airtime and the burst in seconds."""
-        state = self._state
-        if state.router.is_relay:
-            spare_share = (CHANNEL_SHARE - state.load.get_load(now_us)) / OWN_LOAD_WEIGHT
-            least_share = MIN_RELAYS_SHARE / (2 + self._count_relays(now_us))
-            return max(least_share, spare_share), RELAY_BURST_S
-        share, load = LEAF_CHANNEL_SHARE / crowd_size, state.load.get_uplink_load(now_us)
-        if load < BUSY_LOAD and any(map(is_backfill, state.backlog.items.values())):
-            spare_share = (CHANNEL_SHARE - load) / OWN_LOAD_WEIGHT
-            return max(share, spare_share * min(1, SERVING_CROWD_SIZE / crowd_size)), LEAF_BURST_S
-        if crowd_size <= PROMPT_CROWD_SIZE:
-            return share, LEAF_BURST_S
-        factor = min(max(MIN_LEAF_FACTOR, (MAX_LEAF_LOAD - load) / (MAX_LEAF_LOAD - BUSY_LOAD)), 1)
-        return share * factor, LEAF_BURST_S * min(1, max(0.3, 100 / crowd_size))
+    def _compute_share(self, now_us: int) -> float:
+        spare_share = (CHANNEL_SHARE - self._state.load.get_load(now_us)) / OWN_LOAD_WEIGHT
+        return max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
 
     def _count_relays(self, now_us: int) -> int:
         since_us = now_us - self._context.scale_delay_us(5 * RELAY_BEACON_INTERVAL_S)

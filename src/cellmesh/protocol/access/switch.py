@@ -103,6 +103,8 @@ class Access:
             self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
             state.load.note_airtime(arrival_us - start_us, arrival_us)
+            if route is not None and route.is_relay and state.router.is_relay:
+                state.load.congestion.note_relay_frame(arrival_us - start_us)
         if route is not None:
             schedule, router = state.schedule, state.router
             stale_us = NEVER_US

@@ -150,7 +150,8 @@ class Rings:
             stream.preface = entry.body if entry.recipient == PREFACE_RECIPIENT else b""
             self._read_preface(stream)
             is_new = True
-        if entry.recipient >= 0:
+        # An evicted entry would otherwise be new again, and relayed, at each of its echoes.
+        if entry.recipient >= 0 and number > min(stream.cursor, stream.last_evictable_number):
             held = stream.entries.get(number)
             if held is None or (held.body is None and entry.body is not None):
                 stream.entries[number] = entry

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import TICK_US, Row
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.replication.congestion import LEVEL_COUNT
 from cellmesh.protocol.replication.sketch import (
     MAX_SYMBOL_COUNT,
     compute_sketch,
@@ -22,13 +23,9 @@ from cellmesh.protocol.replication.sketch import (
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import SALT_BITS, Summary, Topic
 
-# A summary covers one page of addresses. Its first byte has its sender's load, its coding and the
-# page's index.
+# A summary covers one page of addresses. Its first byte has the page's index, the coding and its
+# sender's congestion level.
 PAGE_SIZE = MAX_SYMBOL_COUNT
-PAGE_BITS = 4
-CODING_BITS = 2
-LOAD_LEVEL_COUNT = 4
-MAX_EXCERPT_COUNT = 24
 COUNTER_MODULUS = 30  # It keeps a symbol within the field of a sketch.
 HASH_BITS = 3
 HASH_MASK = (1 << HASH_BITS) - 1
@@ -57,15 +54,15 @@ class Comparison(NamedTuple):
 
 
 def get_page(summary: Summary) -> int:
-    return summary.hashes[0] % (1 << PAGE_BITS)
+    return summary.hashes[0] // LEVEL_COUNT // len(Coding)
 
 
-def get_coding(summary: Summary) -> int:
-    return (summary.hashes[0] >> PAGE_BITS) % (1 << CODING_BITS)
+def get_coding(summary: Summary) -> Coding:
+    return Coding(summary.hashes[0] // LEVEL_COUNT % len(Coding))
 
 
-def get_sender_load(summary: Summary) -> float:
-    return ((summary.hashes[0] >> PAGE_BITS + CODING_BITS) + 0.5) / LOAD_LEVEL_COUNT
+def get_congestion_level(summary: Summary) -> int:
+    return summary.hashes[0] % LEVEL_COUNT
 
 
 def _encode_symbol(counter: int, checksum: int, salt: int) -> int:
@@ -123,8 +120,8 @@ class Inventory:
         symbols = self._list_symbols(topic, page, salt, omitted, now_us)
         vector, size_bytes = bytes(symbols).rstrip(b"\0"), get_sketch_size_bytes(difference_count)
         if len(vector) <= size_bytes * 3 // 2:
-            return Summary(topic, salt, (self._encode_prefix(page, Coding.VECTOR, now_us), *vector))
-        prefix = self._encode_prefix(page, Coding.SKETCH, now_us)
+            return Summary(topic, salt, (self._encode_prefix(page, Coding.VECTOR), *vector))
+        prefix = self._encode_prefix(page, Coding.SKETCH)
         return Summary(topic, salt, (prefix, *compute_sketch(symbols, size_bytes)))
 
     def describe_addresses(
@@ -133,13 +130,12 @@ class Inventory:
         """Return the shortest summary that includes `addresses`, which are of one page."""
         page = addresses[0] // PAGE_SIZE
         whole = self.describe_page(topic, page, PAGE_SIZE, omitted, now_us)
-        addresses = addresses[:MAX_EXCERPT_COUNT]
         if len(whole.hashes) <= 2 * len(addresses):
             return whole
         symbols = self._list_symbols(topic, page, whole.salt, omitted, now_us)
         indexes = [address % PAGE_SIZE for address in addresses]
         pairs = [value for index in indexes for value in (index, symbols[index])]
-        return whole._replace(hashes=(self._encode_prefix(page, Coding.EXCERPT, now_us), *pairs))
+        return whole._replace(hashes=(self._encode_prefix(page, Coding.EXCERPT), *pairs))
 
     def compare_summary(self, summary: Summary, now_us: int) -> Comparison | None:
         """Return None if `summary` is a sketch that is too small for the differences."""
@@ -177,9 +173,8 @@ class Inventory:
         record = self._state.replica.records[address]
         return None if record is None else record.whole_row
 
-    def _encode_prefix(self, page: int, coding: Coding, now_us: int) -> int:
-        level = min(int(self._state.load.get_load(now_us) * LOAD_LEVEL_COUNT), LOAD_LEVEL_COUNT - 1)
-        return (level << CODING_BITS | coding) << PAGE_BITS | page
+    def _encode_prefix(self, page: int, coding: Coding) -> int:
+        return (page * len(Coding) + coding) * LEVEL_COUNT + self._state.load.congestion.level
 
     def _describe_difference(
         self, topic: Topic, address: int, own: int, other: int, now_us: int

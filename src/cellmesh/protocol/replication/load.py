@@ -3,6 +3,7 @@
 import math
 
 from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.replication.congestion import CongestionControl
 
 BUSY_LOAD = 0.45  # Above it, a further frame mostly causes collisions.
 WINDOW_S = 10
@@ -16,21 +17,14 @@ class LoadMeter:
     def __init__(self, context: NodeContext) -> None:
         self._window_us = context.scale_delay_us(WINDOW_S)
         self._memory_us = context.scale_delay_us(SENSE_MEMORY_S)
-        self._heard_share = self._busy_share = self._parent_load = 0.0
-        self._updated_us = self._parent_us = 0
+        self._heard_share = self._busy_share = 0.0
+        self._updated_us = 0
+        self.congestion = CongestionControl(context)
 
     def get_load(self, now_us: int) -> float:
         """Return the share of time in which other nodes transmit."""
         self._decay_shares(now_us)
         return max(self._heard_share, self._busy_share)
-
-    def get_uplink_load(self, now_us: int) -> float:
-        """A parent often hears many nodes that are hidden from this one."""
-        is_current = now_us - self._parent_us < self._memory_us
-        return max(self.get_load(now_us), self._parent_load * is_current)
-
-    def note_parent_load(self, load: float, now_us: int) -> None:
-        self._parent_load, self._parent_us = load, now_us
 
     def note_airtime(self, airtime_us: int, now_us: int) -> None:
         self._decay_shares(now_us)

@@ -7,6 +7,7 @@ from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.wire.frames import MAX_POWER_REDUCTION_DB, MAX_SCORE, POWER_STEP_DB, Route
 
 NEIGHBOUR_TIMEOUT_S = 480
+EXPIRY_SHARE = 0.4
 CROWD_SIZE = 40  # In a larger mesh, a repeater is polled seldom and so is remembered for longer.
 RECENT_S = 40
 RECENT_SMOOTHING = 0.35
@@ -68,7 +69,7 @@ class Neighbours:
         self.table = {
             address: each
             for address, each in self.table.items()
-            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else 0.4)
+            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else EXPIRY_SHARE)
         }
         for neighbour in self.table.values():
             neighbour.failure_count //= 2

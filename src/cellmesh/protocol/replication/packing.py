@@ -9,6 +9,7 @@ from cellmesh.protocol.cells.records import Record
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import Transmission
 from cellmesh.protocol.replication.backlog import Backlog, Priority, Task
+from cellmesh.protocol.replication.forms import describe_queued_rows
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.bits import count_bytes
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
@@ -24,7 +25,6 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
 MAX_RECORD_COUNT = 80
-BROADCAST_COMPLETE_COUNT = 2  # A session's first records carry its id.
 
 TaskFilter = Callable[[Task], bool]
 
@@ -109,7 +109,10 @@ class Packer:
             each for each in rows if is_selected(rows[each]) and each not in self.addresses
         ]
         addresses = sorted(addresses, key=self._rank_row)[:MAX_RECORD_COUNT]
-        groups = [self._describe_owner(address) for address in addresses]
+        if self._state.schedule is None:
+            groups = describe_queued_rows(self._state, addresses, self._now_us)
+        else:
+            groups = [self._describe_owner(address) for address in addresses]
         held, count = self.content.records, 0
         low, high = 1, len(groups)
         while low <= high:
@@ -167,7 +170,7 @@ class Packer:
         return self._state.announcements.describe_owner(
             address,
             task.form,
-            BROADCAST_COMPLETE_COUNT if self._state.schedule is None else 1,
+            1,
             task.priority is Priority.URGENT,
             self._now_us,
         )

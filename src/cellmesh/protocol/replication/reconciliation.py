@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.mail.missing import MissingEntry
-from cellmesh.protocol.replication.backoff import draw_crowd_delay_us
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.inventory import (
     Coding,
@@ -19,7 +18,6 @@ from cellmesh.protocol.replication.inventory import (
     Inventory,
     get_coding,
     get_page,
-    get_sender_load,
 )
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
@@ -43,11 +41,13 @@ MIN_SUMMARY_INTERVAL_S = 3
 RELAY_GRACE_S = 1
 LEAF_GRACE_S = 2
 LEAF_WINDOW_S = 2
-LEAF_WINDOW_PER_NEIGHBOUR_S = 0.25
-QUEUE_GRACE_S = 6  # Added while the neighbour has more data queued.
-MAX_QUEUE_WAIT_S = 25
+LEAF_WINDOW_PER_NEIGHBOUR_S = 0.2
+QUEUE_GRACE_S = 4  # Added while the neighbour has more data queued.
+MAX_QUEUE_WAIT_S = 30
 REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
+RELAY_GRANTS = 1
+MAX_GRANT_ATTEMPT_COUNT = 5  # Without progress, further requests for a lag wait for the backoff.
 MAX_RELAY_INTERVAL_S = 15
 MAX_LEAF_INTERVAL_S = 25
 BACKFILL_PAUSE_S = 2.5  # More of a reply may follow within this time.
@@ -83,6 +83,8 @@ class Reconciler:
         self._lags: dict[Page, Lag] = {}
         self._difference_counts: dict[Page, int] = {}  # The most since this node's last summary.
         self._sent_pages_us: dict[Page, int] = {}
+        self._summarized_us = DISTANT_PAST_US
+        self._bids_us: dict[int, int] = {}  # Since when each neighbour has had data for this node.
         self._attempt_count = 0  # Requests for rows and heads since the last progress.
         self._backoff_us = 0
         self._progress_us = DISTANT_PAST_US
@@ -104,29 +106,34 @@ class Reconciler:
         if content.request is None or content.request.server != frame.sender:
             return NEVER_US
         self._note_request(content.request, sender, now_us)
+        self.supplier.supply_later_sessions(content)
         return self.supplier.reply_us
 
     def get_due_us(self) -> int:
         due_us = min((lag.due_us for lag in self._lags.values()), default=NEVER_US)
         due_us = max(due_us, self._backoff_us)
+        for address, bid_us in self._bids_us.items():
+            if address in self._state.router.children:
+                due_us = min(due_us, bid_us)
         for missing in self._state.inbox.missing_entries.values():
             due_us = min(due_us, self._get_range_due_us(missing))
         return due_us
 
-    def build_request(self, now_us: int) -> Request | None:
-        """Return what this node lacks, and a relay's summaries."""
+    def build_request(self, is_granted: bool, now_us: int) -> Request | None:
+        """Return what this node lacks, a relay's summaries, and its grant to one neighbour."""
+        if is_granted:
+            self._backoff_us = now_us
+            for lag in self._lags.values():
+                lag.due_us = min(lag.due_us, now_us)
+        if is_granted or self._bids_us:
+            self._summarized_us = DISTANT_PAST_US
         summaries = tuple(filter(None, (self._build_summary(topic, now_us) for topic in Topic)))
-        soon_us = now_us + self._context.scale_delay_us(REQUEST_INTERVAL_S / 3)
-        due_entries = [
-            each
-            for each in self._state.inbox.missing_entries.values()
-            if self._get_range_due_us(each) <= soon_us
-        ]
-        due_entries.sort(key=lambda each: (each.requested_us, not each.is_blocking))
-        ranges = tuple(map(describe_range, due_entries[:MAX_RANGE_COUNT]))
+        soon_us = NEVER_US if is_granted and not self._is_summarizer else now_us
+        ranges = tuple(map(describe_range, self._list_due_entries(soon_us)[:MAX_RANGE_COUNT]))
         if not (ranges or summaries):
             return None
-        return Request(self._context.address, (), ranges, summaries)
+        grantees = sorted(self._bids_us, key=self._bids_us.__getitem__)[:1]
+        return Request(self._context.address, tuple(grantees), ranges, summaries)
 
     def refresh_request(self, request: Request, content: Content, now_us: int) -> Request:
         """Return `request` as of after its frame's `content`. Its size does not grow."""
@@ -147,17 +154,31 @@ class Reconciler:
             self._inventory.note_own_row_sent()
         if (request := content.request) is None:
             return
+        for address in request.addresses:
+            del self._bids_us[address]
         is_attempt = False
         for summary in request.summaries:
             page = summary.topic, get_page(summary)
-            self._sent_pages_us[page] = now_us
+            self._sent_pages_us[page] = self._summarized_us = now_us
             self._difference_counts.pop(page, None)
             is_attempt |= self._lags.pop(page, None) is not None
-        self._postpone_ranges(request.ranges, 0, now_us)
+        if request.is_mutual and not self._is_summarizer:  # It asks for a grant.
+            is_attempt = True
+            self._postpone_ranges(tuple(map(describe_range, self._list_due_entries(now_us))), 0, now_us)
+        else:
+            self._postpone_ranges(request.ranges, 0, now_us)
         self._jitter, self._range_grace_us = self._context.rng.random(), self._draw_grace_us()
         if is_attempt:
             self._backoff_us = now_us + self._get_interval_us(self._attempt_count)
             self._attempt_count += 1
+
+    def _list_due_entries(self, now_us: int) -> list[MissingEntry]:
+        soon_us = now_us + self._context.scale_delay_us(REQUEST_INTERVAL_S / 3)
+        entries = self._state.inbox.missing_entries.values()
+        return sorted(
+            (each for each in entries if self._get_range_due_us(each) <= soon_us),
+            key=lambda each: (each.requested_us, not each.is_blocking),
+        )
 
     def _build_summary(self, topic: Topic, now_us: int) -> Summary | None:
         inventory = self._inventory
@@ -175,7 +196,7 @@ class Reconciler:
             pages = [(topic, index) for index in inventory.list_pages(topic)]
             page = min(pages, key=lambda key: self._sent_pages_us.get(key, DISTANT_PAST_US))
             interval_us = self._context.scale_delay_us(MIN_SUMMARY_INTERVAL_S)
-            if now_us < self._sent_pages_us.get(page, DISTANT_PAST_US) + interval_us:
+            if now_us < self._summarized_us + interval_us:
                 return None
         else:
             return None
@@ -192,8 +213,7 @@ class Reconciler:
             return self._context.draw_delay_us(RELAY_GRACE_S / 2, 3 * RELAY_GRACE_S / 2)
         crowd_size = len(self._state.neighbours.table)
         window_s = LEAF_WINDOW_S + LEAF_WINDOW_PER_NEIGHBOUR_S * crowd_size
-        delay_us = draw_crowd_delay_us(self._context, crowd_size, window_s)
-        return self._context.scale_delay_us(LEAF_GRACE_S) + delay_us
+        return self._context.draw_delay_us(LEAF_GRACE_S, LEAF_GRACE_S + window_s)
 
     def _get_interval_us(self, attempt_count: int) -> int:
         limit_s = MAX_RELAY_INTERVAL_S if self._is_summarizer else MAX_LEAF_INTERVAL_S
@@ -234,12 +254,14 @@ class Reconciler:
         state, supplier, route = self._state, self.supplier, sender.route
         is_parent, is_child = sender is state.router.parent, sender.address in state.router.children
         is_reference = is_parent or is_child or self._is_peer(sender, now_us)
-        supplier.begin_answer(sender, (is_parent or is_child) and self._is_summarizer, now_us)
+        is_responsible = (is_parent or is_child) and self._is_summarizer and not request.addresses
+        is_granted = self._context.address in request.addresses
+        is_reference |= is_granted
+        supplier.begin_answer(sender, is_responsible or is_granted, is_granted, now_us)
+        has_data = request.is_mutual and (is_parent or is_child)
         for missing in request.ranges:
             supplier.supply_range(missing)
         for summary in request.summaries:
-            if is_parent:
-                state.load.note_parent_load(get_sender_load(summary), now_us)
             if not is_reference and route is not None and route.is_relay:
                 continue
             comparison = self._inventory.compare_summary(summary, now_us)
@@ -247,7 +269,16 @@ class Reconciler:
                 self._note_holder(summary.topic, comparison, sender.address)
                 supplier.supply_differences(summary.topic, comparison)
             if is_reference:
-                self._note_comparison(summary, comparison, request.is_mutual, is_parent, now_us)
+                is_behind = self._note_comparison(
+                    summary, comparison, request.is_mutual, is_parent, now_us
+                )
+                has_data |= is_behind and self._attempt_count < MAX_GRANT_ATTEMPT_COUNT
+        if route is not None and route.is_relay and not RELAY_GRANTS >> is_parent & 1:
+            has_data = False
+        if has_data and self._is_summarizer:
+            self._bids_us.setdefault(sender.address, now_us + self._draw_grace_us())
+        elif request.summaries:
+            self._bids_us.pop(sender.address, None)
         parent = state.router.parent
         is_sibling = route is not None and parent is not None and route.parent == parent.address
         if not self._is_summarizer and (is_parent or is_sibling):
@@ -285,10 +316,11 @@ class Reconciler:
         has_queue: bool,
         is_parent: bool,
         now_us: int,
-    ) -> None:
+    ) -> bool:
+        """Return whether the summary's sender may have something that this node lacks."""
         topic, page = summary.topic, (summary.topic, get_page(summary))
         lag = self._lags.pop(page, None) or Lag(now_us, now_us + self._draw_grace_us())
-        is_sole_reference = not self._is_summarizer
+        is_sole_reference, is_behind = not self._is_summarizer, comparison is None
         if comparison is None:
             count = SKETCH_GROWTH_FACTOR * (len(summary.hashes) // 2)
             lag.unknown_count = max(lag.unknown_count, count)
@@ -301,18 +333,20 @@ class Reconciler:
             for difference in comparison.differences:
                 if self._is_lagging(topic, difference, now_us):
                     lag.versions[difference.address] = self._get_version(topic, difference.address)
+                    is_behind = True
             if topic is Topic.ROWS:
                 self._review_unresolved_rows(comparison)
         if not (lag.versions or lag.unknown_count):
             if is_parent:
                 self._reset_backoff(now_us)
-            return
-        if has_queue:
+            return False
+        if has_queue and is_sole_reference:
             scale_delay_us = self._context.scale_delay_us
             due_us = now_us + scale_delay_us(QUEUE_GRACE_S) + self._draw_grace_us()
             limit_us = lag.since_us + scale_delay_us(MAX_QUEUE_WAIT_S)
             lag.due_us = max(lag.due_us, due_us if now_us < limit_us else 0)
         self._lags[page] = lag
+        return is_behind
 
     def _is_lagging(self, topic: Topic, difference: Difference, now_us: int) -> bool:
         address = difference.address

@@ -7,12 +7,12 @@ broken tree too, and from a leaf toward its parent.
 
 from dataclasses import dataclass, replace
 
-from cellmesh.protocol.cells.records import TEXT_KINDS, Form
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Row
+from cellmesh.protocol.cells.records import Form
+from cellmesh.protocol.cells.rows import Row
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
-from cellmesh.protocol.replication.announcements import PROOF_MARGIN_US
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.backoff import draw_crowd_delay_us
+from cellmesh.protocol.replication.forms import has_text_since, is_session_provable
 from cellmesh.protocol.replication.inventory import Comparison, Difference, Inventory
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
@@ -41,12 +41,12 @@ VOLUNTEER_WINDOW_S = 3
 VOLUNTEER_WINDOW_PER_NEIGHBOUR_S = 0.3
 OWN_WINDOW_S = 1.5  # For a leaf's own data.
 OWN_WINDOW_PER_NEIGHBOUR_S = 0.15
-SERVICE_S = 12  # A volunteer with more to send answers the same neighbour at once for this long.
+CHILD_WINDOW_S = 3  # The children of one relay are often hidden from each other.
 MAX_RANGE_ENTRY_COUNT = 32
 MAX_GUESS_COUNT = 2  # The newest entries are what is missing, unless the streams differ.
 MAX_GUESSED_ENTRY_COUNT = 6  # For a neighbour that holds nothing of a sender.
 MAX_QUEUED_COUNT = 160
-MAX_BRIEF_ANSWER_COUNT = 2
+MAX_BRIEF_ANSWER_COUNT = 5
 MAX_ROW_AGE_US = 780 * SECOND_US  # A neighbour may already count an older row as not held.
 
 Key = Item | int  # An item, or the address of a row.
@@ -66,24 +66,35 @@ class Supplier:
         self._inventory = inventory
         self._needs: dict[tuple[object, ...], tuple[int, int]] = {}  # (count, last time)
         self._offers: dict[Key, Offer] = {}
-        self._served_us: dict[int, int] = {}
         self._requester: Neighbour
-        self._is_responsible = self._is_serving = False
+        self._is_responsible = False
         self._due_us = self._own_due_us = self._now_us = 0
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
-    def begin_answer(self, requester: Neighbour, is_responsible: bool, now_us: int) -> None:
-        """The requester's parent answers first, then its children, then volunteers."""
-        context = self._context
-        served_us = self._served_us.get(requester.address, DISTANT_PAST_US)
+    @property
+    def serves_others(self) -> bool:
+        """Whether an item is offered to a neighbour that would not grant a long frame."""
+        parent = self._state.router.parent
+        return any(
+            not isinstance(key, int) and (parent is None or parent.address not in offer.requesters)
+            for key, offer in self._offers.items()
+            if (task := self._get_task(key)) and task.due_us <= self._now_us
+        )
+
+    def begin_answer(
+        self, requester: Neighbour, is_responsible: bool, is_granted: bool, now_us: int
+    ) -> None:
+        """The grantee answers first, then the requester's parent, its children and volunteers."""
+        context, route = self._context, requester.route
         self._requester, self._now_us = requester, now_us
         self._is_responsible = is_responsible
-        self._is_serving = now_us < served_us + context.scale_delay_us(SERVICE_S)
         self.reply_us = NEVER_US
-        if is_responsible and requester.route and requester.route.parent == context.address:
+        if is_granted:
+            self._due_us = self._own_due_us = now_us
+        elif is_responsible and route and route.parent == context.address:
             self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.02, 0.1)
-        elif is_responsible or self._is_serving:
-            self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.2, 0.6)
+        elif is_responsible:
+            self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.3, CHILD_WINDOW_S)
         else:
             crowd_size = len(self._state.neighbours.table)
             window_s = OWN_WINDOW_S + OWN_WINDOW_PER_NEIGHBOUR_S * crowd_size
@@ -112,6 +123,13 @@ class Supplier:
             else:
                 self._supply_ring(difference, difference.own_counter)
 
+    def supply_later_sessions(self, content: Content) -> None:
+        """Ticks do not order two sessions, but a complete record shows its sender's epoch."""
+        for record in content.records:
+            row = self._inventory.get_row(record.address)
+            if row and record.session and record.session[0] < row.epoch and self._is_responsible:
+                self._offer_row(record.address, Form.COMPLETE)
+
     def note_content(self, content: Content, sender: int, now_us: int) -> None:
         """Withdraw the offers that another node, or the requester itself, has just sent."""
         rivals: set[int] = set()  # The requesters that another node is serving.
@@ -128,17 +146,16 @@ class Supplier:
                 task = self._get_task(key)
                 if task is not None and offer.is_volunteered and offer.requesters <= rivals:
                     task.due_us = max(task.due_us, due_us)
-            for requester in rivals - {sender}:
-                self._served_us.pop(requester, None)
 
     def note_sent(self, content: Content, now_us: int) -> None:
         keys = self._list_offered_keys(content)
         served = {each for key in keys for each in self._offers.pop(key).requesters}
+        if content.request is not None and content.request.is_mutual:
+            served = {each for offer in self._offers.values() for each in offer.requesters}
         for key, offer in list(self._offers.items()):
-            if offer.is_volunteered and (requesters := offer.requesters & served):
+            if (requesters := offer.requesters & served) and not self._state.router.is_relay:
                 # The rest waits for the next request, which shows whether this link works.
                 for requester in requesters:
-                    self._served_us[requester] = now_us
                     self._withdraw_offer(key, requester)
 
     def expire_history(self, now_us: int) -> None:
@@ -186,7 +203,7 @@ class Supplier:
         self._needs[key] = (count, self._now_us)
         if requester is state.router.parent and owner == self._context.address:
             pass
-        elif self._is_responsible or self._is_serving:
+        elif self._is_responsible:
             pass
         elif requester is state.router.parent:
             count -= CHILD_NEED_COUNT - 1
@@ -202,11 +219,12 @@ class Supplier:
         state, address, lead = self._state, difference.address, difference.lead
         row = self._inventory.get_row(address)
         age_us = self._inventory.get_row_age_us(address, self._now_us)
-        if row is None or age_us > MAX_ROW_AGE_US:
+        if row is None or lead < 0 or age_us > MAX_ROW_AGE_US:
             return
-        if address == self._context.address and state.publisher.attempt_count:
+        publisher = state.publisher
+        if address == self._context.address and (publisher.attempt_count or publisher.is_unknown):
             if self._requester is state.router.parent:
-                state.publisher.hasten_retry(self._own_due_us)
+                publisher.hasten_retry(self._own_due_us)
             return
         task = state.backlog.rows.get(address)
         form = Form.BRIEF if self._accepts_brief_record(row, difference, age_us) else Form.COMPLETE
@@ -216,8 +234,8 @@ class Supplier:
             if address not in self._offers:
                 return
         count = self._admit_need(address, difference.own_counter, difference.other_counter)
-        # A lag that the neighbour does not remove is between two sessions.
-        count -= 3 if lead < 0 else difference.other_counter != row.tick % 30 and not lead
+        if not lead and difference.other_counter != row.tick % 30:
+            count -= 1 if self._is_responsible else 3  # The neighbour is more likely to be ahead.
         if count > 0:
             form = Form.COMPLETE if count > MAX_BRIEF_ANSWER_COUNT else form
             self._offer_row(address, form)
@@ -230,10 +248,7 @@ class Supplier:
         if not difference.lead and difference.other_counter != row.tick % 30:
             return False
         other_tick = row.tick - difference.lead
-        return age_us + PROOF_MARGIN_US <= other_tick * TICK_US and not any(
-            cell and cell.sequence >> SUBTICK_BITS >= other_tick
-            for cell in (row.cells[kind] for kind in TEXT_KINDS)
-        )
+        return is_session_provable(other_tick, age_us) and not has_text_since(row, other_tick)
 
     def _supply_ring(self, difference: Difference, entry_count: int) -> None:
         """Send the newest entries. If that does not help, send the heads."""
@@ -262,7 +277,7 @@ class Supplier:
         offer = self._offers.setdefault(key, Offer(set(), True, subject))
         offer.requesters.add(self._requester.address)
         offer.is_volunteered &= not self._is_responsible
-        if self._is_responsible or self._is_serving:
+        if self._is_responsible:
             self.reply_us = self._due_us
 
     def _offer_items(
