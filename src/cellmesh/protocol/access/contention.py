@@ -23,11 +23,14 @@ LEAF_WINDOW_S = 2.5
 HOLD_OFF_S = 1.3  # A leaf waits for the relays that pass on a frame; they may be hidden from it.
 MAX_HOLD_OFF_S = 5
 GRANT_START_S = 0.3
-GRANT_S = 1.7  # The airtime of a full frame, with the time to start it.
+GRANT_S = 2  # The airtime of a full frame, with the time to start it.
 QUEUE_PAUSE_S = 3.5  # A relay with more to send waits this long for a grant.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
-RELAY_WEIGHT = 30
-GAP_SHARE = 0.35  # Of the batch interval.
+RELAY_WEIGHT = 12
+DEFERRAL_S = 8
+MAX_DEFERRAL_S = 45
+STREAM_PAUSE = 1
+GAP_SHARE = 0.6  # Of the batch interval.
 # Later sends of relayed urgent data wait for a rationed frame, or they jam their acknowledgements.
 PROMPT_SEND_COUNT = 2
 # At a higher load a retry is not held against the parent: a further relay would add collisions.
@@ -48,6 +51,8 @@ class ContentionAccess:
         self._batch_us = 0  # Until then, a relay's routine data only goes along with other data.
         self._gap_us = 0  # Until then, a relay collects requests and control items.
         self._grant_us = 0  # Until then, this node may start the frame that a neighbour granted.
+        self._deferral_us = 0  # Until then, a leaf leaves the channel to its busy parent.
+        self._served_us = 0  # When that parent was last idle, or this node last asked it.
         self._grantee: int | None = None
         self._reservation_us = 0  # Until then, the channel belongs to that neighbour.
         # A leaf's remaining wait, in mean waits of its congestion level, as of this time.
@@ -67,13 +72,17 @@ class ContentionAccess:
     def review_load(self, now_us: int) -> None:
         self._pacing.review_load(now_us)
         self._reconciler.supplier.expire_history(now_us)
-        if len(self._state.router.children) >= MIN_SAMPLING_CHILD_COUNT:
+        if self._state.router.is_relay and len(self._state.router.children) >= MIN_SAMPLING_CHILD_COUNT:
             self._sample_us = min(self._sample_us, now_us)
         else:
             self._sample_us = NEVER_US
             self._state.load.congestion.reset_level()
         if self._state.router.is_root:
             self._state.load.congestion.parent_level = 0
+
+    def get_repair_us(self) -> int:
+        """Return when this node last supplied or received a session that was missing."""
+        return self._reconciler.get_repair_us()
 
     def note_write(self, now_us: int) -> None:
         self._pacing.written_us = now_us
@@ -162,6 +171,11 @@ class ContentionAccess:
             self._grantee = request.addresses[0]
             self._reservation_us = now_us + context.draw_delay_us(GRANT_S, GRANT_S + 0.5)
         if sender is state.router.parent and request.summaries and not state.router.is_root:
+            if request.is_mutual or request.addresses:
+                limit_us = self._served_us + context.scale_delay_us(MAX_DEFERRAL_S)
+                self._deferral_us = min(now_us + context.scale_delay_us(DEFERRAL_S), max(limit_us, self._deferral_us))
+            else:
+                self._served_us, self._deferral_us = now_us, min(self._deferral_us, now_us)
             congestion = state.load.congestion
             elapsed_us = now_us - max(self._get_need_us(), self._wait_start_us)
             self._wait_factor -= min(max(0, elapsed_us) / self._get_mean_wait_us(), self._wait_factor)
@@ -199,7 +213,7 @@ class ContentionAccess:
 
     def _get_need_us(self) -> int:
         state = self._state
-        batch_us, gap_us = (self._batch_us, self._gap_us) if state.router.is_relay else (0, 0)
+        batch_us, gap_us = (self._batch_us, self._gap_us) if state.router.is_relay else (0, self._deferral_us)
         due_us = min(
             self._beacon_us,
             self._answer_us,
@@ -244,6 +258,8 @@ class ContentionAccess:
                 and not self._reconciler.supplier.serves_others
             )
             request = self._reconciler.build_request(is_granted, now_us)
+            if is_brief and now_us < self._deferral_us and request is not None and len(request.ranges) + sum(len(each.hashes) for each in request.summaries) > 9:
+                request = None
             self._offers.add_routine(packer, request, is_brief, now_us)
             self._pacing.note_routine_data(now_us)
         if (request := packer.content.request) is not None:
@@ -272,6 +288,7 @@ class ContentionAccess:
         if content.records or now_us >= self._batch_us:
             self._batch_us = end_us + int(pacing.batch_interval_us * context.rng.uniform(0.6, 1.4))
         if content.request is not None:
+            self._served_us = now_us
             self._gap_us = end_us + int(GAP_SHARE * pacing.batch_interval_us)
             self._has_queue = content.request.is_mutual and self._state.router.is_relay
         self._reconciler.note_sent(content, now_us)
@@ -283,7 +300,7 @@ class ContentionAccess:
         if content.request is not None and content.request.addresses:
             self._grantee = content.request.addresses[0]
             self._reservation_us = end_us + context.scale_delay_us(GRANT_S)
-        elif self._has_queue and self._state.router.list_adjacent_relays():
+        elif self._has_queue and STREAM_PAUSE and self._state.router.list_adjacent_relays():
             self._backoff_us = end_us + context.draw_delay_us(GRANT_S, QUEUE_PAUSE_S)
         self._schedule_sample(end_us)
         # The wait after a frame grows with its airtime.

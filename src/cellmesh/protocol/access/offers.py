@@ -11,6 +11,7 @@ from cellmesh.protocol.replication.repeats import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    Content,
     EpochFloor,
     Header,
     Notice,
@@ -19,7 +20,9 @@ from cellmesh.protocol.wire.frames import (
     Role,
 )
 
-FRAME_SIZE_BYTES = 130  # Longer frames meet more hidden terminals.
+FRAME_SIZE_BYTES = 190  # Longer frames meet more hidden terminals.
+STREAM_FIRST = 1
+MAX_DATA_SIZE_BYTES = 245
 BRIEF_FRAME_SIZE_BYTES = 49
 EARLY_SIZE_BYTES = 16
 LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
@@ -86,6 +89,9 @@ class OfferBuilder:
             packer.add_items(self._create_due_filter(now_us))
             packer.add_rows(self._create_due_filter(now_us))
         else:
+            if request is not None:
+                request_bytes = packer.measure_content(Content(request=request)) - packer.measure_content(Content())
+                packer.max_size_bytes = min(FRAME_SIZE_BYTES, MAX_DATA_SIZE_BYTES - request_bytes)
             self._add_due_data(packer, now_us)
             if request is not None:
                 self.replace_request(packer, request)
@@ -101,6 +107,8 @@ class OfferBuilder:
         )
         if has_more:
             request = packer.content.request or Request(self._context.address)
+            if is_relay and STREAM_FIRST and any(a not in self._state.router.list_adjacent_relays() for a in request.addresses) and self._context.rng.random() < 0.7:
+                request = request._replace(addresses=())
             self.replace_request(packer, request._replace(is_mutual=True))
 
     @staticmethod
@@ -120,8 +128,6 @@ class OfferBuilder:
         packer.add_items(
             lambda task: task.priority is Priority.NORMAL and is_due(task) and not is_receipt(task)
         )
-        if packer.content.items:
-            packer.max_size_bytes += FRAME_SIZE_BYTES // 4
         reserve_bytes = FRAME_SIZE_BYTES // 3 * bool(self._state.backlog.count_unsent_rows())
         packer.max_size_bytes -= reserve_bytes
         packer.add_items(lambda task: is_due(task) and not is_receipt(task))

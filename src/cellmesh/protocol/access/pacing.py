@@ -12,7 +12,8 @@ from cellmesh.protocol.replication.state import NodeState
 CHANNEL_SHARE = 0.75
 OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
-BURST_S = 1.6
+BURST_S = 3
+RELAY_LOAD = 1
 
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 0.8
@@ -132,7 +133,8 @@ class Pacing:
         self._state.publisher.report_delay_us = delay_us
 
     def _compute_share(self, now_us: int) -> float:
-        spare_share = (CHANNEL_SHARE - self._state.load.get_load(now_us)) / OWN_LOAD_WEIGHT
+        load = self._state.load
+        spare_share = (CHANNEL_SHARE - (load.get_relay_load(now_us) if RELAY_LOAD else load.get_load(now_us))) / OWN_LOAD_WEIGHT
         return max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
 
     def _count_relays(self, now_us: int) -> int:

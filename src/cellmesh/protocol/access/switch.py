@@ -102,7 +102,7 @@ class Access:
             state.router.has_news = state.router.is_root
             self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
-            state.load.note_airtime(arrival_us - start_us, arrival_us)
+            state.load.note_airtime(arrival_us - start_us, route is not None and route.is_relay, arrival_us)
             if route is not None and route.is_relay and state.router.is_relay:
                 state.load.congestion.note_relay_frame(arrival_us - start_us)
         if route is not None:
@@ -126,7 +126,8 @@ class Access:
 
     def _get_resumption_us(self) -> int:
         scale_delay_us, end_us = self._state.context.scale_delay_us, self._suspension_end_us
-        calm_us = self._intake.backfill_heard_us + scale_delay_us(CALM_S)
+        repair_us = max(self._intake.backfill_heard_us, self._contention.get_repair_us())
+        calm_us = repair_us + scale_delay_us(CALM_S)
         return min(max(end_us, calm_us), end_us + scale_delay_us(MAX_EXTENSION_S))
 
     def _should_suspend_rounds(self, frame: Frame, now_us: int) -> bool:

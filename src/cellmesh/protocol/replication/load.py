@@ -17,7 +17,7 @@ class LoadMeter:
     def __init__(self, context: NodeContext) -> None:
         self._window_us = context.scale_delay_us(WINDOW_S)
         self._memory_us = context.scale_delay_us(SENSE_MEMORY_S)
-        self._heard_share = self._busy_share = 0.0
+        self._heard_share = self._leaf_share = self._busy_share = 0.0
         self._updated_us = 0
         self.congestion = CongestionControl(context)
 
@@ -26,8 +26,13 @@ class LoadMeter:
         self._decay_shares(now_us)
         return max(self._heard_share, self._busy_share)
 
-    def note_airtime(self, airtime_us: int, now_us: int) -> None:
+    def get_relay_load(self, now_us: int) -> float:
+        """Return the load without the leaves' accepted frames. Leaves yield to relays."""
+        return max(0, self.get_load(now_us) - self._leaf_share)
+
+    def note_airtime(self, airtime_us: int, is_relay: bool, now_us: int) -> None:
         self._decay_shares(now_us)
+        self._leaf_share += airtime_us / self._window_us * (not is_relay)
         self._heard_share += airtime_us / self._window_us
 
     def note_carrier_sense(self, is_busy: bool, now_us: int) -> None:
@@ -38,4 +43,5 @@ class LoadMeter:
         if now_us > self._updated_us:
             elapsed_us, self._updated_us = now_us - self._updated_us, now_us
             self._heard_share *= math.exp(-elapsed_us / self._window_us)
+            self._leaf_share *= math.exp(-elapsed_us / self._window_us)
             self._busy_share *= math.exp(-elapsed_us / self._memory_us)

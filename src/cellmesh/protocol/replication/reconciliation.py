@@ -42,11 +42,9 @@ RELAY_GRACE_S = 1
 LEAF_GRACE_S = 2
 LEAF_WINDOW_S = 2
 LEAF_WINDOW_PER_NEIGHBOUR_S = 0.2
-QUEUE_GRACE_S = 4  # Added while the neighbour has more data queued.
-MAX_QUEUE_WAIT_S = 30
 REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
-RELAY_GRANTS = 1
+RELAY_GRANTS = 3
 MAX_GRANT_ATTEMPT_COUNT = 5  # Without progress, further requests for a lag wait for the backoff.
 MAX_RELAY_INTERVAL_S = 15
 MAX_LEAF_INTERVAL_S = 25
@@ -59,7 +57,6 @@ FRESH_EVIDENCE_US = 400 * SECOND_US  # Younger evidence needs no request if the 
 class Lag:
     """What the summaries of one topic and page have shown this node to lack."""
 
-    since_us: int
     due_us: int
     versions: dict[int, object] = field(default_factory=dict)  # What is held, by address.
     unknown_count: int = 0  # If a sketch was too small: the differences to allow for.
@@ -109,6 +106,9 @@ class Reconciler:
         self.supplier.supply_later_sessions(content)
         return self.supplier.reply_us
 
+    def get_repair_us(self) -> int:
+        return max(self._intake.repaired_us, self.supplier.repaired_us)
+
     def get_due_us(self) -> int:
         due_us = min((lag.due_us for lag in self._lags.values()), default=NEVER_US)
         due_us = max(due_us, self._backoff_us)
@@ -155,7 +155,7 @@ class Reconciler:
         if (request := content.request) is None:
             return
         for address in request.addresses:
-            del self._bids_us[address]
+            self._bids_us.pop(address, None)
         is_attempt = False
         for summary in request.summaries:
             page = summary.topic, get_page(summary)
@@ -270,7 +270,7 @@ class Reconciler:
                 supplier.supply_differences(summary.topic, comparison)
             if is_reference:
                 is_behind = self._note_comparison(
-                    summary, comparison, request.is_mutual, is_parent, now_us
+                    summary, comparison, is_parent, now_us
                 )
                 has_data |= is_behind and self._attempt_count < MAX_GRANT_ATTEMPT_COUNT
         if route is not None and route.is_relay and not RELAY_GRANTS >> is_parent & 1:
@@ -313,13 +313,12 @@ class Reconciler:
         self,
         summary: Summary,
         comparison: Comparison | None,
-        has_queue: bool,
         is_parent: bool,
         now_us: int,
     ) -> bool:
         """Return whether the summary's sender may have something that this node lacks."""
         topic, page = summary.topic, (summary.topic, get_page(summary))
-        lag = self._lags.pop(page, None) or Lag(now_us, now_us + self._draw_grace_us())
+        lag = self._lags.pop(page, None) or Lag(now_us + self._draw_grace_us())
         is_sole_reference, is_behind = not self._is_summarizer, comparison is None
         if comparison is None:
             count = SKETCH_GROWTH_FACTOR * (len(summary.hashes) // 2)
@@ -340,11 +339,6 @@ class Reconciler:
             if is_parent:
                 self._reset_backoff(now_us)
             return False
-        if has_queue and is_sole_reference:
-            scale_delay_us = self._context.scale_delay_us
-            due_us = now_us + scale_delay_us(QUEUE_GRACE_S) + self._draw_grace_us()
-            limit_us = lag.since_us + scale_delay_us(MAX_QUEUE_WAIT_S)
-            lag.due_us = max(lag.due_us, due_us if now_us < limit_us else 0)
         self._lags[page] = lag
         return is_behind
 

@@ -11,6 +11,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
+from cellmesh.protocol.replication.floods import OwnerFloodLimiter
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.overhearing import drop_overheard_item, drop_overheard_rows
 from cellmesh.protocol.replication.state import NodeState
@@ -65,6 +66,7 @@ class Relaying:
         self._context = state.context
         self._serials_us: dict[tuple[Item, int], int] = {}
         self._control_us: dict[Item, int] = {}
+        self._owner_floods = OwnerFloodLimiter(state)
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
 
@@ -91,6 +93,8 @@ class Relaying:
         self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL
     ) -> None:
         """Queue a control item that is to reach the whole mesh."""
+        if not self._owner_floods.admit_item(item, now_us):
+            return
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
         is_supply = isinstance(item, Entry) and priority is not Priority.URGENT
@@ -162,6 +166,8 @@ class Relaying:
             return False
         self._control_us[item] = now_us
         if self._state.schedule is None and self._is_destination(item):
+            return True
+        if not self._owner_floods.admit_item(item, now_us):
             return True
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         if self._state.schedule is not None and is_receipt(item):

@@ -18,6 +18,7 @@ MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
+CROWD_HOLDER_COUNT = 99
 MAX_BACKBONE_SEND_COUNT = 6  # A message is repeated this often until the adjacent relays have it.
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
@@ -52,6 +53,8 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
 
     def is_routine_done(task: Task, copy_count: int) -> bool:
         if not task.send_count:
+            if task.priority is not Priority.REPAIR and len(task.holders) >= CROWD_HOLDER_COUNT and relays <= task.holders and task.holders.isdisjoint(leaves):
+                return True
             return is_covered(task) and task.holders.isdisjoint(leaves)
         return (
             (is_busy and relays <= task.holders)

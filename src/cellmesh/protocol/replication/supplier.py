@@ -69,6 +69,7 @@ class Supplier:
         self._requester: Neighbour
         self._is_responsible = False
         self._due_us = self._own_due_us = self._now_us = 0
+        self.repaired_us = DISTANT_PAST_US  # When a neighbour last needed a complete record.
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
     @property
@@ -226,6 +227,8 @@ class Supplier:
             if self._requester is state.router.parent:
                 publisher.hasten_retry(self._own_due_us)
             return
+        if difference.other_counter is None:
+            self.repaired_us = self._now_us
         task = state.backlog.rows.get(address)
         form = Form.BRIEF if self._accepts_brief_record(row, difference, age_us) else Form.COMPLETE
         if task is not None and not task.send_count:
