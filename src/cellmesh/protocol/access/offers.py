@@ -21,7 +21,6 @@ from cellmesh.protocol.wire.frames import (
 )
 
 FRAME_SIZE_BYTES = 190  # Longer frames meet more hidden terminals.
-STREAM_FIRST = 1
 MAX_DATA_SIZE_BYTES = 245
 BRIEF_FRAME_SIZE_BYTES = 49
 EARLY_SIZE_BYTES = 16
@@ -59,11 +58,14 @@ class OfferBuilder:
         calm_us = self._replicator.intake.backfill_heard_us + delay_us // 3
         return max(task.due_us, min(calm_us, task.since_us + delay_us))
 
+    def fill_bid(self, now_us: int) -> Packer:
+        packer = self._create_packer(now_us)
+        packer.add_fields(request=Request(self._context.address, is_mutual=True))
+        return packer
+
     def fill_urgent(self, own_tasks: list[Task], has_own_row: bool, now_us: int) -> Packer:
         """Start a frame with what needs no ration. `own_tasks` are own unacknowledged entries."""
-        state, is_due = self._state, self._create_due_filter(now_us)
-        header = Header(Role.OFFER, route=state.router.describe_route(now_us, is_score_steady=True))
-        packer = Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
+        packer, is_due = self._create_packer(now_us), self._create_due_filter(now_us)
 
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
@@ -107,8 +109,6 @@ class OfferBuilder:
         )
         if has_more:
             request = packer.content.request or Request(self._context.address)
-            if is_relay and STREAM_FIRST and any(a not in self._state.router.list_adjacent_relays() for a in request.addresses) and self._context.rng.random() < 0.7:
-                request = request._replace(addresses=())
             self.replace_request(packer, request._replace(is_mutual=True))
 
     @staticmethod
@@ -138,6 +138,11 @@ class OfferBuilder:
             self._are_rows_starved or packer.content.records
         )
         packer.add_rows(is_due)
+
+    def _create_packer(self, now_us: int) -> Packer:
+        state = self._state
+        header = Header(Role.OFFER, route=state.router.describe_route(now_us, is_score_steady=True))
+        return Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
 
     def _create_due_filter(self, now_us: int) -> TaskFilter:
         soon_us = now_us + self._context.scale_delay_us(LOOKAHEAD_S) * self._state.router.is_relay

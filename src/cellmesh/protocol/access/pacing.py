@@ -13,7 +13,7 @@ CHANNEL_SHARE = 0.75
 OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
 BURST_S = 3
-RELAY_LOAD = 1
+URGENT_RESERVE_US = 5 * SECOND_US  # Of the duty cycle.
 
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
 REPORT_DELAY_PER_NODE_S = 0.8
@@ -26,6 +26,7 @@ BATCH_INTERVAL_S = 5
 BATCH_INTERVAL_PER_RELAY_S = 1
 BATCH_SHARE = 0.03  # Of the report delay.
 RADIO_BATCH_FACTOR = 1.3
+EXHAUSTED_BATCH_FACTOR = 1.5
 RELAY_BEACON_INTERVAL_S = 12
 FOLLOW_UP_S = 6  # After a frame with data, a relay's digest soon shows who missed it.
 # Radios of a large mesh stay silent after their boot, so that the repeaters can organize it.
@@ -59,10 +60,15 @@ class Pacing:
             self._silence_us = now_us + context.draw_delay_us(silence_s, 3 * silence_s)
         self.note_routine_data(max(now_us, self._silence_us))
 
-    def is_rested(self, is_reply: bool, now_us: int) -> bool:
-        """Return whether a frame may carry routine data. A reply may overdraw the ration."""
-        return now_us >= min(self.rest_us, self._starvation_us) or (
-            is_reply and self._ration.get_balance_us(now_us) > -self._ration.burst_us // 2
+    def is_rested(self, is_reply: bool, is_granted: bool, now_us: int) -> bool:
+        """Return whether a frame may carry routine data.
+
+        A reply may overdraw the ration. A granted frame seldom fails, so it may use the reserve.
+        """
+        return (
+            now_us >= min(self.rest_us, self._starvation_us)
+            or (is_reply and self._ration.get_balance_us(now_us) > -self._ration.burst_us // 2)
+            or (is_granted and self._state.duty.get_balance_us(now_us) > URGENT_RESERVE_US)
         )
 
     def note_routine_data(self, now_us: int) -> None:
@@ -127,6 +133,8 @@ class Pacing:
         delay_us = min(context.scale_delay_us(delay_s), MAX_REPORT_DELAY_US)
         batch_s: float = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_RELAY_S * self._count_relays(now_us)
         batch_s *= 1 if context.is_repeater else RADIO_BATCH_FACTOR
+        if not self._state.duty.has_reserve(now_us):  # Fuller frames have less overhead.
+            batch_s *= EXHAUSTED_BATCH_FACTOR
         self.batch_interval_us = context.scale_delay_us(batch_s) + int(BATCH_SHARE * delay_us)
         if now_us - self.written_us > STABLE_VALUE_US and crowd_size <= MAX_STABLE_CROWD_SIZE:
             delay_us //= 2
@@ -134,7 +142,7 @@ class Pacing:
 
     def _compute_share(self, now_us: int) -> float:
         load = self._state.load
-        spare_share = (CHANNEL_SHARE - (load.get_relay_load(now_us) if RELAY_LOAD else load.get_load(now_us))) / OWN_LOAD_WEIGHT
+        spare_share = (CHANNEL_SHARE - load.get_relay_load(now_us)) / OWN_LOAD_WEIGHT
         return max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
 
     def _count_relays(self, now_us: int) -> int:

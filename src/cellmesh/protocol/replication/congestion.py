@@ -15,7 +15,6 @@ LEVEL_FACTOR = 2.5  # Of the mean waits at two successive levels. Level 0 waits 
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
 SAMPLE_INTERVAL_S = 0.5
-MIN_SAMPLING_CHILD_COUNT = 4
 CROWD_CHANNEL_SHARE = 0.3  # What all neighbours use at the highest level that a relay advertises.
 
 

@@ -44,7 +44,6 @@ LEAF_WINDOW_S = 2
 LEAF_WINDOW_PER_NEIGHBOUR_S = 0.2
 REQUEST_INTERVAL_S = 4
 BACKOFF_FACTOR = 1.4
-RELAY_GRANTS = 3
 MAX_GRANT_ATTEMPT_COUNT = 5  # Without progress, further requests for a lag wait for the backoff.
 MAX_RELAY_INTERVAL_S = 15
 MAX_LEAF_INTERVAL_S = 25
@@ -87,6 +86,12 @@ class Reconciler:
         self._progress_us = DISTANT_PAST_US
         self._jitter = self._context.rng.random()
         self._range_grace_us = self._draw_grace_us()
+        self._range_backoff_us = 0
+        self.has_new_bid = False  # The last frame was a child's bid.
+
+    @property
+    def has_bids(self) -> bool:
+        return bool(self._bids_us)
 
     @property
     def _is_summarizer(self) -> bool:
@@ -96,7 +101,7 @@ class Reconciler:
 
     def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> int:
         """Take a frame whose content has been merged; return when to reply to it."""
-        content = frame.content
+        content, self.has_new_bid = frame.content, False
         self.supplier.note_content(content, frame.sender, now_us)
         if content.records or content.items or content.own_record:
             self._note_progress(now_us)
@@ -116,7 +121,7 @@ class Reconciler:
             if address in self._state.router.children:
                 due_us = min(due_us, bid_us)
         for missing in self._state.inbox.missing_entries.values():
-            due_us = min(due_us, self._get_range_due_us(missing))
+            due_us = min(due_us, max(self._get_range_due_us(missing), self._range_backoff_us))
         return due_us
 
     def build_request(self, is_granted: bool, now_us: int) -> Request | None:
@@ -132,7 +137,8 @@ class Reconciler:
         ranges = tuple(map(describe_range, self._list_due_entries(soon_us)[:MAX_RANGE_COUNT]))
         if not (ranges or summaries):
             return None
-        grantees = sorted(self._bids_us, key=self._bids_us.__getitem__)[:1]
+        parent = self._state.router.parent
+        grantees = sorted(self._bids_us, key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]))[:1]
         return Request(self._context.address, tuple(grantees), ranges, summaries)
 
     def refresh_request(self, request: Request, content: Content, now_us: int) -> Request:
@@ -162,6 +168,8 @@ class Reconciler:
             self._sent_pages_us[page] = self._summarized_us = now_us
             self._difference_counts.pop(page, None)
             is_attempt |= self._lags.pop(page, None) is not None
+        if request.ranges:
+            self._range_backoff_us = now_us + self._get_interval_us(0)
         if request.is_mutual and not self._is_summarizer:  # It asks for a grant.
             is_attempt = True
             self._postpone_ranges(tuple(map(describe_range, self._list_due_entries(now_us))), 0, now_us)
@@ -273,8 +281,7 @@ class Reconciler:
                     summary, comparison, is_parent, now_us
                 )
                 has_data |= is_behind and self._attempt_count < MAX_GRANT_ATTEMPT_COUNT
-        if route is not None and route.is_relay and not RELAY_GRANTS >> is_parent & 1:
-            has_data = False
+        self.has_new_bid = has_data and is_child and not request.summaries and not request.ranges
         if has_data and self._is_summarizer:
             self._bids_us.setdefault(sender.address, now_us + self._draw_grace_us())
         elif request.summaries:
@@ -282,7 +289,9 @@ class Reconciler:
         parent = state.router.parent
         is_sibling = route is not None and parent is not None and route.parent == parent.address
         if not self._is_summarizer and (is_parent or is_sibling):
-            self._postpone_ranges(request.ranges, self._range_grace_us, now_us)
+            # The parent passes on what it gets.
+            delay_us = self._context.scale_delay_us(MAX_RELAY_INTERVAL_S * is_parent)
+            self._postpone_ranges(request.ranges, delay_us + self._range_grace_us, now_us)
 
     def _is_peer(self, sender: Neighbour, now_us: int) -> bool:
         return (

@@ -18,7 +18,6 @@ MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
-CROWD_HOLDER_COUNT = 99
 MAX_BACKBONE_SEND_COUNT = 6  # A message is repeated this often until the adjacent relays have it.
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
@@ -35,7 +34,8 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
     has_leaves = not relays.issuperset(router.children)
     report_delay_us = state.publisher.report_delay_us
     expired_us = now_us - max(state.context.scale_delay_us(TASK_TIMEOUT_S), report_delay_us)
-    is_busy = state.load.get_load(now_us) > BUSY_LOAD or not state.duty.has_reserve(now_us)
+    is_exhausted = not state.duty.has_reserve(now_us)
+    is_busy = state.load.get_load(now_us) > BUSY_LOAD or is_exhausted
 
     def is_near(address: int) -> bool:
         return address in table and table[address].mean_margin_db >= NEAR_MARGIN_DB
@@ -53,11 +53,10 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
 
     def is_routine_done(task: Task, copy_count: int) -> bool:
         if not task.send_count:
-            if task.priority is not Priority.REPAIR and len(task.holders) >= CROWD_HOLDER_COUNT and relays <= task.holders and task.holders.isdisjoint(leaves):
-                return True
             return is_covered(task) and task.holders.isdisjoint(leaves)
         return (
             (is_busy and relays <= task.holders)
+            or is_exhausted
             or (task.item is None and task.send_count >= MAX_ROW_SEND_COUNT)
             or task.since_us < expired_us
             or is_delivered(task, copy_count)
@@ -81,7 +80,7 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
                 task.remaining_count = max(task.remaining_count, 2)
             is_loaded = (
                 is_busy and task.send_count > 1 and relays <= task.holders
-            ) or urgent_count > MAX_REPEATED_ITEM_COUNT
+            ) or urgent_count > MAX_REPEATED_ITEM_COUNT * (not is_exhausted)
             is_redundant = is_delivered(task, LEAF_ENTRY_COPY_COUNT) or (
                 task.send_count and is_covered(task)
             )

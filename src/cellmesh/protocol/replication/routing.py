@@ -23,7 +23,7 @@ EXHAUSTED_COST = 8
 IDLE_NEIGHBOUR_COST = 3
 IDLE_COST_PER_NEIGHBOUR = 0.5  # In a crowd, each further relay loads many nodes.
 SHARING_WEIGHT = 2
-SILENT_RELAY_COST = 10
+SILENCE_COST_PER_S = 1
 PARENT_ADVANTAGE = 2.5
 
 ROOT_TIMEOUT_S = 80
@@ -31,7 +31,7 @@ ROOT_TIMEOUT_PER_MEMBER_S = 1
 MAX_ROOT_TIMEOUT_S = 200
 ADOPTION_MARGIN_S = 15  # A root that is this close to its timeout is not adopted.
 CHILD_BEACON_COUNT = 4
-RELAY_SILENCE_S = 35
+RELAY_SILENCE_S = 30
 CHALLENGE_SCORE_MARGIN = 16
 EXHAUSTED_SCORE = 0  # It asks another radio to take over as root.
 MIN_BEACON_INTERVAL_S = 14
@@ -48,6 +48,7 @@ class Router:
         self.root_heard_us = 0  # A lower bound of the time at which the root sent `root_score`.
         self.root_since_us = 0
         self.parent: Neighbour | None = None
+        self._parent_since_us = 0
         self.cost = MAX_COST
         self.children: dict[int, int] = {}  # When each last named this node as its parent.
         self.is_exhausted = False  # A radio whose duty cycle limits its relaying.
@@ -175,7 +176,6 @@ class Router:
     def choose_parent(self, now_us: int) -> None:
         """The root has no parent; it names the neighbour that is to acknowledge its own data."""
         context, previous = self._context, self.parent
-        silent_us = now_us - context.scale_delay_us(RELAY_SILENCE_S)
         expired_us = now_us - 4 * self.get_beacon_interval_us() - self._timeout_us // 2
         idle_cost = IDLE_NEIGHBOUR_COST + IDLE_COST_PER_NEIGHBOUR * len(self._neighbours.table)
         child_counts = Counter(
@@ -197,19 +197,27 @@ class Router:
                     continue
                 cost += route.cost
                 cost += RADIO_FORWARDING_COST * (route.cost > 0 and not each.is_repeater)
+            if route.is_relay or each is previous:
+                cost += self._get_silence_cost(each, now_us)
             key = cost - PARENT_ADVANTAGE * (each is previous)
             if route.cost:  # The fewer other children it has, the likelier it could be a leaf.
                 is_shared = route.is_relay and (each is not previous or child_counts[each.address])
                 key += idle_cost / (1 + SHARING_WEIGHT * max(is_shared, child_counts[each.address]))
-            if route.is_relay and each.heard_us < silent_us:
-                key += SILENT_RELAY_COST * (now_us - each.heard_us) / (now_us - silent_us)
             if key < best_key:
                 best_key, self.parent, self.cost = key, each, min(cost, MAX_COST)
         self.cost = min(self.cost + EXHAUSTED_COST * self.is_exhausted, MAX_COST)
+        if self.parent is not previous:
+            self._parent_since_us = now_us
         if self.is_root:
             self.cost = 0
         elif self.parent is not previous and self.parent and self.parent.route:
             self.has_news |= not self.parent.route.is_relay or bool(self.children)
+
+    def _get_silence_cost(self, relay: Neighbour, now_us: int) -> int:
+        """A relay that has missed several of its frames is probably out of range."""
+        since_us = relay.heard_us if relay.route and relay.route.is_relay else max(relay.heard_us, self._parent_since_us)
+        excess_s = (now_us - since_us) / self._context.scale_delay_us(1) - RELAY_SILENCE_S
+        return int(max(0, excess_s) * SILENCE_COST_PER_S)
 
     def _compute_score(self) -> int:
         return EXHAUSTED_SCORE if self.is_exhausted else self._neighbours.compute_score()

@@ -69,17 +69,26 @@ class Supplier:
         self._requester: Neighbour
         self._is_responsible = False
         self._due_us = self._own_due_us = self._now_us = 0
+        self.has_failed_uplink = False  # The last frame repeats a need that this node answered.
         self.repaired_us = DISTANT_PAST_US  # When a neighbour last needed a complete record.
         self.reply_us = NEVER_US  # When the last request is to be answered, ahead of the ration.
 
     @property
-    def serves_others(self) -> bool:
-        """Whether an item is offered to a neighbour that would not grant a long frame."""
+    def serves_parent(self) -> bool:
+        """Whether this node must answer a need of its parent."""
+        parent = self._state.router.parent
+        return parent is not None and any(
+            parent.address in offer.requesters and not offer.is_volunteered and self._get_task(key)
+            for key, offer in self._offers.items()
+        )
+
+    def has_other_items(self, now_us: int) -> bool:
+        """Return whether an item is due for a neighbour that would not grant a long frame."""
         parent = self._state.router.parent
         return any(
             not isinstance(key, int) and (parent is None or parent.address not in offer.requesters)
             for key, offer in self._offers.items()
-            if (task := self._get_task(key)) and task.due_us <= self._now_us
+            if (task := self._get_task(key)) and task.due_us <= now_us
         )
 
     def begin_answer(
@@ -133,6 +142,7 @@ class Supplier:
 
     def note_content(self, content: Content, sender: int, now_us: int) -> None:
         """Withdraw the offers that another node, or the requester itself, has just sent."""
+        self.has_failed_uplink = False
         rivals: set[int] = set()  # The requesters that another node is serving.
         for key in self._list_offered_keys(content):
             offer, task = self._offers[key], self._get_task(key)
@@ -212,6 +222,7 @@ class Supplier:
             count -= VOLUNTEER_NEED_COUNT - 1
         else:
             count -= WEAK_VOLUNTEER_NEED_COUNT - 1
+        self.has_failed_uplink |= count > 1 and self._is_responsible and requester is state.router.parent
         if count > PROMPT_ANSWER_COUNT and count % LATE_ANSWER_INTERVAL:
             return 0
         return max(0, count)

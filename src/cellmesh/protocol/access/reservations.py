@@ -1,0 +1,74 @@
+"""Protects frames from hidden terminals, which carrier sense cannot.
+
+A relay's request may **grant** the next frame to one neighbour. All others that hear it, and so
+could destroy that frame at the relay, stay silent. A node asks for a grant with a short **bid**.
+If its frames keep failing, it bids in the slot after a frame of its parent, which others leave
+free. See journal/deep-meshes.md.
+"""
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.replication.neighbours import Neighbour
+from cellmesh.protocol.replication.state import NodeState
+from cellmesh.protocol.wire.frames import Content
+
+GRANT_S = 2  # The airtime of a full frame, with the time to start it.
+START_S = 0.15  # A granted frame, or a bid in its slot, starts within this time.
+BID_SLOT_S = 0.42
+RELEASE_WINDOW_S = 0.5  # Spreads the nodes that a reservation has held back.
+MAX_SURE_BID_LEVEL = 2  # Each further congestion level halves the probability of a bid in the slot.
+MIN_BID_INTERVAL_S = 3
+FAILURE_MEMORY_S = 25
+
+
+class Reservations:
+    def __init__(self, state: NodeState) -> None:
+        self._state = state
+        self._context = state.context
+        self._grantee: int | None = None
+        self._grant_us = self._bid_us = self._failure_us = DISTANT_PAST_US
+        self.reserved_us = 0  # Until then, the channel belongs to a grantee.
+        self.slot_end_us = 0  # Until then, it belongs to bids.
+
+    def is_granted(self, now_us: int) -> bool:
+        return now_us < self._grant_us + self._context.scale_delay_us(START_S)
+
+    def is_bidding(self, now_us: int) -> bool:
+        return now_us < self._bid_us + self._context.scale_delay_us(START_S)
+
+    def note_failure(self, now_us: int) -> None:
+        """Take a sign that the parent has missed this node's frames."""
+        self._failure_us = now_us
+
+    def note_frame(self, content: Content, sender: Neighbour, has_data: bool, now_us: int) -> bool:
+        """Return whether this node is to send at once. `has_data` says whether it would bid."""
+        context, request = self._context, content.request
+        grantees = request.addresses if request and request.server == sender.address else ()
+        release_us = now_us + context.draw_delay_us(0, RELEASE_WINDOW_S)
+        if sender.address == self._grantee:
+            self._grantee, self.reserved_us = None, min(self.reserved_us, release_us)
+        if context.address in grantees:
+            self._grant_us = self.reserved_us = self.slot_end_us = now_us
+            return True
+        if grantees:
+            self._grantee = grantees[0]
+            self.reserved_us = release_us + context.scale_delay_us(GRANT_S)
+        elif has_data and sender is self._state.router.parent and self._should_bid(now_us):
+            self._bid_us = self.slot_end_us = now_us
+            return True
+        elif sender.route is not None and sender.route.is_relay:
+            self.slot_end_us = release_us + context.scale_delay_us(BID_SLOT_S)
+        return False
+
+    def note_sent(self, content: Content, end_us: int) -> None:
+        self._grant_us = DISTANT_PAST_US
+        if content.request is not None and content.request.addresses:
+            self._grantee = content.request.addresses[0]
+            self.reserved_us = end_us + self._context.scale_delay_us(GRANT_S)
+
+    def _should_bid(self, now_us: int) -> bool:
+        context, level = self._context, self._state.load.congestion.parent_level
+        return (
+            now_us < self._failure_us + context.scale_delay_us(FAILURE_MEMORY_S)
+            and now_us > max(self._bid_us + context.scale_delay_us(MIN_BID_INTERVAL_S), self.reserved_us)
+            and context.rng.random() < 2 ** (MAX_SURE_BID_LEVEL - level)
+        )
