@@ -1,9 +1,10 @@
 """Originates and answers control items: receipts, searches for lost entries, and corrections."""
 
+from collections import deque
 from dataclasses import replace
 
 from cellmesh.protocol.cells.rows import POSITION, TELEMETRY
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mesh_size import is_small_mesh
@@ -12,6 +13,7 @@ from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.relaying import Relaying
+from cellmesh.protocol.replication.repair_lag import RepairLag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.frames import Item, Notice, NoticeKind
@@ -27,6 +29,9 @@ QUERY_CALM_S = 30
 MAX_QUERY_DEFERRAL_S = 180
 MAX_QUERY_COUNT = 4  # In one query interval.
 QUERY_INTERVAL_S = 30
+RECEIPT_TIMEOUT_US = 60 * SECOND_US  # From the acknowledgement to the first query.
+RECEIPT_TIMEOUT_ROUNDS = 4
+MAX_RECEIPT_COUNT = 256  # That a repeater remembers.
 REWRITE_TICK_COUNT = 5  # A restarted owner writes position and telemetry again within these.
 CORRECTION_INTERVAL_S = 25
 STABLE_ROOT_US = 20 * SECOND_US
@@ -38,8 +43,10 @@ class Control:
         self._context = state.context
         self._intake = intake
         self._relaying = relaying
+        self._lag = RepairLag(state, intake)
         self._correction_us = 0
         self._query_us = 0
+        self._receipt_ids: deque[MessageId] = deque(maxlen=MAX_RECEIPT_COUNT)
         self._search_cost_us = self._context.scale_delay_us(
             SEARCH_COST_PER_MEMBER_S * len(self._context.network.roster)
         )
@@ -57,6 +64,7 @@ class Control:
     def review_state(self, now_us: int) -> None:
         state = self._state
         state.inbox.release_overdue_streams(now_us)
+        self._lag.review_repair(now_us)
         stalled_us = now_us - self._context.scale_delay_us(BACKFILL_STALL_S)
         overdue = [
             missing
@@ -84,8 +92,12 @@ class Control:
     def answer_notice(self, notice: Notice, now_us: int, source: Neighbour | None = None) -> None:
         """`source` is the neighbour that sent the notice; None if this node originates it."""
         state = self._state
-        if notice.kind is NoticeKind.QUERY:
+        if notice.kind is NoticeKind.RECEIPT and state.can_collect:
+            self._receipt_ids.append(notice.id)
+        elif notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
+            if state.schedule and state.router.is_root:
+                self._answer_query(notice, source, now_us)
             if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
                 delay_us = self._context.draw_delay_us(interval_s, 2 * interval_s)
@@ -114,12 +126,11 @@ class Control:
                 notice = lost
             if now_us - state.router.root_since_us < STABLE_ROOT_US:
                 state.inbox.forget_announcements()
-            # Repair that is still under way may follow a heal, and bring a holder with it.
-            calm_us = self._intake.repaired_us + self._context.scale_delay_us(SEARCH_DELAY_S)
-            can_abandon = now_us >= calm_us or not self._is_open
+            can_abandon = self._can_abandon(notice.id, now_us)
+            extension_us = self._lag.get_path_delay_us() if can_abandon else NEVER_US
             held = state.replica.records[notice.id.sender]
             state.inbox.note_announcement(
-                notice, None if held is None else held.row.session_id, can_abandon, now_us
+                notice, None if held is None else held.row.session_id, extension_us, now_us
             )
 
     @property
@@ -127,10 +138,37 @@ class Control:
         """Whether every node may search and supply. Larger rounds leave that to the repeaters."""
         return self._state.schedule is None or is_small_mesh(self._context.network)
 
+    def _answer_query(self, query: Notice, source: Neighbour | None, now_us: int) -> None:
+        """The root repeats the receipt if it has seen one, and otherwise the message."""
+        state = self._state
+        if query.id in self._receipt_ids:
+            state.backlog.items.pop(query, None)
+            state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, query.id))
+        elif (entry := state.rings.get_whole_entry(query.id)) is not None:
+            self._relaying.originate_item(replace(entry, is_backfill=True), now_us, now_us)
+        elif source is not None:
+            self._intake.merge_item(Notice(NoticeKind.HEAD, query.id), source.address, now_us)
+
+    def _can_abandon(self, message_id: MessageId, now_us: int) -> bool:
+        missing = self._state.inbox.missing_entries.get(message_id)
+        if missing is None:
+            return False
+        if self._lag.is_search_inconclusive(message_id.sender, now_us):
+            missing.restart_timeout()
+            return False
+        # Repair that is still under way may follow a heal, and bring a holder with it.
+        calm_us = self._intake.repaired_us + self._context.scale_delay_us(SEARCH_DELAY_S)
+        is_calm = now_us >= calm_us and not self._lag.is_repair_active(missing, now_us)
+        return is_calm or not self._is_open
+
     def _needs_search(self, missing: MissingEntry, now_us: int) -> bool:
         """Under carrier sense, open requests find held entries, so a search is the last resort."""
         since_us = now_us - self._context.scale_delay_us(SEARCH_DELAY_S)
-        return missing.is_blocking and max(missing.since_us, self._intake.repaired_us) < since_us
+        return (
+            missing.is_blocking
+            and max(missing.since_us, self._intake.repaired_us) < since_us
+            and not self._lag.is_repair_active(missing, now_us)
+        )
 
     def _reserve_search(self, is_blocking: bool, now_us: int) -> bool:
         """Every search floods the mesh, so all nodes' searches draw on one budget."""
@@ -144,7 +182,7 @@ class Control:
     def _send_queries(self, now_us: int) -> None:
         """A receipt is the least urgent data, so its queries wait while other items are queued."""
         state = self._state
-        entries = state.outbox.list_unconfirmed_entries(now_us)
+        entries = state.outbox.list_unconfirmed_entries(self._get_receipt_timeout_us(), now_us)
         if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
             return
         scale_delay_us = self._context.scale_delay_us
@@ -157,11 +195,23 @@ class Control:
             return
         if not entries:
             self._query_us = now_us
-        entries = [entry for entry in entries if state.replica.is_alive(entry.recipient)]
+        entries = [entry for entry in entries if self._may_answer(entry.recipient, now_us)]
         for entry in entries[:MAX_QUERY_COUNT]:
             state.outbox.note_query(entry.id, now_us)
             self._relaying.originate_item(Notice(NoticeKind.QUERY, entry.id), now_us, now_us)
             self._query_us = now_us + self._context.scale_delay_us(QUERY_INTERVAL_S)
+
+    def _get_receipt_timeout_us(self) -> int:
+        if (schedule := self._state.schedule) is not None:
+            return max(RECEIPT_TIMEOUT_US, RECEIPT_TIMEOUT_ROUNDS * schedule.period_us)
+        return RECEIPT_TIMEOUT_US + len(self._context.network.roster) * SECOND_US // 2
+
+    def _may_answer(self, address: int, now_us: int) -> bool:
+        """Rounds bring the rows slowly, so there an owner that is not yet shown counts too."""
+        replica = self._state.replica
+        if self._state.schedule is None:
+            return replica.is_alive(address)
+        return replica.get_state(address, now_us) is not OwnerState.GONE
 
     def _send_corrections(self, now_us: int) -> None:
         state = self._state
@@ -218,7 +268,10 @@ class Control:
         is_lost = notice.kind is NoticeKind.LOST
         if is_lost and entries and self._is_open:
             # A short notice crosses a weak or busy link long before a long entry does.
-            self._volunteer_item(Notice(NoticeKind.FOUND, entries[0].id), now_us, True)
+            found = Notice(NoticeKind.FOUND, entries[0].id)
+            self._volunteer_item(
+                found, now_us, True, Priority.URGENT if is_held else Priority.NORMAL
+            )
         for entry in entries:
             # Only the first entry's arrival prevents a gap notice, so it must not wait in a queue.
             priority = Priority.URGENT if is_lost and entry.id == notice.id else Priority.NORMAL
@@ -235,4 +288,9 @@ class Control:
         state = self._state
         missing = state.inbox.missing_entries.get(message_id)
         is_gone = state.replica.get_state(message_id.sender, now_us) is OwnerState.GONE
-        return state.router.is_root and is_gone and (missing is None or missing.is_unanswered)
+        return (
+            state.router.is_root
+            and is_gone
+            and (missing is None or missing.is_unanswered)
+            and not self._lag.is_search_inconclusive(message_id.sender, now_us)
+        )
