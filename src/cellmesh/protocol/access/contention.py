@@ -47,7 +47,6 @@ class ContentionAccess:
         self._batch_us = 0  # Until then, a relay's routine data only goes along with other data.
         self._gap_us = 0  # Until then, a relay collects requests and control items.
         self._has_queue = False  # The last frame of this relay left out data that was due.
-        self._is_loaded = False
         self._reply_us = NEVER_US
         self._beacon_us = NEVER_US
         self._answer_us = NEVER_US  # When to show the route to a neighbour with a worse one.
@@ -62,7 +61,7 @@ class ContentionAccess:
         self._pacing.review_load(now_us)
         self._throttle.review_role(now_us)
         self._reconciler.supplier.expire_history(now_us)
-        self._is_loaded = self._state.load.get_load(now_us) > MAX_PROMPT_LOAD
+        self._state.router.load = self._state.load.get_load(now_us)
 
     def get_repair_us(self) -> int:
         """Return when this node last supplied or received a session that was missing."""
@@ -82,7 +81,7 @@ class ContentionAccess:
         self._reply_us = min(self._reply_us, reply_us)
         if self._reconciler.supplier.has_failed_uplink:
             self._reservations.note_failure(now_us)
-        has_data = is_parent and self._has_uplink_data(now_us)
+        has_data = is_parent and not router.is_root and self._has_uplink_data(now_us)
         if self._reservations.note_frame(content, sender, has_data, now_us):
             self._reply_us = self._backoff_us = now_us
         if is_parent and request is not None and request.summaries and not router.is_root:
@@ -162,7 +161,7 @@ class ContentionAccess:
         due_us = max(
             self._get_urgent_due_us(),
             self._state.duty.get_refill_us(),
-            slot_end_us * self._is_loaded,
+            slot_end_us * (self._state.router.load > MAX_PROMPT_LOAD),
         )
         if self._state.router.root is None:
             return due_us
@@ -217,7 +216,9 @@ class ContentionAccess:
         is_rested = self._pacing.is_rested(is_reply, is_granted, now_us)
         if is_reply:
             self._reply_us = NEVER_US
-            has_reply = is_granted or self._reconciler.has_bids or state.backlog.get_due_us() <= now_us
+            has_reply = (
+                is_granted or self._reconciler.has_bids or state.backlog.get_due_us() <= now_us
+            )
             if not (is_rested and has_reply) and self._get_due_us() > now_us:
                 return
         has_own_row = publisher.get_due_us() <= now_us and (is_rested or publisher.is_urgent)
@@ -230,7 +231,7 @@ class ContentionAccess:
             or any(task.send_count and task.due_us <= now_us for task in own_tasks)
         ):
             self._note_retry(now_us)
-        router.choose_parent(now_us)
+        router.choose_parent(now_us, is_beaconing=True)
         router.has_news = False
         packer = self._offers.fill_urgent(own_tasks, has_own_row, now_us)
         if is_rested:
@@ -254,7 +255,9 @@ class ContentionAccess:
         is_brief = self._throttle.is_congested and not (
             is_granted or self._state.router.is_relay or reconciler.supplier.has_other_items(now_us)
         )
-        self._offers.add_routine(packer, reconciler.build_request(is_granted, now_us), is_brief, now_us)
+        self._offers.add_routine(
+            packer, reconciler.build_request(is_granted, now_us), is_brief, now_us
+        )
         self._pacing.note_routine_data(now_us)
         if (request := packer.content.request) is not None:
             self._offers.replace_request(

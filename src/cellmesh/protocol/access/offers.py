@@ -92,7 +92,9 @@ class OfferBuilder:
             packer.add_rows(self._create_due_filter(now_us))
         else:
             if request is not None:
-                request_bytes = packer.measure_content(Content(request=request)) - packer.measure_content(Content())
+                request_bytes = packer.measure_content(
+                    Content(request=request)
+                ) - packer.measure_content(Content())
                 packer.max_size_bytes = min(FRAME_SIZE_BYTES, MAX_DATA_SIZE_BYTES - request_bytes)
             self._add_due_data(packer, now_us)
             if request is not None:

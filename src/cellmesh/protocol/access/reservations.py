@@ -69,6 +69,7 @@ class Reservations:
         context, level = self._context, self._state.load.congestion.parent_level
         return (
             now_us < self._failure_us + context.scale_delay_us(FAILURE_MEMORY_S)
-            and now_us > max(self._bid_us + context.scale_delay_us(MIN_BID_INTERVAL_S), self.reserved_us)
+            and now_us
+            > max(self._bid_us + context.scale_delay_us(MIN_BID_INTERVAL_S), self.reserved_us)
             and context.rng.random() < 2 ** (MAX_SURE_BID_LEVEL - level)
         )

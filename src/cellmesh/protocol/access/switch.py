@@ -84,7 +84,7 @@ class Access:
     def review_route(self, now_us: int) -> None:
         if self._state.schedule is None:
             self._state.router.challenge_root(now_us)
-            self._state.router.choose_parent(now_us)
+            self._state.router.choose_parent(now_us, is_beaconing=True)
             self._contention.review_load(now_us)
             self._contention.schedule_route_news(now_us)
 
@@ -103,7 +103,9 @@ class Access:
             state.router.has_news = state.router.is_root
             self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
-            state.load.note_airtime(arrival_us - start_us, route is not None and route.is_relay, arrival_us)
+            state.load.note_airtime(
+                arrival_us - start_us, route is not None and route.is_relay, arrival_us
+            )
             if route is not None and route.is_relay and state.router.is_relay:
                 state.load.congestion.note_relay_frame(arrival_us - start_us)
         if route is not None:
@@ -114,7 +116,7 @@ class Access:
             is_lesser = router.note_route(sender, route, start_us, arrival_us, stale_us)
             if schedule is None:
                 if router.parent is None or sender is router.parent or route.is_relay:
-                    router.choose_parent(arrival_us)
+                    router.choose_parent(arrival_us, is_beaconing=True)
                 self._contention.note_route(is_lesser, arrival_us)
             elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
                 self._rounds.note_lesser_root(arrival_us)

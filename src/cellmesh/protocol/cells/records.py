@@ -28,7 +28,7 @@ TEXT_KINDS = (IDENTITY, STATUS)
 
 class Form(IntEnum):
     FIX = 0  # The position alone.
-    BRIEF = 1  # The recent cells. A text may be a reference: a sequence with the value None.
+    BRIEF = 1  # The recent cells. A cell may be a reference: a sequence with the value None.
     COMPLETE = 2  # All cells, and the member of a walk-in radio.
 
 
@@ -140,7 +140,7 @@ def restore_row(
 def apply_fix(network: Network, record: Record, base: Row) -> Row:
     """Return `base`, an earlier row of the record's session, with the record's position."""
     position, held = record.cells[POSITION], base.cells[POSITION]
-    if position is None or (held is not None and held.sequence >= position.sequence):
+    if position is None or position.value is None or (held and held.sequence >= position.sequence):
         position = held
     cells = (base.cells[IDENTITY], position, *base.cells[TELEMETRY:])
     return _build_row(network, record, (base.epoch, base.session_id), cells, base.member, base)

@@ -10,7 +10,9 @@ import math
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 
 LEVEL_COUNT = 8
-LEVEL_FACTOR = 2.5  # Of the mean waits at two successive levels. Level 0 waits one report's airtime.
+LEVEL_FACTOR = (
+    2.5  # Of the mean waits at two successive levels. Level 0 waits one report's airtime.
+)
 # Of the time without a decoded relay's frame. Unslotted senders then lose about a third of theirs.
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
@@ -43,4 +45,6 @@ class CongestionControl:
     def note_relay_frame(self, airtime_us: int) -> None:
         """Take back the samples of a frame that no leaf sent or destroyed."""
         airtime_s = airtime_us / self._context.scale_delay_us(1)
-        self._level = max(-0.5, self._level - LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE))
+        self._level = max(
+            -0.5, self._level - LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE)
+        )

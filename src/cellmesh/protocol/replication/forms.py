@@ -1,7 +1,9 @@
 """Under carrier sense, the shortest record that the neighbours can resolve."""
 
+from dataclasses import replace
+
 from cellmesh.protocol.cells.records import TEXT_KINDS, Form, Record, describe_row
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Row
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Row
 from cellmesh.protocol.replication.announcements import MAX_SHORT_AGE_US, PROOF_MARGIN_US
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.state import NodeState
@@ -45,4 +47,12 @@ def _describe_queued_row(state: NodeState, address: int, now_us: int) -> tuple[R
                 form = Form.COMPLETE
         else:
             form = Form.COMPLETE
-    return row, describe_row(row, Form.COMPLETE if row.is_ended else form, age_us, has_texts)
+    record = describe_row(row, Form.COMPLETE if row.is_ended else form, age_us, has_texts)
+    if record.form is Form.BRIEF:
+        record = replace(record, cells=tuple(map(_refer_to_boot_cell, record.cells)))
+    return row, record
+
+
+def _refer_to_boot_cell(cell: Cell | None) -> Cell | None:
+    """A value that was republished at the boot is in every row of its session."""
+    return Cell(0, None) if cell and cell.origin and not cell.sequence else cell

@@ -69,7 +69,8 @@ class Neighbours:
         self.table = {
             address: each
             for address, each in self.table.items()
-            if now_us - each.heard_us < timeout_us * (2 if is_fixed and each.is_repeater else EXPIRY_SHARE)
+            if now_us - each.heard_us
+            < timeout_us * (2 if is_fixed and each.is_repeater else EXPIRY_SHARE)
         }
         for neighbour in self.table.values():
             neighbour.failure_count //= 2

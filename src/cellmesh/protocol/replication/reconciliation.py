@@ -34,7 +34,10 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_COUNT = 10
-BASE_DIFFERENCE_COUNTS = (2, 5)  # What a relay's sketch corrects, by topic, unless it knows of more.
+BASE_DIFFERENCE_COUNTS = (
+    2,
+    5,
+)  # What a relay's sketch corrects, by topic, unless it knows of more.
 SPARE_DIFFERENCE_COUNT = 3
 SKETCH_GROWTH_FACTOR = 3  # After a sketch that was too small.
 MIN_SUMMARY_INTERVAL_S = 3
@@ -133,12 +136,16 @@ class Reconciler:
         if is_granted or self._bids_us:
             self._summarized_us = DISTANT_PAST_US
         summaries = tuple(filter(None, (self._build_summary(topic, now_us) for topic in Topic)))
-        soon_us = NEVER_US if is_granted and not self._is_summarizer else now_us
+        is_asked = self._bids_us or (is_granted and not self._is_summarizer)
+        soon_us = NEVER_US if is_asked else now_us
         ranges = tuple(map(describe_range, self._list_due_entries(soon_us)[:MAX_RANGE_COUNT]))
         if not (ranges or summaries):
             return None
         parent = self._state.router.parent
-        grantees = sorted(self._bids_us, key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]))[:1]
+        grantees = sorted(
+            self._bids_us,
+            key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]),
+        )[:1]
         return Request(self._context.address, tuple(grantees), ranges, summaries)
 
     def refresh_request(self, request: Request, content: Content, now_us: int) -> Request:
@@ -172,7 +179,9 @@ class Reconciler:
             self._range_backoff_us = now_us + self._get_interval_us(0)
         if request.is_mutual and not self._is_summarizer:  # It asks for a grant.
             is_attempt = True
-            self._postpone_ranges(tuple(map(describe_range, self._list_due_entries(now_us))), 0, now_us)
+            self._postpone_ranges(
+                tuple(map(describe_range, self._list_due_entries(now_us))), 0, now_us
+            )
         else:
             self._postpone_ranges(request.ranges, 0, now_us)
         self._jitter, self._range_grace_us = self._context.rng.random(), self._draw_grace_us()
@@ -277,9 +286,7 @@ class Reconciler:
                 self._note_holder(summary.topic, comparison, sender.address)
                 supplier.supply_differences(summary.topic, comparison)
             if is_reference:
-                is_behind = self._note_comparison(
-                    summary, comparison, is_parent, now_us
-                )
+                is_behind = self._note_comparison(summary, comparison, is_parent, now_us)
                 has_data |= is_behind and self._attempt_count < MAX_GRANT_ATTEMPT_COUNT
         self.has_new_bid = has_data and is_child and not request.summaries and not request.ranges
         if has_data and self._is_summarizer:

@@ -23,7 +23,11 @@ EXHAUSTED_COST = 8
 IDLE_NEIGHBOUR_COST = 3
 IDLE_COST_PER_NEIGHBOUR = 0.5  # In a crowd, each further relay loads many nodes.
 SHARING_WEIGHT = 2
+SILENT_RELAY_COST = 10
 SILENCE_COST_PER_S = 1
+LOOP_CHECK = 1
+SILENCE_EXPONENT = 1
+MAX_CHECKED_HOP_COUNT = 5
 PARENT_ADVANTAGE = 2.5
 
 ROOT_TIMEOUT_S = 80
@@ -31,7 +35,7 @@ ROOT_TIMEOUT_PER_MEMBER_S = 1
 MAX_ROOT_TIMEOUT_S = 200
 ADOPTION_MARGIN_S = 15  # A root that is this close to its timeout is not adopted.
 CHILD_BEACON_COUNT = 4
-RELAY_SILENCE_S = 30
+RELAY_SILENCE_S = 35
 CHALLENGE_SCORE_MARGIN = 16
 EXHAUSTED_SCORE = 0  # It asks another radio to take over as root.
 MIN_BEACON_INTERVAL_S = 14
@@ -49,6 +53,8 @@ class Router:
         self.root_since_us = 0
         self.parent: Neighbour | None = None
         self._parent_since_us = 0
+        self._recent_us = context.scale_delay_us(RELAY_SILENCE_S)
+        self.load = 0.0  # Of the channel. It explains a neighbour's silence.
         self.cost = MAX_COST
         self.children: dict[int, int] = {}  # When each last named this node as its parent.
         self.is_exhausted = False  # A radio whose duty cycle limits its relaying.
@@ -173,9 +179,13 @@ class Router:
         since_us = now_us - int(CHILD_BEACON_COUNT * self.get_beacon_interval_us())
         self.children = {key: at_us for key, at_us in self.children.items() if at_us > since_us}
 
-    def choose_parent(self, now_us: int) -> None:
-        """The root has no parent; it names the neighbour that is to acknowledge its own data."""
+    def choose_parent(self, now_us: int, is_beaconing: bool = False) -> None:
+        """The root has no parent; it names the neighbour that is to acknowledge its own data.
+
+        `is_beaconing` says that relays send frames unasked, as they do under carrier sense.
+        """
         context, previous = self._context, self.parent
+        silent_us = now_us - context.scale_delay_us(RELAY_SILENCE_S)
         expired_us = now_us - 4 * self.get_beacon_interval_us() - self._timeout_us // 2
         idle_cost = IDLE_NEIGHBOUR_COST + IDLE_COST_PER_NEIGHBOUR * len(self._neighbours.table)
         child_counts = Counter(
@@ -195,14 +205,21 @@ class Router:
             if not self.is_root:
                 if route.root != self.root or (route.cost and route.parent == context.address):
                     continue
-                cost += route.cost
+                path_cost = (
+                    self._check_path_cost(each) if is_beaconing and LOOP_CHECK else route.cost
+                )
+                if path_cost is None:
+                    continue
+                cost += path_cost
                 cost += RADIO_FORWARDING_COST * (route.cost > 0 and not each.is_repeater)
-            if route.is_relay or each is previous:
+            if is_beaconing and (route.is_relay or each is previous):
                 cost += self._get_silence_cost(each, now_us)
             key = cost - PARENT_ADVANTAGE * (each is previous)
             if route.cost:  # The fewer other children it has, the likelier it could be a leaf.
                 is_shared = route.is_relay and (each is not previous or child_counts[each.address])
                 key += idle_cost / (1 + SHARING_WEIGHT * max(is_shared, child_counts[each.address]))
+            if route.is_relay and each.heard_us < silent_us:
+                key += SILENT_RELAY_COST * (now_us - each.heard_us) / (now_us - silent_us)
             if key < best_key:
                 best_key, self.parent, self.cost = key, each, min(cost, MAX_COST)
         self.cost = min(self.cost + EXHAUSTED_COST * self.is_exhausted, MAX_COST)
@@ -213,10 +230,33 @@ class Router:
         elif self.parent is not previous and self.parent and self.parent.route:
             self.has_news |= not self.parent.route.is_relay or bool(self.children)
 
+    def _check_path_cost(self, neighbour: Neighbour) -> int | None:
+        """Return the least cost that the known routes allow; None if they lead to this node."""
+        table, cost = self._neighbours.table, 0
+        ancestor: Neighbour | None = neighbour
+        for hop_count in range(MAX_CHECKED_HOP_COUNT):
+            if ancestor is None or (route := ancestor.route) is None or route.root != self.root:
+                break
+            cost = max(cost, route.cost + LINK_COSTS[0][1] * hop_count)
+            if not route.cost or route.parent is None:
+                break
+            if route.parent == self._context.address:
+                return None
+            parent = table.get(route.parent)
+            is_later = parent is not None and parent.route_us > ancestor.route_us - self._recent_us
+            ancestor = parent if is_later else None
+        return cost
+
     def _get_silence_cost(self, relay: Neighbour, now_us: int) -> int:
         """A relay that has missed several of its frames is probably out of range."""
-        since_us = relay.heard_us if relay.route and relay.route.is_relay else max(relay.heard_us, self._parent_since_us)
-        excess_s = (now_us - since_us) / self._context.scale_delay_us(1) - RELAY_SILENCE_S
+        since_us = (
+            relay.heard_us
+            if relay.route and relay.route.is_relay
+            else max(relay.heard_us, self._parent_since_us)
+        )
+        excess_s = (now_us - since_us) / self._context.scale_delay_us(1) - RELAY_SILENCE_S / max(
+            0.2, 1 - self.load
+        ) ** SILENCE_EXPONENT
         return int(max(0, excess_s) * SILENCE_COST_PER_S)
 
     def _compute_score(self) -> int:

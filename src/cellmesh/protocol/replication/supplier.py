@@ -218,11 +218,15 @@ class Supplier:
             pass
         elif requester is state.router.parent:
             count -= CHILD_NEED_COUNT - 1
-        elif state.neighbours.estimate_link_margin_db(requester, self._now_us) >= VOLUNTEER_MARGIN_DB:
+        elif (
+            state.neighbours.estimate_link_margin_db(requester, self._now_us) >= VOLUNTEER_MARGIN_DB
+        ):
             count -= VOLUNTEER_NEED_COUNT - 1
         else:
             count -= WEAK_VOLUNTEER_NEED_COUNT - 1
-        self.has_failed_uplink |= count > 1 and self._is_responsible and requester is state.router.parent
+        self.has_failed_uplink |= (
+            count > 1 and self._is_responsible and requester is state.router.parent
+        )
         if count > PROMPT_ANSWER_COUNT and count % LATE_ANSWER_INTERVAL:
             return 0
         return max(0, count)

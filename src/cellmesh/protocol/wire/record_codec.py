@@ -78,7 +78,7 @@ def _read_position(reader: BitReader, previous: GridPoint | None) -> GridPoint:
 class Shape(NamedTuple):
     form: Form
     has_cells: tuple[bool, ...]  # By kind.
-    is_plain: bool = True  # No cell has an origin or a counter within its tick.
+    is_plain: bool = True  # No cell has an origin or a subtick, and only a text is a reference.
     is_ended: bool = False
 
 
@@ -95,7 +95,13 @@ def _write_shape(writer: BitWriter, record: Record) -> Shape:
     shape = Shape(
         record.form,
         tuple(cell is not None for cell in record.cells),
-        not any(cell.origin or cell.sequence & SUBTICK_MASK for cell in record.cells if cell),
+        not any(
+            cell.origin
+            or cell.sequence & SUBTICK_MASK
+            or (cell.value is None and kind not in TEXT_KINDS)
+            for kind, cell in enumerate(record.cells)
+            if cell
+        ),
         record.is_ended,
     )
     if shape in COMMON_SHAPES:
@@ -133,9 +139,20 @@ def _read_next_address(reader: BitReader, previous: int, order: int) -> int:
     return previous + 1
 
 
+def _can_refer(form: Form, kind: int, is_plain: bool) -> bool:
+    """Return whether a flag tells a cell's value from a reference."""
+    return form is Form.BRIEF and (kind in TEXT_KINDS or not is_plain)
+
+
+def _get_point(cells: Cells, previous: GridPoint | None) -> GridPoint | None:
+    position = cells[POSITION]
+    return previous if position is None or position.value is None else position.value
+
+
 def _write_cells(
     writer: BitWriter, network: Network, record: Record, is_plain: bool, previous: GridPoint | None
 ) -> None:
+    stamp = None
     for kind, cell in enumerate(record.cells):
         if cell is None:
             continue
@@ -144,14 +161,15 @@ def _write_cells(
             writer.write_unsigned(cell.sequence & SUBTICK_MASK)
             writer.write_flag(cell.origin is not None)
             if cell.origin is not None:
-                write_stamp(writer, cell.origin)
+                write_stamp(writer, cell.origin, stamp)
+                stamp = cell.origin
+        if _can_refer(record.form, kind, is_plain) and not writer.write_flag(
+            cell.value is not None
+        ):
+            continue
         if kind == POSITION:
             _write_position(writer, cell.value, previous)
-        elif (
-            record.form is Form.COMPLETE
-            or kind not in TEXT_KINDS
-            or writer.write_flag(cell.value is not None)
-        ):
+        else:
             write_value(writer, kind, cell.value)
     if record.form is Form.BRIEF:
         window = (record.tick - record.base_tick) // OMISSION_TICK_COUNT
@@ -174,16 +192,18 @@ def _read_cells(
         raise MalformedFrameError(f"tick={tick} is outside 0 to {MAX_TICK}")
     form, has_cells, is_plain, is_ended = shape
     cells: list[Cell | None] = [None] * len(CELL_KINDS)
+    stamp = None
     for kind in compress(CELL_KINDS, has_cells):
         sequence = tick - reader.read_unsigned(OFFSET_ORDERS[kind], tick) << SUBTICK_BITS
         origin = value = None
         if not is_plain:
             sequence |= reader.read_unsigned(0, SUBTICK_MASK)
-            origin = read_stamp(reader) if reader.read_flag() else None
-        if kind == POSITION:
-            value = _read_position(reader, previous)
-        elif form is Form.COMPLETE or kind not in TEXT_KINDS or reader.read_flag():
-            value = read_value(reader, kind)
+            if reader.read_flag():
+                origin = stamp = read_stamp(reader, stamp)
+        if not _can_refer(form, kind, is_plain) or reader.read_flag():
+            value = (
+                _read_position(reader, previous) if kind == POSITION else read_value(reader, kind)
+            )
         cells[kind] = Cell(sequence, value, origin)
     base_tick = 0
     if form is Form.BRIEF and (exponent := reader.read_unsigned(0, MAX_TICK.bit_length())):
@@ -201,7 +221,7 @@ def _attribute_record(writer: BitWriter, record: Record, size_bits: int) -> None
         writer.attribute_bits(Purpose.SUMMARIES, size_bits)
         return
     telemetry = BitWriter()
-    if (cell := record.cells[TELEMETRY]) is not None:
+    if (cell := record.cells[TELEMETRY]) is not None and cell.value is not None:
         telemetry.write_unsigned(
             record.tick - (cell.sequence >> SUBTICK_BITS), OFFSET_ORDERS[TELEMETRY]
         )
@@ -252,8 +272,7 @@ def encode_records(network: Network, records: Sequence[Record]) -> BitWriter:
             write_age(writer, record.age_us)
         _write_cells(writer, network, record, shape.is_plain, point)
         _attribute_record(writer, record, writer.size_bits - start_bits)
-        address, position = record.address, record.cells[POSITION]
-        point = point if position is None else position.value
+        address, point = record.address, _get_point(record.cells, point)
     return writer
 
 
@@ -277,6 +296,5 @@ def read_records(reader: BitReader, network: Network) -> tuple[Record, ...]:
         records.append(
             Record(address, form, tick, cells, age_us, session, is_ended, member, required_tick)
         )
-        position = cells[POSITION]
-        point = point if position is None else position.value
+        point = _get_point(cells, point)
     return tuple(records)

@@ -127,14 +127,20 @@ def read_value(reader: BitReader, kind: int) -> Any:
     )
 
 
-def write_stamp(writer: BitWriter, stamp: Stamp) -> None:
-    writer.write_unsigned(stamp.epoch)
-    writer.write_bits(stamp.session_id, SESSION_ID_BITS)
+def write_stamp(writer: BitWriter, stamp: Stamp, previous: Stamp | None = None) -> None:
+    """`previous` is the stamp before it in the same record, which is often of the same session."""
+    if previous is None or not writer.write_flag(stamp[:2] == previous[:2]):
+        writer.write_unsigned(stamp.epoch)
+        writer.write_bits(stamp.session_id, SESSION_ID_BITS)
     writer.write_unsigned(stamp.sequence >> SUBTICK_BITS, 4)
     writer.write_unsigned(stamp.sequence & SUBTICK_MASK)
 
 
-def read_stamp(reader: BitReader) -> Stamp:
-    epoch, session_id = reader.read_unsigned(0, MAX_WIRE_EPOCH), reader.read_bits(SESSION_ID_BITS)
+def read_stamp(reader: BitReader, previous: Stamp | None = None) -> Stamp:
+    if previous is not None and reader.read_flag():
+        epoch, session_id = previous[:2]
+    else:
+        epoch = reader.read_unsigned(0, MAX_WIRE_EPOCH)
+        session_id = reader.read_bits(SESSION_ID_BITS)
     tick, subtick = reader.read_unsigned(4, MAX_TICK), reader.read_unsigned(0, SUBTICK_MASK)
     return Stamp(epoch, session_id, tick << SUBTICK_BITS | subtick)
