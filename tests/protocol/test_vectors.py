@@ -16,6 +16,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.replication.inventory import Inventory
+from cellmesh.protocol.replication.sketch import compute_sketch
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import MessageId, pack_telemetry
 from cellmesh.protocol.wire import frames
@@ -219,11 +220,14 @@ def test_version_vector(start_mesh):
     mesh = start_mesh()
     address, session_id, _ = mesh.send_message("ana", "#all", TEXT)
     inventory = Inventory(get_node_state(mesh.get_node("ana")))
-    _, salt, hashes = inventory.describe_page(Topic.HEADS, 0, set(), mesh.now_us)
-    bits = f"{zlib.crc32(struct.pack('>II', session_id, 1)):032b}"
-    rotated = bits[32 - 2 * salt :] + bits[: 32 - 2 * salt]
-    assert hashes[0] % 32 == 0
-    assert hashes[1:] == (*[0] * address, int("00010" + rotated[-3:], 2))
+    _, salt, hashes = inventory.describe_page(Topic.HEADS, 0, 2, (), mesh.now_us)
+    checksum = zlib.crc32(struct.pack(">HII", address, session_id, 1))
+    rotated = f"{checksum:032b}"[32 - 2 * salt :] + f"{checksum:032b}"[: 32 - 2 * salt]
+    assert hashes == (0, *[0] * address, int("00010" + rotated[-3:], 2))
+
+
+def test_sketch():
+    assert compute_sketch([7, 0, 200], 4) == [207, 607 % 251, 1807 % 251, 5407 % 251]
 
 
 @pytest.mark.parametrize(("summons_count", "message_slot"), [(3, 3), (4, 4)])

@@ -131,8 +131,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "ignore a difference between version vectors",
         "replication/inventory.py",
-        "if own != other:",
-        "if False:",
+        "if own != other\n",
+        "if False\n",
     ),
     PlantedBug(
         "accept a message before the first entry of its stream",

@@ -29,6 +29,8 @@ PROMPT_SEND_COUNT = 2
 MAX_FAILURE_LOAD = 0.55
 MAX_PROMPT_LOAD = 0.25  # Below it, urgent data does not wait for the slot of bids.
 BID_ANSWER = 1
+FAILING_FRAME_SIZE_BYTES = 255
+CALM_GAP_DIVISOR = 3
 
 
 class ContentionAccess:
@@ -182,7 +184,12 @@ class ContentionAccess:
         return min(due_us, state.publisher.get_due_us()) if state.publisher.is_urgent else due_us
 
     def _get_routine_due_us(self) -> int:
-        return max(self._throttle.get_start_us(self._get_need_us()), self._pacing.rest_us)
+        state, throttle = self._state, self._throttle
+        row_us = max(state.publisher.get_due_us(), self._batch_us * state.router.is_relay)
+        due_us = min(
+            throttle.get_start_us(row_us, True), throttle.get_start_us(self._get_need_us(), False)
+        )
+        return max(due_us, self._pacing.rest_us)
 
     def _get_need_us(self) -> int:
         """Return when routine data is due, whatever the ration and the congestion."""
@@ -234,6 +241,8 @@ class ContentionAccess:
         router.choose_parent(now_us, is_beaconing=True)
         router.has_news = False
         packer = self._offers.fill_urgent(own_tasks, has_own_row, now_us)
+        if self._reservations.is_failing(now_us) and not is_granted:
+            packer.max_size_bytes = min(packer.max_size_bytes, FAILING_FRAME_SIZE_BYTES)
         if is_rested:
             self._add_routine(packer, is_granted, now_us)
         if router.is_relay:
@@ -274,7 +283,10 @@ class ContentionAccess:
         if content.records or now_us >= self._batch_us:
             self._batch_us = end_us + int(pacing.batch_interval_us * context.rng.uniform(0.6, 1.4))
         if content.request is not None:
-            self._gap_us = end_us + int(GAP_SHARE * pacing.batch_interval_us)
+            is_busy = self._state.router.load > MAX_PROMPT_LOAD or self._state.router.is_exhausted
+            self._gap_us = end_us + int(GAP_SHARE * pacing.batch_interval_us) // (
+                1 if is_busy else CALM_GAP_DIVISOR
+            )
             self._has_queue = content.request.is_mutual and bool(content.items or content.records)
         self._reconciler.note_sent(content, now_us)
         self._transmitter.transmit(

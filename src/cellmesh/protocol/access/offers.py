@@ -73,8 +73,8 @@ class OfferBuilder:
         packer.add_items(lambda task: unblocks_neighbour(task) and is_due(task))
         self._add_own_entries(packer, own_tasks)
         packer.add_items(is_urgent)
-        if has_own_row:
-            packer.add_own_record()
+        if has_own_row and packer.add_own_record():
+            self._state.backlog.rows.pop(self._context.address, None)
         packer.add_rows(is_urgent)
         return packer
 
@@ -95,7 +95,9 @@ class OfferBuilder:
                 request_bytes = packer.measure_content(
                     Content(request=request)
                 ) - packer.measure_content(Content())
-                packer.max_size_bytes = min(FRAME_SIZE_BYTES, MAX_DATA_SIZE_BYTES - request_bytes)
+                packer.max_size_bytes = min(
+                    packer.max_size_bytes, MAX_DATA_SIZE_BYTES - request_bytes
+                )
             self._add_due_data(packer, now_us)
             if request is not None:
                 self.replace_request(packer, request)

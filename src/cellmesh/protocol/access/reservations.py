@@ -35,6 +35,9 @@ class Reservations:
     def is_bidding(self, now_us: int) -> bool:
         return now_us < self._bid_us + self._context.scale_delay_us(START_S)
 
+    def is_failing(self, now_us: int) -> bool:
+        return now_us < self._failure_us + self._context.scale_delay_us(FAILURE_MEMORY_S)
+
     def note_failure(self, now_us: int) -> None:
         """Take a sign that the parent has missed this node's frames."""
         self._failure_us = now_us
@@ -68,7 +71,7 @@ class Reservations:
     def _should_bid(self, now_us: int) -> bool:
         context, level = self._context, self._state.load.congestion.parent_level
         return (
-            now_us < self._failure_us + context.scale_delay_us(FAILURE_MEMORY_S)
+            self.is_failing(now_us)
             and now_us
             > max(self._bid_us + context.scale_delay_us(MIN_BID_INTERVAL_S), self.reserved_us)
             and context.rng.random() < 2 ** (MAX_SURE_BID_LEVEL - level)

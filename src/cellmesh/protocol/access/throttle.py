@@ -1,4 +1,4 @@
-"""Applies `replication/congestion.py`: a relay's carrier samples, and the wait that a parent sets."""
+"""Applies `replication/congestion.py`: a relay's samples, and the wait that a parent sets."""
 
 from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES
 from cellmesh.protocol.replication.congestion import SAMPLE_INTERVAL_S
@@ -7,6 +7,8 @@ from cellmesh.protocol.replication.state import NodeState
 MIN_SAMPLING_CHILD_COUNT = 4  # Fewer children cannot overload their parent.
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
+SHARED_WAIT_FACTOR = 1
+OWN_WAIT_DIVISOR = 1
 FREE_AIRTIME_FACTOR = 1.3  # Airtime beyond this many reports lengthens the next wait.
 
 
@@ -52,9 +54,15 @@ class Throttle:
         if self.sample_us != NEVER_US:
             self._schedule_sample(self._since_us)
 
-    def get_start_us(self, due_us: int) -> int:
-        """Return when a frame that is due at `due_us` may start."""
-        return max(due_us, self._since_us) + int(self._wait_count * self._get_mean_wait_us())
+    def get_start_us(self, due_us: int, is_own: bool) -> int:
+        """Return when a frame that is due at `due_us` may start.
+
+        No other node can send what `is_own`, whereas one request or offer may serve many.
+        """
+        wait_us = self._wait_count * self._get_mean_wait_us()
+        if self.is_congested and not (is_own or self._state.router.is_relay):
+            wait_us *= SHARED_WAIT_FACTOR
+        return max(due_us, self._since_us) + int(wait_us / OWN_WAIT_DIVISOR**is_own)
 
     def _get_mean_wait_us(self) -> int:
         weight = RELAY_WEIGHT if self._state.router.is_relay else 1

@@ -47,6 +47,11 @@ class Difference(NamedTuple):
     is_hash_equal: bool
     lead: int  # Positive if this node is ahead, negative if it is behind, 0 if that is unknown.
 
+    @property
+    def is_counter_equal(self) -> bool:
+        own_counter = self.own_counter
+        return own_counter is not None and own_counter % COUNTER_MODULUS == self.other_counter
+
 
 class Comparison(NamedTuple):
     addresses: Collection[int]  # All that the summary describes.

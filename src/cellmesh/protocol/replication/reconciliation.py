@@ -271,10 +271,10 @@ class Reconciler:
         state, supplier, route = self._state, self.supplier, sender.route
         is_parent, is_child = sender is state.router.parent, sender.address in state.router.children
         is_reference = is_parent or is_child or self._is_peer(sender, now_us)
-        is_responsible = (is_parent or is_child) and self._is_summarizer and not request.addresses
+        is_responsible = (is_parent or is_child) and self._is_summarizer
         is_granted = self._context.address in request.addresses
         is_reference |= is_granted
-        supplier.begin_answer(sender, is_responsible or is_granted, is_granted, now_us)
+        supplier.begin_answer(sender, is_responsible or is_granted, request.addresses, now_us)
         has_data = request.is_mutual and (is_parent or is_child)
         for missing in request.ranges:
             supplier.supply_range(missing)

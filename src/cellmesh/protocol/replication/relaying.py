@@ -101,7 +101,10 @@ class Relaying:
         if not self._owner_floods.admit_item(item, now_us):
             return
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
-            item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
+            serial = self._context.rng.getrandbits(SERIAL_BITS)
+            if (item, serial) in self._serials_us:  # The neighbours would take it for an echo.
+                serial = (serial + 1) % (1 << SERIAL_BITS)
+            item = replace(item, serial=serial)
         is_supply = isinstance(item, Entry) and priority is not Priority.URGENT
         count = CONTROL_SEND_COUNT
         is_indirect = self._state.router.parent is not None and not self._state.can_collect

@@ -92,15 +92,19 @@ class Supplier:
         )
 
     def begin_answer(
-        self, requester: Neighbour, is_responsible: bool, is_granted: bool, now_us: int
+        self, requester: Neighbour, is_responsible: bool, grantees: tuple[int, ...], now_us: int
     ) -> None:
         """The grantee answers first, then the requester's parent, its children and volunteers."""
         context, route = self._context, requester.route
         self._requester, self._now_us = requester, now_us
         self._is_responsible = is_responsible
         self.reply_us = NEVER_US
-        if is_granted:
+        if context.address in grantees:
             self._due_us = self._own_due_us = now_us
+        elif is_responsible and grantees:  # The requester's next frame shows what is left.
+            self._due_us = self._own_due_us = now_us + context.draw_delay_us(
+                2 * REPLY_S, 3 * REPLY_S
+            )
         elif is_responsible and route and route.parent == context.address:
             self._due_us = self._own_due_us = now_us + context.draw_delay_us(0.02, 0.1)
         elif is_responsible:
@@ -212,24 +216,25 @@ class Supplier:
         count, seen_us = self._needs.get(key, (0, DISTANT_PAST_US))
         count = count + 1 if self._now_us - seen_us < self._get_memory_us() else 1
         self._needs[key] = (count, self._now_us)
-        if requester is state.router.parent and owner == self._context.address:
-            pass
-        elif self._is_responsible:
-            pass
-        elif requester is state.router.parent:
-            count -= CHILD_NEED_COUNT - 1
-        elif (
-            state.neighbours.estimate_link_margin_db(requester, self._now_us) >= VOLUNTEER_MARGIN_DB
-        ):
-            count -= VOLUNTEER_NEED_COUNT - 1
-        else:
-            count -= WEAK_VOLUNTEER_NEED_COUNT - 1
+        count -= self._get_least_need_count(owner) - 1
         self.has_failed_uplink |= (
             count > 1 and self._is_responsible and requester is state.router.parent
         )
         if count > PROMPT_ANSWER_COUNT and count % LATE_ANSWER_INTERVAL:
             return 0
         return max(0, count)
+
+    def _get_least_need_count(self, owner: int) -> int:
+        """Return how often a need for data of `owner` must show before this node answers."""
+        state, requester = self._state, self._requester
+        if self._is_responsible:
+            return 1
+        if requester is state.router.parent:
+            return 1 if owner == self._context.address else CHILD_NEED_COUNT
+        margin_db = state.neighbours.estimate_link_margin_db(requester, self._now_us)
+        return (
+            VOLUNTEER_NEED_COUNT if margin_db >= VOLUNTEER_MARGIN_DB else WEAK_VOLUNTEER_NEED_COUNT
+        )
 
     def _supply_row(self, difference: Difference) -> None:
         state, address, lead = self._state, difference.address, difference.lead
@@ -252,7 +257,7 @@ class Supplier:
             if address not in self._offers:
                 return
         count = self._admit_need(address, difference.own_counter, difference.other_counter)
-        if not lead and difference.other_counter != row.tick % 30:
+        if not lead and not difference.is_counter_equal:
             count -= 1 if self._is_responsible else 3  # The neighbour is more likely to be ahead.
         if count > 0:
             form = Form.COMPLETE if count > MAX_BRIEF_ANSWER_COUNT else form
@@ -263,7 +268,7 @@ class Supplier:
         """Return whether the neighbour's row, if it is of this session, has the texts and proof."""
         if difference.other_counter is None or difference.lead < 0:
             return False
-        if not difference.lead and difference.other_counter != row.tick % 30:
+        if not difference.lead and not difference.is_counter_equal:
             return False
         other_tick = row.tick - difference.lead
         return is_session_provable(other_tick, age_us) and not has_text_since(row, other_tick)
