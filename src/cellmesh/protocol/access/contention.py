@@ -7,13 +7,14 @@ from cellmesh.protocol.access.throttle import Throttle
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.replication.backlog import Priority
-from cellmesh.protocol.replication.inventory import get_congestion_level
+from cellmesh.protocol.replication.inventory import get_level
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.reconciliation import Reconciler
 from cellmesh.protocol.replication.repeats import drop_redundant_tasks, is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
+from cellmesh.protocol.wire.frames import Topic
 
 SENSE_COUNT = 3  # One carrier sense can miss a frame.
 # The longest backoff from a busy channel.
@@ -28,8 +29,6 @@ PROMPT_SEND_COUNT = 2
 # At a higher load a retry is not held against the parent: a further relay would add collisions.
 MAX_FAILURE_LOAD = 0.55
 MAX_PROMPT_LOAD = 0.25  # Below it, urgent data does not wait for the slot of bids.
-BID_ANSWER = 1
-FAILING_FRAME_SIZE_BYTES = 255
 CALM_GAP_DIVISOR = 3
 
 
@@ -62,6 +61,7 @@ class ContentionAccess:
     def review_load(self, now_us: int) -> None:
         self._pacing.review_load(now_us)
         self._throttle.review_role(now_us)
+        self._reservations.review_window()
         self._reconciler.supplier.expire_history(now_us)
         self._state.router.load = self._state.load.get_load(now_us)
 
@@ -78,7 +78,7 @@ class ContentionAccess:
         reply_us = self._reconciler.note_frame(frame, sender, now_us)
         if router.is_relay and not self._has_queue:
             reply_us = max(reply_us, self._gap_us)
-        if BID_ANSWER and self._reconciler.has_new_bid:
+        if self._reconciler.has_new_bid:
             reply_us = min(reply_us, now_us)
         self._reply_us = min(self._reply_us, reply_us)
         if self._reconciler.supplier.has_failed_uplink:
@@ -86,10 +86,9 @@ class ContentionAccess:
         has_data = is_parent and not router.is_root and self._has_uplink_data(now_us)
         if self._reservations.note_frame(content, sender, has_data, now_us):
             self._reply_us = self._backoff_us = now_us
-        if is_parent and request is not None and request.summaries and not router.is_root:
-            level = get_congestion_level(request.summaries[0])
-            if level != state.load.congestion.parent_level:
-                self._throttle.note_parent_level(level, self._get_need_us(), now_us)
+        level = get_level(request, Topic.ROWS) if is_parent and not router.is_root else None
+        if level is not None and level != state.load.congestion.parent_level:
+            self._throttle.note_parent_level(level, self._get_need_us(), now_us)
         if router.is_relay:
             return
         for record in content.records:  # As a relay, this node would continue from these.
@@ -139,6 +138,8 @@ class ContentionAccess:
             window_s = RELAY_WINDOW_S if self._state.router.is_relay else LEAF_WINDOW_S
             if self._get_urgent_due_us() <= now_us:
                 window_s = URGENT_WINDOW_S
+            if now_us < self._reservations.window_end_us:
+                window_s = URGENT_WINDOW_S
             self._backoff_us = now_us + self._context.draw_delay_us(0.1, window_s)
         elif self._idle_count + 1 < SENSE_COUNT:
             self._idle_count += 1
@@ -167,8 +168,10 @@ class ContentionAccess:
         )
         if self._state.router.root is None:
             return due_us
-        routine_us = min(self._reply_us, max(self._get_routine_due_us(), self._hold_off_us))
-        return min(due_us, max(routine_us, slot_end_us))
+        routine_us = self._reservations.get_start_us(
+            max(self._get_routine_due_us(), self._backoff_us), self._hold_off_us
+        )
+        return min(due_us, max(min(self._reply_us, routine_us), slot_end_us))
 
     def _get_urgent_due_us(self) -> int:
         state = self._state
@@ -241,8 +244,6 @@ class ContentionAccess:
         router.choose_parent(now_us, is_beaconing=True)
         router.has_news = False
         packer = self._offers.fill_urgent(own_tasks, has_own_row, now_us)
-        if self._reservations.is_failing(now_us) and not is_granted:
-            packer.max_size_bytes = min(packer.max_size_bytes, FAILING_FRAME_SIZE_BYTES)
         if is_rested:
             self._add_routine(packer, is_granted, now_us)
         if router.is_relay:

@@ -4,11 +4,10 @@ from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES
 from cellmesh.protocol.replication.congestion import SAMPLE_INTERVAL_S
 from cellmesh.protocol.replication.state import NodeState
 
-MIN_SAMPLING_CHILD_COUNT = 4  # Fewer children cannot overload their parent.
+MIN_SAMPLING_CHILD_COUNT = 1
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
-SHARED_WAIT_FACTOR = 1
-OWN_WAIT_DIVISOR = 1
+OWN_WAIT_DIVISOR = 2.5
 FREE_AIRTIME_FACTOR = 1.3  # Airtime beyond this many reports lengthens the next wait.
 
 
@@ -60,8 +59,6 @@ class Throttle:
         No other node can send what `is_own`, whereas one request or offer may serve many.
         """
         wait_us = self._wait_count * self._get_mean_wait_us()
-        if self.is_congested and not (is_own or self._state.router.is_relay):
-            wait_us *= SHARED_WAIT_FACTOR
         return max(due_us, self._since_us) + int(wait_us / OWN_WAIT_DIVISOR**is_own)
 
     def _get_mean_wait_us(self) -> int:

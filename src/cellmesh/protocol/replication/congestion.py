@@ -17,7 +17,7 @@ LEVEL_FACTOR = (
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
 SAMPLE_INTERVAL_S = 0.5
-CROWD_CHANNEL_SHARE = 0.3  # What all neighbours use at the highest level that a relay advertises.
+CROWD_CHANNEL_SHARE = 0.1  # What all neighbours use at the highest level that a relay advertises.
 
 
 class CongestionControl:
@@ -25,6 +25,7 @@ class CongestionControl:
         self._context = context
         self._level = 0.0
         self.parent_level = 0
+        self.slot_count = 0  # Of the window that follows this relay's frames.
 
     @property
     def level(self) -> int:

@@ -21,7 +21,7 @@ from cellmesh.protocol.replication.sketch import (
     recover_symbols,
 )
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import SALT_BITS, Summary, Topic
+from cellmesh.protocol.wire.frames import SALT_BITS, Request, Summary, Topic
 
 # A summary covers one page of addresses. Its first byte has the page's index, the coding and its
 # sender's congestion level.
@@ -66,8 +66,9 @@ def get_coding(summary: Summary) -> Coding:
     return Coding(summary.hashes[0] // LEVEL_COUNT % len(Coding))
 
 
-def get_congestion_level(summary: Summary) -> int:
-    return summary.hashes[0] % LEVEL_COUNT
+def get_level(request: Request | None, topic: Topic) -> int | None:
+    summaries = () if request is None else request.summaries
+    return next((each.hashes[0] % LEVEL_COUNT for each in summaries if each.topic is topic), None)
 
 
 def _encode_symbol(counter: int, checksum: int, salt: int) -> int:
@@ -125,8 +126,8 @@ class Inventory:
         symbols = self._list_symbols(topic, page, salt, omitted, now_us)
         vector, size_bytes = bytes(symbols).rstrip(b"\0"), get_sketch_size_bytes(difference_count)
         if len(vector) <= size_bytes * 3 // 2:
-            return Summary(topic, salt, (self._encode_prefix(page, Coding.VECTOR), *vector))
-        prefix = self._encode_prefix(page, Coding.SKETCH)
+            return Summary(topic, salt, (self._encode_prefix(topic, page, Coding.VECTOR), *vector))
+        prefix = self._encode_prefix(topic, page, Coding.SKETCH)
         return Summary(topic, salt, (prefix, *compute_sketch(symbols, size_bytes)))
 
     def describe_addresses(
@@ -140,7 +141,7 @@ class Inventory:
         symbols = self._list_symbols(topic, page, whole.salt, omitted, now_us)
         indexes = [address % PAGE_SIZE for address in addresses]
         pairs = [value for index in indexes for value in (index, symbols[index])]
-        return whole._replace(hashes=(self._encode_prefix(page, Coding.EXCERPT), *pairs))
+        return whole._replace(hashes=(self._encode_prefix(topic, page, Coding.EXCERPT), *pairs))
 
     def compare_summary(self, summary: Summary, now_us: int) -> Comparison | None:
         """Return None if `summary` is a sketch that is too small for the differences."""
@@ -178,8 +179,10 @@ class Inventory:
         record = self._state.replica.records[address]
         return None if record is None else record.whole_row
 
-    def _encode_prefix(self, page: int, coding: Coding) -> int:
-        return (page * len(Coding) + coding) * LEVEL_COUNT + self._state.load.congestion.level
+    def _encode_prefix(self, topic: Topic, page: int, coding: Coding) -> int:
+        congestion = self._state.load.congestion
+        level = congestion.level if topic is Topic.ROWS else congestion.slot_count
+        return (page * len(Coding) + coding) * LEVEL_COUNT + level
 
     def _describe_difference(
         self, topic: Topic, address: int, own: int, other: int, now_us: int

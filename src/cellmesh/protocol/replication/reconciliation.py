@@ -90,6 +90,7 @@ class Reconciler:
         self._jitter = self._context.rng.random()
         self._range_grace_us = self._draw_grace_us()
         self._range_backoff_us = 0
+        self._has_granted = False
         self.has_new_bid = False  # The last frame was a child's bid.
 
     @property
@@ -141,11 +142,12 @@ class Reconciler:
         ranges = tuple(map(describe_range, self._list_due_entries(soon_us)[:MAX_RANGE_COUNT]))
         if not (ranges or summaries):
             return None
+        self._is_grant_due = not (self._has_granted and self._state.load.congestion.slot_count)
         parent = self._state.router.parent
         grantees = sorted(
             self._bids_us,
             key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]),
-        )[:1]
+        )[: self._is_grant_due]
         return Request(self._context.address, tuple(grantees), ranges, summaries)
 
     def refresh_request(self, request: Request, content: Content, now_us: int) -> Request:
@@ -167,6 +169,7 @@ class Reconciler:
             self._inventory.note_own_row_sent()
         if (request := content.request) is None:
             return
+        self._has_granted = bool(request.addresses)
         for address in request.addresses:
             self._bids_us.pop(address, None)
         is_attempt = False

@@ -18,8 +18,7 @@ MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
 NEAR_HOLDER_COUNT = 2
-SKETCH_ONLY = 0
-MAX_BACKBONE_SEND_COUNT = 6  # A message is repeated this often until the adjacent relays have it.
+MAX_BACKBONE_SEND_COUNT = 2  # A message is repeated this often until the adjacent relays have it.
 MAX_REPEATED_ITEM_COUNT = 8  # With more items queued, requests recover a missed one for less.
 TASK_TIMEOUT_S = 60  # An unsent reply, a control item or a repeat this old is probably obsolete.
 
@@ -50,7 +49,7 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
 
     def is_delivered(task: Task, copy_count: int) -> bool:
         copy_count = (copy_count + 1 - max(1, len(task.holders))) * has_leaves
-        is_sketched = SKETCH_ONLY and task.item is None and task.priority is not Priority.URGENT
+        is_sketched = task.item is None and task.priority is not Priority.URGENT
         return task.send_count >= max(1, copy_count) and (is_sketched or relays <= task.holders)
 
     def is_routine_done(task: Task, copy_count: int) -> bool:

@@ -25,8 +25,6 @@ IDLE_COST_PER_NEIGHBOUR = 0.5  # In a crowd, each further relay loads many nodes
 SHARING_WEIGHT = 2
 SILENT_RELAY_COST = 10
 SILENCE_COST_PER_S = 1
-LOOP_CHECK = 1
-SILENCE_EXPONENT = 1
 MAX_CHECKED_HOP_COUNT = 5
 PARENT_ADVANTAGE = 2.5
 
@@ -205,9 +203,7 @@ class Router:
             if not self.is_root:
                 if route.root != self.root or (route.cost and route.parent == context.address):
                     continue
-                path_cost = (
-                    self._check_path_cost(each) if is_beaconing and LOOP_CHECK else route.cost
-                )
+                path_cost = self._check_path_cost(each) if is_beaconing else route.cost
                 if path_cost is None:
                     continue
                 cost += path_cost
@@ -256,7 +252,7 @@ class Router:
         )
         excess_s = (now_us - since_us) / self._context.scale_delay_us(1) - RELAY_SILENCE_S / max(
             0.2, 1 - self.load
-        ) ** SILENCE_EXPONENT
+        )
         return int(max(0, excess_s) * SILENCE_COST_PER_S)
 
     def _compute_score(self) -> int:
