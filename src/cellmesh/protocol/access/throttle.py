@@ -7,6 +7,7 @@ from cellmesh.protocol.replication.state import NodeState
 MIN_SAMPLING_CHILD_COUNT = 1
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
+MIN_LEAF_LOAD = 0.05  # If the accepted frames of leaves take less, they are not what jams a relay.
 OWN_WAIT_DIVISOR = 2.5
 FREE_AIRTIME_FACTOR = 1.3  # Airtime beyond this many reports lengthens the next wait.
 
@@ -36,6 +37,7 @@ class Throttle:
 
     def note_carrier_sense(self, is_busy: bool, now_us: int) -> None:
         if now_us >= self.sample_us:
+            is_busy &= self._state.load.get_leaf_load(now_us) > MIN_LEAF_LOAD
             self._congestion.note_sample(is_busy, len(self._state.neighbours.table))
             self._schedule_sample(now_us)
 
