@@ -4,16 +4,24 @@ A reply with entries comes in the same round if a window is left, and any other 
 Requests that repeaters can hear are rationed.
 """
 
-from cellmesh.protocol.access.agenda import Action, Agenda
-from cellmesh.protocol.access.layout import Layout
+from cellmesh.protocol.access.agenda import Agenda
+from cellmesh.protocol.access.exchange import (
+    Calls,
+    get_power_reduction_db,
+    get_reply_window,
+    get_request_window,
+)
+from cellmesh.protocol.access.layout import REQUEST_SLOT_COUNT, Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
+from cellmesh.protocol.access.root_requests import RootRequests
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
+from cellmesh.protocol.replication.requester import REQUEST_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
     POWER_STEP_DB,
@@ -22,26 +30,28 @@ from cellmesh.protocol.wire.frames import (
     Role,
     Schedule,
 )
-from cellmesh.protocol.wire.header_codec import list_roster_repeaters
 
 NEAR_ATTEMPT_COUNT = 3  # After so many requests in vain, some go in an uplink slot.
 MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh's root has room.
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
+BUSY_ROW_PROBABILITY = 0.25  # Replies to an exchange go on beside the polls.
+BOOST_DB_PER_ATTEMPT = 2 * POWER_STEP_DB
+LISTENING_ROUNDS = 1.4
 CANDIDATE_COUNT = 4
 REPEATER_CANDIDATE_COUNT = 2
 FAILURE_PENALTY_DB = 15
 SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
 REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
+EXCHANGE_REPEATER_PENALTY_DB = 18  # Its antenna hears all the other requests better too.
 DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
 MAX_RATED_MARGIN_DB = 60
 SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random within this range.
 WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
-COMPARISON_COUNT = 2  # In one round, if all repeaters differ from the root.
-OUTAGE_PROBABILITY = 0.6
-ROOT_MARGIN_DB = 26
-MIN_ROOT_MARGIN_DB = 6
+STALLED_ROUND_COUNT = 6  # Without the root's answer. A repeater then compares with any other.
+STALLED_PROBABILITY = 0.2
+MIN_PEER_MARGIN_DB = 10
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
@@ -51,7 +61,6 @@ UPLINK_PROBABILITY = 0.35
 class LocalRepair:
     def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
         self._requester = replicator.requester
-        self._outage = replicator.repair.outage
         self._intake = replicator.intake
         self._state = replicator.state
         self._context = replicator.state.context
@@ -59,7 +68,10 @@ class LocalRepair:
         self._agenda = agenda
         self._replies = LocalReplies(replicator, transmitter, agenda)
         self.links = self._replies.links
+        self._root_requests = RootRequests(replicator, agenda, self._transmit_request)
+        self.calls = Calls(replicator.state, transmitter, agenda)
         self._plan: tuple[Neighbour, Window, Layout] | None = None
+        self._bulk_us = DISTANT_PAST_US  # The last round with a request in the reply slot.
         self._is_large = is_large_mesh(self._context.network)
         self._token_count = float(MAX_TOKEN_COUNT)
 
@@ -69,15 +81,23 @@ class LocalRepair:
         count = LARGE_AUDIBLE_REQUESTS_PER_ROUND if self._is_large else AUDIBLE_REQUESTS_PER_ROUND
         refill = count / len(self._context.network.roster)
         self._token_count = min(MAX_TOKEN_COUNT, self._token_count + refill)
+        if state.owner.row.is_ended and not state.router.children:
+            return False
         self._replies.begin_round(layout, schedule, now_us)
         requester.begin_round(layout.uplink_us, now_us)
-        if state.is_core and self._plan_outage_request(layout, now_us):
-            return False
-        if state.can_collect and requester.needs_comparison and self._plan_comparison(layout):
+        if layout.has_call and requester.needs_exchange:
+            self._agenda.plan_action(layout.call_us, self._send_call)
+        if state.can_collect and self._root_requests.plan_request(layout, now_us):
             return False
         if requester.get_due_us() > layout.uplink_us or rng.random() >= requester.get_urgency():
             return False
         if requester.attempt_count > 1 and rng.random() >= RETRY_PROBABILITY:
+            return False
+        uses_exchange = schedule.has_exchange and requester.needs_exchange
+        if schedule.has_exchange and not uses_exchange and rng.random() >= BUSY_ROW_PROBABILITY:
+            return False
+        if uses_exchange:
+            self._plan_exchange_request(layout, now_us)
             return False
         if state.can_collect:  # Its request to the root goes in a poll, and disturbs nothing.
             needs_root = requester.needs_root and (
@@ -105,36 +125,48 @@ class LocalRepair:
         self._token_count -= may_use_uplink
         return may_use_uplink
 
-    def _plan_comparison(self, layout: Layout) -> bool:
-        """After a heal, hashes fit no poll. A few repeaters send them in the message slots."""
-        draw = self._context.rng.random() * len(list_roster_repeaters(self._context.network))
-        return draw < COMPARISON_COUNT and self._plan_root_frame(layout, self._send_request)
+    def _send_call(self, now_us: int) -> None:
+        if self._context.rng.random() < self._requester.get_call_probability():
+            self.calls.send_call(self._requester.build_call_request(), now_us)
 
-    def _plan_outage_request(self, layout: Layout, now_us: int) -> bool:
-        root = self._state.router.root
-        return (
-            root is not None
-            and self._outage.build_request(root, layout.period_us, now_us) is not None
-            and self._context.rng.random() < OUTAGE_PROBABILITY
-            and self._plan_root_frame(layout, self._send_outage_request)
+    def _plan_exchange_request(self, layout: Layout, now_us: int) -> None:
+        """A node that lacks much lists it all in the reply slot, and then listens for rounds."""
+        requester, servers = (
+            self._requester,
+            self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us),
         )
+        if self._state.can_collect and requester.message_needs.is_mismatch_shared:
+            servers = self._choose_stalled_peers(servers)
+        if (
+            not servers
+            or now_us
+            < max(self._bulk_us, requester.streamed_us) + LISTENING_ROUNDS * layout.period_us
+        ):
+            return
+        boost_db = BOOST_DB_PER_ATTEMPT * requester.attempt_count
+        reduction_db = max(0, get_power_reduction_db(self._state, servers[0]) - boost_db)
+        window = get_request_window(
+            layout, self._context.rng.randrange(REQUEST_SLOT_COUNT), reduction_db
+        )
+        if requester.lacks_much:
+            window, self._bulk_us = get_reply_window(layout, reduction_db), now_us
+        requester.cancel_wait()
+        self._plan = (servers[0], window, layout)
+        self._agenda.plan_action(window.start_us, self._send_request)
 
-    def _plan_root_frame(self, layout: Layout, action: Action) -> bool:
-        state = self._state
-        root = None if state.router.root is None else state.neighbours.table.get(state.router.root)
-        if root is None or root.margin_db < MIN_ROOT_MARGIN_DB:
-            return False
-        reduction_db = state.neighbours.get_power_reduction_db(root, ROOT_MARGIN_DB)
-        start_us = layout.get_slot_start_us(layout.message_slot)
-        self._plan = (root, Window(start_us, layout.forward_us, reduction_db), layout)
-        self._agenda.plan_action(start_us, action)
-        return True
-
-    def _send_outage_request(self, now_us: int) -> None:
-        assert self._plan is not None
-        root, window, layout = self._plan
-        if request := self._outage.build_request(root.address, layout.period_us, now_us):
-            self._transmit_request(request, window, now_us)
+    def _choose_stalled_peers(self, servers: list[Neighbour]) -> list[Neighbour]:
+        """Return a repeater, perhaps of the other side, if none of this side reaches the root."""
+        state, rng = self._state, self._context.rng
+        if self._root_requests.unanswered_count < STALLED_ROUND_COUNT:
+            return [] if self._requester.message_needs.has_new_root else servers
+        peers = [
+            each
+            for each in state.neighbours.table.values()
+            if each.is_repeater
+            and each.margin_db >= MIN_PEER_MARGIN_DB
+            and each.address != state.router.root
+        ]
+        return [rng.choice(peers)] if peers and rng.random() < STALLED_PROBABILITY else []
 
     def _pack_request(self, request: Request, reduction_db: int, now_us: int) -> Packer:
         header = Header(Role.REPLY, reduction_db)
@@ -147,7 +179,7 @@ class LocalRepair:
         if not packer.is_empty:
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
 
-    def _list_servers(self, now_us: int) -> list[Neighbour]:
+    def _list_servers(self, repeater_penalty_db: int, now_us: int) -> list[Neighbour]:
         """Return the neighbours to ask, in the order of preference."""
         state, requester = self._state, self._requester
         last, parent = self._plan and self._plan[0], state.router.parent
@@ -155,7 +187,7 @@ class LocalRepair:
         def rate_server(server: Neighbour) -> float:
             age_s = (now_us - server.heard_us) / SECOND_US
             penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
-            penalty_db += REPEATER_PENALTY_DB * server.is_repeater
+            penalty_db += repeater_penalty_db * server.is_repeater
             penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
             penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
             spread_db = SERVER_SPREAD_DB * self._context.rng.random()
@@ -167,7 +199,8 @@ class LocalRepair:
         servers.sort(key=rate_server, reverse=True)
         repeaters = [each for each in servers if each.is_repeater][:REPEATER_CANDIDATE_COUNT]
         # A whole crew may lack a message, and only repeaters keep every body.
-        if requester.lacks_messages and requester.attempt_count % 2 == 1:
+        is_near_held = self._is_large and not requester.message_needs.lacks_body
+        if requester.lacks_messages and requester.attempt_count % 2 == 1 and not is_near_held:
             return repeaters + servers[:CANDIDATE_COUNT]
         return servers[:CANDIDATE_COUNT] + repeaters
 
@@ -183,7 +216,7 @@ class LocalRepair:
             return window.clearance_db - penalty_db + WINDOW_SPREAD_DB * rng.random()
 
         duration_us = 0
-        for server in self._list_servers(now_us):
+        for server in self._list_servers(REPEATER_PENALTY_DB, now_us):
             windows = channel.list_poll_windows(server)
             is_rationed = server.is_repeater and self._is_large
             # Many requests to repeaters in the message slots would drown the messages.
@@ -216,9 +249,13 @@ class LocalRepair:
     def _send_request(self, now_us: int) -> None:
         assert self._plan is not None
         requester, (server, window, layout) = self._requester, self._plan
-        is_root = server.address == self._state.router.root
-        if requester.needs_comparison if is_root else requester.get_due_us() <= now_us:
-            request = requester.build_request(server.address)
+        if requester.get_due_us() <= now_us:
+            size_bytes = REQUEST_SIZE_BYTES
+            if now_us < layout.call_us:
+                size_bytes = self._context.radio.get_max_size_bytes(window.end_us - window.start_us)
+            request = requester.build_request(server.address, size_bytes=size_bytes)
             server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
+            if now_us < layout.reply_us:
+                requester.expect_prompt_reply()
             self._transmit_request(request, window, now_us)

@@ -12,7 +12,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
-from cellmesh.protocol.replication.relaying import is_receipt
+from cellmesh.protocol.replication.relaying import has_room_for_receipts, is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
@@ -119,6 +119,8 @@ class Uplink:
         self._is_repair_round = (
             bool(self._state.backlog) and rng.random() * 2**schedule.repair_level < 1
         )
+        if not self._state.can_collect:
+            self._prioritize_receipts(schedule, now_us)
         self._deferred_tasks = {
             task
             for task in self._state.backlog.items.values()
@@ -137,6 +139,14 @@ class Uplink:
             if slot is None
             else slot == SUMMONS_SLOT
         )
+
+    def _prioritize_receipts(self, schedule: Schedule, now_us: int) -> None:
+        priority = Priority.URGENT if has_room_for_receipts(schedule) else Priority.NORMAL
+        for item, task in self._state.backlog.items.items():
+            if is_receipt(item):
+                if priority < task.priority:
+                    task.due_us = min(task.due_us, now_us)
+                task.priority = priority
 
     @staticmethod
     def _list_later_tasks(tasks: list[Task]) -> list[Task]:
@@ -174,6 +184,7 @@ class Uplink:
             task.priority is Priority.URGENT
             or self._is_repair_round
             or is_receipt(task.item)
+            or (isinstance(task.item, Entry) and task.item.id.sender == self._context.address)
             or (task.item is None and self._state.router.children)
         )
 

@@ -4,18 +4,28 @@ A node that has missed no broadcast lacks only what all others lack too. The roo
 then fetch that once, so a radio is slow to ask for it.
 """
 
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.mail.missing import MissingEntry
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.state import NodeState
-from cellmesh.protocol.wire.frames import SESSION_TAG_BITS, Content, Entry, MissingRange, Topic
+from cellmesh.protocol.wire.frames import (
+    SESSION_TAG_BITS,
+    Content,
+    Entry,
+    MissingRange,
+    Notice,
+    NoticeKind,
+    Topic,
+)
 
-MAX_RANGE_COUNT = 10
+MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
+MAX_SHARED_URGENCY = 0.25  # The requests are futile if the root lacks what these nodes hold.
 SHARED_REQUEST_COUNT = 3  # Of all radios in the first round of a shared mismatch; then more.
 DOUBLINGS_PER_ROUND = 0.6
 MAX_DOUBLING_COUNT = 12
@@ -34,6 +44,7 @@ class MessageNeeds:
         self._period_us = 1
         self._now_us = 0
         self._merge_end_us = 0
+        self._searched_us: dict[int, int] = {}  # By sender: the root's last search in its ring.
         self.progress_us = 0  # What repair has shown to be missing will not come by a repeat.
 
     def __bool__(self) -> bool:
@@ -43,9 +54,11 @@ class MessageNeeds:
         self._period_us, self._now_us = period_us, now_us
 
     def note_broadcast(self, content: Content, now_us: int) -> None:
-        request = content.request
+        for item in content.items:
+            if isinstance(item, Notice) and item.kind in (NoticeKind.MISSING, NoticeKind.LOST):
+                self._searched_us[item.id.sender] = now_us
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
-        if count >= MERGE_ENTRY_COUNT or (request and request.summaries):
+        if count >= MERGE_ENTRY_COUNT:
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property
@@ -53,7 +66,7 @@ class MessageNeeds:
         """Whether the heads differ from the root's although no missed broadcast explains it."""
         if Topic.HEADS not in self._comparison.mismatches:
             return False
-        return self._has_new_root or not self._absence.has_missed_since(
+        return self.has_new_root or not self._absence.has_missed_since(
             self._comparison.matched_us or 0, self._period_us, self._now_us
         )
 
@@ -64,11 +77,16 @@ class MessageNeeds:
         return is_own_mismatch or any(map(self._is_own_need, self.list_missing_entries()))
 
     @property
+    def lacks_body(self) -> bool:
+        """Whether a neighbour has probably answered with only the stub of a message."""
+        return any(map(self._is_addressed, self.list_missing_entries()))
+
+    @property
     def has_shared_range(self) -> bool:
         return not all(map(self._is_own_need, self.list_missing_entries()))
 
     @property
-    def _has_new_root(self) -> bool:
+    def has_new_root(self) -> bool:
         """Whether the root has changed since the heads last matched, as after a heal."""
         matched_us = self._comparison.matched_us
         return matched_us is not None and matched_us < self._absence.root_changed_us
@@ -81,9 +99,9 @@ class MessageNeeds:
             return False
         if not self.is_mismatch_shared:
             return True
-        return self._now_us >= self._merge_end_us and (
-            (self._has_new_root and state.can_collect)
-            or self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
+        return (self.has_new_root and state.can_collect) or (
+            self._now_us >= self._merge_end_us
+            and self._now_us - mismatch.since_us >= SHARED_MISMATCH_ROUNDS * self._period_us
         )
 
     def get_urgency(self) -> float:
@@ -101,15 +119,13 @@ class MessageNeeds:
             int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
             MAX_DOUBLING_COUNT,
         )
-        return (SHARED_REQUEST_COUNT << max(0, round_count)) / len(state.context.network.roster)
+        request_count = SHARED_REQUEST_COUNT << max(0, round_count)
+        urgency = request_count / len(state.context.network.roster)
+        return min(urgency, MAX_SHARED_URGENCY) if is_large_mesh(state.context.network) else urgency
 
     def list_missing_entries(self) -> list[MissingEntry]:
-        entries = [
-            each
-            for each in self._state.inbox.missing_entries.values()
-            if each.should_request and (self._state.router.is_root or self._is_held_nearby(each))
-        ]
-        entries.sort(key=lambda each: (each.request_count, not each.is_blocking))
+        entries = list(filter(self._should_request, self._state.inbox.missing_entries.values()))
+        entries.sort(key=lambda each: (each.request_count, not each.is_blocking, each.id.number))
         return entries[:MAX_RANGE_COUNT]
 
     def list_ranges(self) -> tuple[MissingRange, ...]:
@@ -123,6 +139,16 @@ class MessageNeeds:
             for each in self.list_missing_entries()
         )
 
+    def _should_request(self, missing: MissingEntry) -> bool:
+        """Beyond a small mesh, requests fail too often to show that no neighbour has an entry."""
+        state, stream = self._state, self._state.rings.get_stream(missing.id)
+        if stream and any(each.id == missing.id for each in stream.early_entries):
+            return False  # It is here, and waits for entry 1.
+        if state.router.is_root:
+            return missing.should_request
+        is_persistent = not (missing.is_lost or is_small_mesh(state.context.network))
+        return (is_persistent or missing.should_request) and self._is_held_nearby(missing)
+
     def _is_addressed(self, missing: MissingEntry) -> bool:
         """Return whether a stub shows that the entry is a message to this radio."""
         state, stream = self._state, self._state.rings.get_stream(missing.id)
@@ -134,12 +160,17 @@ class MessageNeeds:
         now_us = self._now_us
         if self._is_addressed(missing):
             return True
-        if now_us < self._merge_end_us:
+        if now_us < self._merge_end_us and not (
+            self._state.can_collect or self._is_own_need(missing)
+        ):
             return False
         silence_us = LOST_SILENCE_US if missing.is_lost else SEARCH_SILENCE_US
-        if now_us - missing.announced_us < silence_us:
+        searched_us = missing.announced_us
+        if not is_small_mesh(self._state.context.network):  # Most readers' notices are not sent.
+            searched_us = self._searched_us.get(missing.id.sender, DISTANT_PAST_US)
+        if now_us - searched_us < silence_us + self._period_us:
             return missing.is_blocking and missing.is_lost
-        if missing.id.sender in self._comparison.ahead_counts:
+        if missing.id.sender in self._comparison.ahead_counts and not self.has_new_root:
             return False
         return (
             self._is_own_need(missing)
@@ -151,7 +182,8 @@ class MessageNeeds:
         if self._is_addressed(missing):
             return True
         since_us = missing.since_us - SHARED_RANGE_ROUNDS * self._period_us
-        return not self._has_new_root and (
+        return not self.has_new_root and (
             missing.since_us <= self.progress_us
+            or self._comparison.matched_us is None
             or self._absence.has_missed_since(since_us, self._period_us, self._now_us)
         )

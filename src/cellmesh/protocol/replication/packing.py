@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_REFUSAL_COUNT = 3  # The search for items that fit ends after this many that do not.
 MAX_RECORD_COUNT = 80
+MIN_NOTICE_FRAME_BYTES = 60  # A shorter frame has no room to spare for shutdown notices.
 
 TaskFilter = Callable[[Task], bool]
 
@@ -45,6 +46,10 @@ class Packer:
         self.max_size_bytes = size_bytes
         self.can_overflow = True
         self.size_bytes = self.measure_content(self.content)
+        is_wide = header.role in (Role.GATHER, Role.BROADCAST) or header.schedule is not None
+        has_notices = (is_wide and size_bytes >= MIN_NOTICE_FRAME_BYTES) or state.owner.row.is_ended
+        if has_notices and state.schedule and (sessions := state.shutdowns.list_sessions()):
+            self.add_fields(ended_sessions=sessions if is_wide else sessions[:1])
 
     @property
     def is_empty(self) -> bool:
@@ -137,6 +142,7 @@ class Packer:
     def seal_frame(self, get_repeat_delay_us: Callable[[Task], int]) -> Transmission:
         state, backlog, now_us = self._state, self._backlog, self._now_us
         self.sync_entries()
+        state.shutdowns.note_sent(self.content.ended_sessions)
         for item in self._items:
             if self._note_sent(backlog.items[item], get_repeat_delay_us):
                 del backlog.items[item]
