@@ -56,6 +56,7 @@ class ContentionAccess:
     def start_access(self, now_us: int) -> None:
         self._state.publisher.uses_fixes = False
         self._pacing.start_access(now_us)
+        self._reconciler.start_access()
         self._beacon_us = now_us + self._state.router.get_beacon_interval_us()
 
     def review_load(self, now_us: int) -> None:

@@ -33,6 +33,7 @@ class Access:
     def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
         self._state = replicator.state
         self._intake = replicator.intake
+        self._absence = replicator.requester.absence
         self._transmitter = transmitter
         self._contention = ContentionAccess(replicator, transmitter)
         self._rounds = RoundAccess(replicator, transmitter)
@@ -126,6 +127,8 @@ class Access:
         """Take a frame again, after its content has been merged."""
         if self._state.schedule is None:
             self._contention.note_content(frame, sender, now_us)
+            if frame.sender == self._state.router.root and frame.header.role is Role.OFFER:
+                self._absence.note_suspension(now_us)
 
     def _get_resumption_us(self) -> int:
         scale_delay_us, end_us = self._state.context.scale_delay_us, self._suspension_end_us

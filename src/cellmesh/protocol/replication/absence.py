@@ -44,6 +44,11 @@ class Absence:
             self.root_changed_us = now_us
         self._heard_us, self._root = now_us, root
 
+    def note_suspension(self, now_us: int) -> None:
+        """Take a frame that the root sent under carrier sense, so it has broadcast nothing."""
+        if self._heard_us is not None:
+            self._heard_us, self.times_us = now_us, range(0)
+
     def has_missed_since(self, since_us: int, period_us: int, now_us: int) -> bool:
         """Return whether this node has probably missed a broadcast after `since_us`."""
         return (

@@ -103,6 +103,12 @@ class Reconciler:
         router = self._state.router
         return router.is_relay or router.parent is None
 
+    def start_access(self) -> None:
+        """Forget what was known before any rounds, which have sent the own row since."""
+        self._inventory.note_own_row_sent()
+        self._lags.clear()
+        self._bids_us.clear()
+
     def note_frame(self, frame: Frame, sender: Neighbour, now_us: int) -> int:
         """Take a frame whose content has been merged; return when to reply to it."""
         content, self.has_new_bid = frame.content, False
