@@ -266,14 +266,10 @@ class ContentionAccess:
         is_brief = self._throttle.is_congested and not (
             is_granted or self._state.router.is_relay or reconciler.supplier.has_other_items(now_us)
         )
-        self._offers.add_routine(
-            packer, reconciler.build_request(is_granted, now_us), is_brief, now_us
-        )
+        has_own_row = packer.content.own_record is not None
+        request = reconciler.build_request(has_own_row, is_granted, now_us)
+        self._offers.add_routine(packer, request, is_brief, now_us)
         self._pacing.note_routine_data(now_us)
-        if (request := packer.content.request) is not None:
-            self._offers.replace_request(
-                packer, reconciler.refresh_request(request, packer.content, now_us)
-            )
 
     def _transmit_frame(self, packer: Packer, now_us: int) -> None:
         context, pacing, content = self._context, self._pacing, packer.content

@@ -100,7 +100,7 @@ class OfferBuilder:
                 )
             self._add_due_data(packer, now_us)
             if request is not None:
-                self.replace_request(packer, request)
+                self._set_request(packer, request)
         if not self._state.router.is_relay:  # What its parent lacks goes along early.
             packer.max_size_bytes = min(packer.max_size_bytes, packer.size_bytes + EARLY_SIZE_BYTES)
             packer.add_rows(lambda task: True)
@@ -113,10 +113,10 @@ class OfferBuilder:
         )
         if has_more:
             request = packer.content.request or Request(self._context.address)
-            self.replace_request(packer, request._replace(is_mutual=True))
+            self._set_request(packer, request._replace(is_mutual=True))
 
     @staticmethod
-    def replace_request(packer: Packer, request: Request) -> None:
+    def _set_request(packer: Packer, request: Request) -> None:
         limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
         packer.add_fields(request=request)
         packer.max_size_bytes = limit_bytes

@@ -4,7 +4,6 @@ from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES
 from cellmesh.protocol.replication.congestion import SAMPLE_INTERVAL_S
 from cellmesh.protocol.replication.state import NodeState
 
-MIN_SAMPLING_CHILD_COUNT = 1
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
 MIN_LEAF_LOAD = 0.05  # If the accepted frames of leaves take less, they are not what jams a relay.
@@ -27,7 +26,7 @@ class Throttle:
 
     def review_role(self, now_us: int) -> None:
         router = self._state.router
-        if len(router.children) >= MIN_SAMPLING_CHILD_COUNT:
+        if router.children:
             self.sample_us = min(self.sample_us, now_us)
         else:
             self.sample_us = NEVER_US

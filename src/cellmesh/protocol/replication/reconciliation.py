@@ -134,8 +134,10 @@ class Reconciler:
             due_us = min(due_us, max(self._get_range_due_us(missing), self._range_backoff_us))
         return due_us
 
-    def build_request(self, is_granted: bool, now_us: int) -> Request | None:
+    def build_request(self, has_own_row: bool, is_granted: bool, now_us: int) -> Request | None:
         """Return what this node lacks, a relay's summaries, and its grant to one neighbour."""
+        if has_own_row:
+            self._inventory.note_own_row_sent()
         if is_granted:
             self._backoff_us = now_us
             for lag in self._lags.values():
@@ -155,18 +157,6 @@ class Reconciler:
             key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]),
         )[: self._is_grant_due]
         return Request(self._context.address, tuple(grantees), ranges, summaries)
-
-    def refresh_request(self, request: Request, content: Content, now_us: int) -> Request:
-        """Return `request` as of after its frame's `content`. Its size does not grow."""
-        address = self._context.address
-        if content.own_record is None and all(each.address != address for each in content.records):
-            return request
-        self._inventory.note_own_row_sent()
-        summaries = (
-            each if each.topic is Topic.HEADS else self._build_summary(Topic.ROWS, now_us)
-            for each in request.summaries
-        )
-        return request._replace(summaries=tuple(filter(None, summaries)))
 
     def note_sent(self, content: Content, now_us: int) -> None:
         self.supplier.note_sent(content, now_us)
