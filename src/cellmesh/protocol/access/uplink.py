@@ -301,7 +301,9 @@ class Uplink:
             return
         self._transmit_frame(packer, now_us)
         if self._layout is not None:
-            for task in self._state.backlog.list_unacknowledged_tasks():
+            tasks = self._state.backlog.list_unacknowledged_tasks()
+            self._deferred_tasks.update(self._list_later_tasks(tasks))  # Some may be new.
+            for task in tasks:
                 task.due_us = now_us
             self.plan_frame(self._layout, self._transmitter.idle_us)
 

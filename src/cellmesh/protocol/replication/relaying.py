@@ -116,6 +116,9 @@ class Relaying:
         """Queue a control item that is to reach the whole mesh."""
         if not self._owner_floods.admit_item(item, now_us):
             return
+        task = self._state.backlog.items.get(item)
+        if task and task.send_count and not isinstance(item, Entry) and not self._state.schedule:
+            del self._state.backlog.items[item]  # Its serial is spent, although no echo came.
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
             serial = self._context.rng.getrandbits(SERIAL_BITS)
             if (item, serial) in self._serials_us:  # The neighbours would take it for an echo.

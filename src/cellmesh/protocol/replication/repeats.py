@@ -14,6 +14,7 @@ LEAF_ROW_COPY_COUNT = 2
 LEAF_URGENT_ROW_COPY_COUNT = 4
 LEAF_ENTRY_COPY_COUNT = 3
 LEAF_CONTROL_COPY_COUNT = 1
+LEAF_RECEIPT_COPY_COUNT = 3
 MAX_ROW_SEND_COUNT = 2  # The version vectors recover a row that both miss.
 # Relays that are received this strongly reach about the same nodes as this one.
 NEAR_MARGIN_DB = 15
@@ -87,8 +88,13 @@ def drop_redundant_tasks(state: NodeState, now_us: int) -> None:
             )
         else:
             is_loaded = len(tasks) > MAX_REPEATED_ITEM_COUNT
-            is_redundant = task.since_us < expired_us or is_routine_done(
-                task, LEAF_CONTROL_COPY_COUNT
+            # No summary shows a lost receipt, and a leaf does not answer one.
+            is_for_leaf = (
+                isinstance(item, Notice)
+                and item.kind is NoticeKind.RECEIPT
+                and item.id.sender in leaves
             )
+            copy_count = LEAF_RECEIPT_COPY_COUNT if is_for_leaf else LEAF_CONTROL_COPY_COUNT
+            is_redundant = task.since_us < expired_us or is_routine_done(task, copy_count)
         if is_redundant or (is_loaded and task.send_count):
             del backlog.items[item]
