@@ -265,6 +265,8 @@ class Uplink:
     def _fill_frame(self, now_us: int, due_us: int) -> Packer:
         state, router = self._state, self._state.router
         backlog, repeater = state.backlog, self.find_repeater(now_us)
+        # Entries may have been written since the round began.
+        self._deferred_tasks.update(self._list_later_tasks(backlog.list_unacknowledged_tasks()))
         self._is_message = backlog.get_due_us(Priority.URGENT) <= due_us or (
             self._is_own_urgent and self._get_own_due_us() <= due_us
         )
@@ -301,9 +303,7 @@ class Uplink:
             return
         self._transmit_frame(packer, now_us)
         if self._layout is not None:
-            tasks = self._state.backlog.list_unacknowledged_tasks()
-            self._deferred_tasks.update(self._list_later_tasks(tasks))  # Some may be new.
-            for task in tasks:
+            for task in self._state.backlog.list_unacknowledged_tasks():
                 task.due_us = now_us
             self.plan_frame(self._layout, self._transmitter.idle_us)
 
