@@ -3,7 +3,7 @@
 from dataclasses import replace
 from itertools import combinations
 
-from cellmesh.protocol.access import visiting
+from cellmesh.protocol.access import inviting, uplink, visiting
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.wire.frames import SUMMONS_SLOT
@@ -27,9 +27,9 @@ def get_evidence_age_s(mesh, owner):
     return mesh.get_owner(find_root(mesh), owner).last_heard_age_us / 1e6
 
 
-def start_rounds(**radio_settings):
+def start_rounds(radio_count=60, **radio_settings):
     """Return a valley in which the root has a row of every owner."""
-    scenario = generate_valley(60, 7, duration_s=4000, **radio_settings)
+    scenario = generate_valley(radio_count, 7, duration_s=4000, **radio_settings)
     nodes = tuple(replace(node, track=()) for node in scenario.nodes)
     mesh = start_valley(replace(scenario, nodes=nodes, messages=()), settling_time_s=120)
     mesh.wait_until(lambda: all(view.cells for view in mesh.list_owners(find_root(mesh))), 1200, 10)
@@ -90,3 +90,13 @@ def test_beats_keep_owners_alive_without_rows(monkeypatch):
     for reader in (root, list_nodes(mesh, is_repeater=False)[0]):
         assert {view.state for view in mesh.list_owners(reader)} == {OwnerState.ALIVE}
     assert sum(now_us - each.evidence_us > GONE_TIMEOUT_US for each in records) > 20
+
+
+def test_repeaters_forward_the_evidence_that_the_root_omits(monkeypatch):
+    """No repeater is polled or has a row to forward, so the beats would stay where they are."""
+    mesh, _ = start_rounds(radio_count=80)
+    monkeypatch.setattr(visiting, "propose_visits", lambda *arguments: [])
+    monkeypatch.setattr(inviting, "choose_summoned", lambda *arguments: [])
+    monkeypatch.setattr(uplink, "should_volunteer", lambda *arguments: False)
+    mesh.advance(GONE_TIMEOUT_US / 1e6 + 60)
+    assert {view.state for view in mesh.list_owners(find_root(mesh))} == {OwnerState.ALIVE}

@@ -1,7 +1,8 @@
 """Keeps owners alive while their rows are too slow for that.
 
 A beat is an empty frame. Many share a slot, and the repeaters that hear them add the addresses to
-their next frames. It needs no poll of its own, so it costs a quarter of a row.
+their next frames. It needs no poll of its own, so it costs about a third of a row. Earlier beats
+avoid more false gone reports after a cut, but displace rows (journal/liveness.md).
 """
 
 import math
@@ -10,13 +11,9 @@ from cellmesh.protocol.access.reporters import Candidate
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import SECOND_US
 
-BEAT_AGE_US = 520 * SECOND_US  # Of the evidence of an owner that is asked for a beat.
-# After a cold start, the visits reach the owners in another order than the census did.
-EARLY_BEAT_AGE_US = 400 * SECOND_US
-EARLY_UPTIME_US = 1000 * SECOND_US
-RETRY_US = 130 * SECOND_US
+BEAT_AGE_US = 420 * SECOND_US  # Of the evidence of an owner that is asked for a beat.
+RETRY_US = 90 * SECOND_US
 LANES_PER_ROOT_REPEATER_COUNT = 0.8
-MIN_LATE_COUNT = 35  # Visits reach fewer such owners in time.
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 10
 SPREAD_ROUNDS = 3
@@ -24,21 +21,14 @@ SPREAD_ROUNDS = 3
 
 def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> list[list[int]]:
     """Return the owners of each slot. A slot must be full, or have an owner that cannot wait."""
-    age_us = EARLY_BEAT_AGE_US if now_us < EARLY_UPTIME_US else BEAT_AGE_US
     due = [
         each
         for each in known
-        if each.evidence_age_us > age_us
+        if BEAT_AGE_US < each.evidence_age_us < GONE_TIMEOUT_US
         and each.reporter.beat_us + RETRY_US < now_us
         and each.reporter.invited_us is None
         and not each.needs_summons
-        and each.evidence_age_us < GONE_TIMEOUT_US
     ]
-    if (
-        sum(each.evidence_age_us > age_us for each in known if not each.needs_summons)
-        < MIN_LATE_COUNT
-    ):
-        return []
     due.sort(key=lambda each: -each.evidence_age_us)
     lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(repeater_count)))
     slots: list[list[int]] = []
@@ -48,7 +38,7 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
         for each in due:
             if len(chosen) < lane_count and not any(_is_near(each, other) for other in chosen):
                 chosen.append(each)
-        if len(chosen) < lane_count and chosen[0].evidence_age_us < age_us + RETRY_US // 2:
+        if len(chosen) < lane_count and chosen[0].evidence_age_us < BEAT_AGE_US + RETRY_US // 2:
             break
         for each in chosen:
             due.remove(each)

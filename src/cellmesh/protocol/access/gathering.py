@@ -28,6 +28,7 @@ FORWARD_SIZE_BYTES = 110
 POLL_ITEM_BYTES = 26  # Of other items than new messages, before the rows that the poll is for.
 ROW_RETRY_ROUNDS = 3
 EVIDENCE_TIMEOUT_US = 240 * SECOND_US
+OVERDUE_FORWARD_PROBABILITY = 0.5  # Hidden repeaters may hold the same evidence.
 STAND_IN_PROBABILITY = 0.25  # After a restart, for a holder that had left a message to others.
 ENTRY_COUNT = 3  # An entry counts as this many rows.
 MIN_COMPARISON_BYTES = 150
@@ -52,12 +53,14 @@ class Gathering:
         self._is_repeat = self._is_audible = False
         self._evidence_us: dict[int, int] = {}  # When each owner reported without a row.
         self._sent_evidence_us: dict[int, int] = {}
+        self._overdue_addresses: list[int] = []  # Their evidence is worth a forward in this round.
 
         self._pass: tuple[Frame, int, int] | None = None  # With its index and the next round.
         self.should_request = False
 
     def begin_round(self, layout: Layout, schedule: Schedule) -> None:
         context, self._period_us = self._context, layout.period_us
+        self._collect_omitted_owners(layout.start_us)
         spans_us = pairwise((*layout.polls_us, layout.uplink_us))
         for poll, (start_us, end_us) in zip(schedule.polls, spans_us, strict=True):
             if poll.address == context.address:
@@ -77,6 +80,20 @@ class Gathering:
             spans = content.liveness.spans if content.liveness and not frame.header.route else ()
             for address in chain((each.address for each in content.records), *spans):
                 self._evidence_us.pop(address, None)
+
+    def _collect_omitted_owners(self, now_us: int) -> None:
+        """Beats and forwards get lost, so the root's ranges decide what is still to be sent."""
+        liveness = self._replicator.liveness
+        addresses, liveness.omitted_addresses = liveness.omitted_addresses, []
+        self._evidence_us |= dict.fromkeys(addresses, now_us)
+        is_forwarding = addresses and self._context.rng.random() < OVERDUE_FORWARD_PROBABILITY
+        self._overdue_addresses = (
+            [*filter(self._state.replica.is_alive, addresses)] if is_forwarding else []
+        )
+
+    @property
+    def _has_overdue_evidence(self) -> bool:
+        return any(each in self._evidence_us for each in self._overdue_addresses)
 
     def _add_evidence(self, packer: Packer, now_us: int) -> None:
         liveness, since_us = self._replicator.liveness, now_us - EVIDENCE_TIMEOUT_US
@@ -112,6 +129,7 @@ class Gathering:
             or any(
                 max(task.forward_us, task.due_us) <= now_us for task in state.backlog.list_tasks()
             )
+            or self._has_overdue_evidence
         )
 
     def send_forward(self, now_us: int) -> None:
@@ -124,7 +142,8 @@ class Gathering:
 
         packer.add_items(is_uninvited)
         packer.add_rows(is_uninvited)
-        if not packer.is_empty or self._state.shutdowns.needs_forward:
+        is_needed = self._has_overdue_evidence or self._state.shutdowns.needs_forward
+        if is_needed or not packer.is_empty:
             self._add_evidence(packer, now_us)
             self._send_frame(packer, now_us)
 

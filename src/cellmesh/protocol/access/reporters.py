@@ -122,11 +122,13 @@ class Reporters:
             reporter.invited_us, reporter.failed_source = None, source
             reporter.failure_count += ABSENT_FAILURE_COUNT if is_cut_off else 1
 
-    @staticmethod
-    def note_summons(reporter: Reporter, period_us: int, now_us: int) -> None:
+    def note_summons(self, reporter: Reporter, period_us: int, now_us: int) -> None:
         """The summons counts as a failure until the report arrives."""
         reporter.failure_count += 1
-        round_count = SUMMONS_ROUNDS[min(reporter.failure_count, len(SUMMONS_ROUNDS) - 1)]
+        # An owner that only seems absent has until its expiry to answer.
+        is_alive = self._state.replica.is_alive(reporter.address)
+        max_count = ABSENT_FAILURE_COUNT - 1 if is_alive else len(SUMMONS_ROUNDS) - 1
+        round_count = SUMMONS_ROUNDS[min(reporter.failure_count, max_count)]
         reporter.retry_us = now_us + int((round_count - 0.5) * period_us)
 
     def list_candidates(self, now_us: int) -> tuple[list[Candidate], list[Reporter]]:

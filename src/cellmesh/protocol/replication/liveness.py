@@ -5,7 +5,7 @@ reports without an invitation.
 """
 
 from collections.abc import Iterable
-from itertools import groupby
+from itertools import chain, groupby, pairwise
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
@@ -14,10 +14,11 @@ from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Liveness, Role
 
 # A smaller age would leave out more owners, and so need more ranges.
-BROADCAST_AGE_US = 720 * SECOND_US
+BROADCAST_AGE_US = 660 * SECOND_US
+MAX_OFFERED_AGE_US = 360 * SECOND_US  # Of the evidence that a repeater offers for an omitted owner.
 MAX_SPAN_COUNT = 60
-RECENT_AGES_US = tuple(age_s * SECOND_US for age_s in (240, 420, 510, 570, 630))
-MAX_RECENT_SPAN_COUNT = 16
+RECENT_AGES_US = tuple(age_s * SECOND_US for age_s in range(240, 630, 30))
+MAX_RECENT_SPAN_COUNT = 20
 
 
 def group_addresses(addresses: Iterable[int]) -> tuple[range, ...]:
@@ -33,6 +34,7 @@ class LivenessTracker:
         self._address = state.context.address
         self._next_address = 0
         self.is_omitted = False  # The root's ranges leave this node out.
+        self.omitted_addresses: list[int] = []  # Of others, that this repeater has heard lately.
 
     def note_frame(self, frame: Frame, sent_us: int, now_us: int) -> None:
         if frame.content.liveness is not None:
@@ -66,6 +68,12 @@ class LivenessTracker:
         self._next_address = spans[MAX_SPAN_COUNT - 1].start if len(spans) > MAX_SPAN_COUNT else 0
         return Liveness(BROADCAST_AGE_US, spans[:MAX_SPAN_COUNT])
 
+    def _find_omitted_owners(self, spans: tuple[range, ...], is_last: bool, now_us: int) -> None:
+        gaps = [range(first.stop, second.start) for first, second in pairwise(spans)]
+        gaps += [range(spans[-1].stop, MAX_NODE_COUNT)] * is_last
+        heard_us, since_us = self._state.replica.heard_us, now_us - MAX_OFFERED_AGE_US
+        self.omitted_addresses = [each for each in chain(*gaps) if heard_us[each] > since_us]
+
     def _merge_liveness(self, liveness: Liveness, role: Role, sent_us: int, now_us: int) -> None:
         replica, evidence_us, spans = self._state.replica, sent_us - liveness.age_us, liveness.spans
         heard_us = replica.heard_us
@@ -76,5 +84,7 @@ class LivenessTracker:
         if not (role.is_downlink and spans) or liveness.age_us < BROADCAST_AGE_US:
             return
         is_last = len(spans) < MAX_SPAN_COUNT
+        if self._state.can_collect:
+            self._find_omitted_owners(spans, is_last, now_us)
         if spans[0].start <= self._address and (is_last or self._address < spans[-1].stop):
             self.is_omitted = not any(self._address in span for span in spans)
