@@ -11,17 +11,19 @@ from cellmesh.protocol.replication.repeats import is_receipt
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.frames import (
     MAX_FRAME_SIZE_BYTES,
+    Content,
     EpochFloor,
     Header,
     Notice,
     NoticeKind,
     Request,
     Role,
-    Topic,
 )
 
-FRAME_SIZE_BYTES = 140  # Longer frames meet more hidden terminals.
-DIGESTS_SIZE_BYTES = 5
+FRAME_SIZE_BYTES = 190  # Longer frames meet more hidden terminals.
+MAX_DATA_SIZE_BYTES = 245
+BRIEF_FRAME_SIZE_BYTES = 49
+EARLY_SIZE_BYTES = 16
 LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
 RECEIPT_DELAY_S = 30
 # After this many unacknowledged frames, a sender retries only its oldest entries.
@@ -56,11 +58,14 @@ class OfferBuilder:
         calm_us = self._replicator.intake.backfill_heard_us + delay_us // 3
         return max(task.due_us, min(calm_us, task.since_us + delay_us))
 
+    def fill_bid(self, now_us: int) -> Packer:
+        packer = self._create_packer(now_us)
+        packer.add_fields(request=Request(self._context.address, is_mutual=True))
+        return packer
+
     def fill_urgent(self, own_tasks: list[Task], has_own_row: bool, now_us: int) -> Packer:
         """Start a frame with what needs no ration. `own_tasks` are own unacknowledged entries."""
-        state, is_due = self._state, self._create_due_filter(now_us)
-        header = Header(Role.OFFER, route=state.router.describe_route(now_us, is_score_steady=True))
-        packer = Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
+        packer, is_due = self._create_packer(now_us), self._create_due_filter(now_us)
 
         def is_urgent(task: Task) -> bool:
             return task.priority is Priority.URGENT and is_due(task)
@@ -68,28 +73,65 @@ class OfferBuilder:
         packer.add_items(lambda task: unblocks_neighbour(task) and is_due(task))
         self._add_own_entries(packer, own_tasks)
         packer.add_items(is_urgent)
-        if has_own_row:
-            packer.add_own_record()
+        if has_own_row and packer.add_own_record():
+            self._state.backlog.rows.pop(self._context.address, None)
         packer.add_rows(is_urgent)
         return packer
 
-    def add_routine(self, packer: Packer, request: Request | None, now_us: int) -> None:
+    def add_routine(
+        self, packer: Packer, request: Request | None, is_brief: bool, now_us: int
+    ) -> None:
+        """`is_brief` limits a leaf to a short frame, which asks for a grant if more is due."""
+        has_more = False
+        if is_brief:
+            packer.max_size_bytes, packer.can_overflow = BRIEF_FRAME_SIZE_BYTES, False
+            has_more = request is not None and not packer.add_fields(request=request)
+            if has_more and request is not None:
+                packer.add_fields(request=request._replace(ranges=request.ranges[:2], summaries=()))
+            packer.add_items(self._create_due_filter(now_us))
+            packer.add_rows(self._create_due_filter(now_us))
+        else:
+            if request is not None:
+                request_bytes = packer.measure_content(
+                    Content(request=request)
+                ) - packer.measure_content(Content())
+                packer.max_size_bytes = min(
+                    packer.max_size_bytes, MAX_DATA_SIZE_BYTES - request_bytes
+                )
+            self._add_due_data(packer, now_us)
+            if request is not None:
+                self._set_request(packer, request)
+        if not self._state.router.is_relay:  # What its parent lacks goes along early.
+            packer.max_size_bytes = min(packer.max_size_bytes, packer.size_bytes + EARLY_SIZE_BYTES)
+            packer.add_rows(lambda task: True)
+        is_due = self._create_due_filter(now_us)
+        tasks = set(self._state.backlog.list_tasks()).difference(packer.tasks)
+        is_relay = self._state.router.is_relay
+        has_more |= any(
+            is_due(task) and not (task.send_count or (is_relay and is_receipt(task)))
+            for task in tasks
+        )
+        if has_more:
+            request = packer.content.request or Request(self._context.address)
+            self._set_request(packer, request._replace(is_mutual=True))
+
+    @staticmethod
+    def _set_request(packer: Packer, request: Request) -> None:
+        limit_bytes, packer.max_size_bytes = packer.max_size_bytes, MAX_FRAME_SIZE_BYTES
+        packer.add_fields(request=request)
+        packer.max_size_bytes = limit_bytes
+
+    def _add_due_data(self, packer: Packer, now_us: int) -> None:
         is_due = self._create_due_filter(now_us)
 
         def is_unsent(task: Task) -> bool:
             return is_due(task) and not task.send_count
 
-        if request is not None:
-            size_bytes = packer.size_bytes
-            packer.add_fields(can_overflow=True, request=request)
-            packer.max_size_bytes += min(packer.size_bytes - size_bytes, FRAME_SIZE_BYTES // 3)
         if self._are_rows_starved:
             packer.add_rows(is_unsent)
         packer.add_items(
             lambda task: task.priority is Priority.NORMAL and is_due(task) and not is_receipt(task)
         )
-        if packer.content.items:
-            packer.max_size_bytes += FRAME_SIZE_BYTES // 4
         reserve_bytes = FRAME_SIZE_BYTES // 3 * bool(self._state.backlog.count_unsent_rows())
         packer.max_size_bytes -= reserve_bytes
         packer.add_items(lambda task: is_due(task) and not is_receipt(task))
@@ -101,12 +143,10 @@ class OfferBuilder:
         )
         packer.add_rows(is_due)
 
-    def add_summaries(self, packer: Packer, now_us: int) -> None:
-        """Add what a relay says for its neighbourhood."""
-        self._add_liveness(packer, now_us)
-        limit_bytes = max(packer.max_size_bytes, packer.size_bytes) + DIGESTS_SIZE_BYTES
-        packer.max_size_bytes = min(MAX_FRAME_SIZE_BYTES, limit_bytes)
-        packer.add_digests([Topic.HEADS])
+    def _create_packer(self, now_us: int) -> Packer:
+        state = self._state
+        header = Header(Role.OFFER, route=state.router.describe_route(now_us, is_score_steady=True))
+        return Packer(state, state.backlog, header, FRAME_SIZE_BYTES, now_us)
 
     def _create_due_filter(self, now_us: int) -> TaskFilter:
         soon_us = now_us + self._context.scale_delay_us(LOOKAHEAD_S) * self._state.router.is_relay
@@ -122,7 +162,7 @@ class OfferBuilder:
             if len(packer.content.items) == item_count:
                 return
 
-    def _add_liveness(self, packer: Packer, now_us: int) -> None:
+    def add_liveness(self, packer: Packer, now_us: int) -> None:
         """Where rows are slow, ranges of addresses keep their owners alive for a few bytes."""
         state, rng = self._state, self._context.rng
         if now_us < self._liveness_us or not state.publisher.report_delay_us:
