@@ -158,7 +158,9 @@ class Relaying:
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
         while self._returned_receipts and not frame.header.role.is_downlink:  # A pass cancels it.
-            state.backlog.add_item(self._returned_receipts.pop(), Priority.URGENT, now_us, now_us, 1)
+            state.backlog.add_item(
+                self._returned_receipts.pop(), Priority.URGENT, now_us, now_us, 1
+            )
         if state.backlog.rows or state.replies.rows:
             drop_overheard_rows(self._state, frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
