@@ -1,4 +1,4 @@
-"""Fixed bits of wire version 2, written out from docs/wire-format.md."""
+"""Fixed bits of wire version 3, written out from docs/wire-format.md."""
 
 import struct
 import zlib
@@ -197,10 +197,10 @@ def test_frame(network):
     key, (header, content, bits) = bytes(range(32)), REPORT
     nonce = bytes.fromhex("01 0005 deadbeef 000003e8")
     expected = pack_bits(f"{ADDRESS:010b} {COUNTER:022b} {SESSION_BITS}")
-    expected += AESCCM(key, 4).encrypt(nonce, pack_bits(bits), b"\2")
+    expected += AESCCM(key, 4).encrypt(nonce, pack_bits(bits), b"\3")
     sender = Sender(replace(network, key=key), ADDRESS, SESSION_ID, EPOCH)
     assert sender.seal_frame(COUNTER, header, content) == expected
-    assert expected.hex() == "014003e8deadbeef35c71ac827c6005587"
+    assert expected.hex() == "014003e8deadbeef35c71ac82717213c9d"
 
 
 def test_digests(start_mesh):

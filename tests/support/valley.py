@@ -15,7 +15,7 @@ from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 
 SETTLING_TIME_S = 480
-ASSOCIATED_DATA = b"\2"
+ASSOCIATED_DATA = b"\3"
 
 
 def generate_valley(radio_count=80, repeater_count=7, duration_s=900, **radio_settings):

@@ -18,7 +18,7 @@ from cellmesh.protocol.wire.frames import Content, EpochFloor, Header
 from cellmesh.protocol.wire.header_codec import encode_header
 from cellmesh.protocol.wire.value_codec import SESSION_ID_BITS
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 ASSOCIATED_DATA = bytes([WIRE_VERSION])  # The nonce already binds every field of the envelope.
 COUNTER_BITS = 22
 ENVELOPE_SIZE_BYTES = 8
