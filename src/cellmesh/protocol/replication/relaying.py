@@ -12,6 +12,7 @@ from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.mail.recipients import is_direct, list_recipients
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import UNTIL_ACKNOWLEDGED, Backlog, Priority, Task
+from cellmesh.protocol.replication.floods import OwnerFloodLimiter
 from cellmesh.protocol.replication.intake import RowNews
 from cellmesh.protocol.replication.overhearing import drop_overheard_item, drop_overheard_rows
 from cellmesh.protocol.replication.state import NodeState
@@ -77,6 +78,7 @@ class Relaying:
         self._context = state.context
         self._serials_us: dict[tuple[Item, int], int] = {}
         self._control_us: dict[Item, int] = {}
+        self._owner_floods = OwnerFloodLimiter(state)
         self._overheard_us: dict[MessageId, int] = {}
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
@@ -112,8 +114,16 @@ class Relaying:
         self, item: Item, due_us: int, now_us: int, priority: Priority = Priority.NORMAL
     ) -> None:
         """Queue a control item that is to reach the whole mesh."""
+        if not self._owner_floods.admit_item(item, now_us):
+            return
+        task = self._state.backlog.items.get(item)
+        if task and task.send_count and not isinstance(item, Entry) and not self._state.schedule:
+            del self._state.backlog.items[item]  # Its serial is spent, although no echo came.
         if not isinstance(item, Entry) and item not in self._state.backlog.items:
-            item = replace(item, serial=self._context.rng.getrandbits(SERIAL_BITS))
+            serial = self._context.rng.getrandbits(SERIAL_BITS)
+            if (item, serial) in self._serials_us:  # The neighbours would take it for an echo.
+                serial = (serial + 1) % (1 << SERIAL_BITS)
+            item = replace(item, serial=serial)
         is_supply = isinstance(item, Entry) and priority is not Priority.URGENT
         count = CONTROL_SEND_COUNT
         is_indirect = self._state.router.parent is not None and not self._state.can_collect
@@ -195,6 +205,8 @@ class Relaying:
         if isinstance(item, Notice) and item.kind is NoticeKind.RECEIPT:
             self._end_direct_repeats(item.id)
         if self._state.schedule is None and self._is_destination(item):
+            return True
+        if not self._owner_floods.admit_item(item, now_us):
             return True
         count = MAX_CONTROL_SEND_COUNT if self._state.schedule is None else 1
         if self._state.schedule is not None and is_receipt(item):
