@@ -201,6 +201,25 @@ def test_message_from_a_lost_disk_is_not_overtaken_at_a_returning_reader(start_m
     assert read_texts(mesh, "cho") == ["first", "second"]
 
 
+def test_message_from_a_lost_disk_is_not_overtaken_while_no_relay_hears_the_sender(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["cho"])
+    send_until_acknowledged(mesh, "ana", "cho", "first")
+    mesh.advance(30)
+    restart_node(mesh, "cho")
+    restart_node(mesh, "ana", "wipe")
+    links = [("ana", "ridge"), ("ana", "ben"), ("cho", "ridge"), ("cho", "ben")]
+    for link in links:
+        mesh.set_link_blocked(*link, True)
+    mesh.apply_action("heal")
+    mesh.send_message("ana", "cho", "second")
+    mesh.advance(30)
+    for link in links:
+        mesh.set_link_blocked(*link, False)
+    mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
+    assert read_texts(mesh, "cho") == ["first", "second"]
+
+
 def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("partition", ["ana", "ben"])

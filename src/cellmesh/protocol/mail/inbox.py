@@ -17,7 +17,10 @@ MIN_SUPPLY_TIMEOUT_US = 50 * SECOND_US
 SUPPLY_TIMEOUT_US = 30 * SECOND_US
 SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
 MAX_SUPPLY_TIMEOUT_US = 300 * SECOND_US
-ORDER_TIMEOUT_S = 15  # How long a stream waits for a holder to name its unlinked predecessors.
+# How long a stream waits for a relay to name its unlinked predecessors.
+RELAY_ORDER_TIMEOUT_S = 15
+LEAF_ORDER_TIMEOUT_S = 40
+MAX_ORDER_DELAY_S = 150
 
 
 class Inbox:
@@ -33,7 +36,8 @@ class Inbox:
         self._supply_timeout_us = min(max(MIN_SUPPLY_TIMEOUT_US, timeout_us), MAX_SUPPLY_TIMEOUT_US)
         self.missing_entries: dict[MessageId, MissingEntry] = {}
         self._missing_ids: dict[int, list[MessageId]] = {}  # By sender.
-        self._order_deadlines_us: dict[MessageId, int] = {}  # By the id of a stream's entry 1.
+        # (deadline, its limit) by the id of a stream's entry 1
+        self._order_deadlines_us: dict[MessageId, tuple[int, int]] = {}
         self.receipts: list[Notice] = []  # To be sent.
         for sender in list(rings.streams):
             self.deliver_entries(sender, 0)
@@ -59,19 +63,27 @@ class Inbox:
             self._update_missing_entries(sender, streams, now_us)
         self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
 
-    def defer_stream(self, first_id: MessageId, now_us: int) -> None:
-        """Deliver nothing of a new stream until `release_stream` or a timeout."""
-        stream = self._rings.get_stream(first_id)
-        if stream is None or stream.preface is None:
-            timeout_us = self._context.scale_delay_us(ORDER_TIMEOUT_S)
-            self._order_deadlines_us[first_id] = now_us + timeout_us
+    def defer_stream(self, first_id: MessageId, is_relay: bool, now_us: int) -> None:
+        """Deliver nothing of a new stream until `release_stream` or a timeout.
+
+        A sender's retry shows that no relay has the entry yet, so it restarts the timeout.
+        """
+        stream, scale_delay_us = self._rings.get_stream(first_id), self._context.scale_delay_us
+        if first_id in self._order_deadlines_us:
+            _, limit_us = self._order_deadlines_us[first_id]
+        elif stream is None or stream.preface is None:
+            limit_us = now_us + scale_delay_us(MAX_ORDER_DELAY_S)
+        else:
+            return
+        timeout_us = scale_delay_us(RELAY_ORDER_TIMEOUT_S if is_relay else LEAF_ORDER_TIMEOUT_S)
+        self._order_deadlines_us[first_id] = (min(now_us + timeout_us, limit_us), limit_us)
 
     def release_stream(self, first_id: MessageId, now_us: int) -> None:
         if self._order_deadlines_us.pop(first_id, None) is not None:
             self.deliver_entries(first_id.sender, now_us)
 
     def release_overdue_streams(self, now_us: int) -> None:
-        for first_id, deadline_us in list(self._order_deadlines_us.items()):
+        for first_id, (deadline_us, _) in list(self._order_deadlines_us.items()):
             if deadline_us <= now_us:
                 self.release_stream(first_id, now_us)
 

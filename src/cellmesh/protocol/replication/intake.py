@@ -84,7 +84,7 @@ class Intake:
                 opened_streams.add(item.id[:2])
                 if item.id.sender == frame.sender and self._may_have_lost_disk(frame, item):
                     # A relay's copy names the earlier streams.
-                    self._state.inbox.defer_stream(item.id, now_us)
+                    self._state.inbox.defer_stream(item.id, self._state.router.is_relay, now_us)
                 items += (item, *rings.take_early_entries(item.id))
             elif item.id[:2] in opened_streams or not rings.defer_entry(item):
                 items.append(item)
