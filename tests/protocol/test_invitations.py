@@ -3,8 +3,11 @@
 from dataclasses import replace
 from itertools import combinations
 
+from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access import inviting, uplink, visiting
+from cellmesh.protocol.cells.records import Form, describe_row
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.wire.frames import SUMMONS_SLOT
 from cellmesh.scenario.geometry import compute_distance_m
@@ -100,3 +103,17 @@ def test_repeaters_forward_the_evidence_that_the_root_omits(monkeypatch):
     monkeypatch.setattr(uplink, "should_volunteer", lambda *arguments: False)
     mesh.advance(GONE_TIMEOUT_US / 1e6 + 60)
     assert {view.state for view in mesh.list_owners(find_root(mesh))} == {OwnerState.ALIVE}
+
+
+def test_invited_owner_repeats_a_row_that_only_a_repeater_has_confirmed(monkeypatch):
+    mesh, _ = start_rounds()
+    mesh.apply_action("quiet")
+    mesh.advance(150)
+    root, owner = find_root(mesh), list_nodes(mesh, is_repeater=False)[0]
+    state = get_node_state(mesh.get_node(owner))
+    monkeypatch.setattr(state.publisher, "get_due_us", lambda: NEVER_US)  # No heartbeat.
+    monkeypatch.setattr(type(state.publisher), "whole_interval_us", NEVER_US)
+    copy = mesh.write_cell(owner, TelemetryWrite(3, -20))
+    state.publisher.note_echo(describe_row(state.owner.row, Form.BRIEF))
+    assert state.publisher.is_settled
+    mesh.wait_until(lambda: mesh.get_owner(root, owner).cells[copy.kind].copy == copy, 120, 5)

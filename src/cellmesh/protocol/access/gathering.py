@@ -158,8 +158,10 @@ class Gathering:
             return task.due_us <= now_us
 
         lead_us = publisher.report_delay_us // 2
-        if publisher.get_due_us() <= now_us + lead_us or (
-            self._is_repeat and publisher.attempt_count
+        if (
+            publisher.get_due_us() <= now_us + lead_us
+            or (self._is_repeat and publisher.attempt_count)
+            or (publisher.is_settled and publisher.awaits_broadcast(state.router.root))
         ):
             packer.add_own_record()
         self._add_comparison(packer, now_us)

@@ -105,7 +105,10 @@ class Uplink:
         state = self._state
         header = Header(Role.OFFER, REPEATER_REDUCTION_DB * self._context.is_repeater)
         packer = Packer(state, state.backlog, header, REPORT_SIZE_BYTES, now_us)
-        if not self._is_beat and state.publisher.has_report(now_us):
+        if not self._is_beat and (
+            state.publisher.has_report(now_us)
+            or state.publisher.awaits_broadcast(state.router.root)
+        ):
             packer.add_own_record()
             packer.add_items(
                 lambda task: task.priority is Priority.NORMAL and task.due_us <= now_us

@@ -54,7 +54,7 @@ class Intake:
             if record.address == address:
                 # A relay passes the root's own short record on even if it cannot resolve it.
                 if session is not None or not is_own_content:
-                    self._merge_own_record(record, evidence_us, now_us)
+                    self._merge_own_record(record, role, evidence_us, now_us)
                 continue
             if session is None:
                 held = records[record.address]
@@ -192,7 +192,7 @@ class Intake:
         if is_new and record.form is Form.FIX:
             news.append(RowNews(record, False))
 
-    def _merge_own_record(self, record: Record, evidence_us: int, now_us: int) -> None:
+    def _merge_own_record(self, record: Record, role: Role, evidence_us: int, now_us: int) -> None:
         state = self._state
         if record.session is None:
             is_current = evidence_us > state.owner.session_start_us
@@ -200,6 +200,8 @@ class Intake:
             is_current = record.session[1] == state.owner.row.session_id
         if is_current:
             self.is_own_data_confirmed |= state.publisher.note_echo(record)
+            if role.is_downlink:
+                state.publisher.note_broadcast(record, state.router.root)
         elif record.session is not None:
             row = restore_row(self._context.network, record, record.session, None)
             assert row is not None

@@ -24,6 +24,7 @@ class Publisher:
         self._sent_rows: deque[Row] = deque(maxlen=SENT_ROW_COUNT)
         self._confirmed_row: Row | None = None  # Another node holds its tick and position.
         self._confirmed_whole_row: Row | None = None
+        self._broadcast_key: tuple[object, ...] = ()  # The root, the session and its sequences.
         self._first_writes_us = [NEVER_US, NEVER_US]  # Of unsent positions and telemetry.
         self._last_fix_us = DISTANT_PAST_US
         self._retry_us = DISTANT_PAST_US
@@ -84,6 +85,22 @@ class Publisher:
             * (1 - self._jitter / 4)
         )
         return min(heartbeat_us, self._get_position_due_us(), self._get_telemetry_due_us())
+
+    def note_broadcast(self, record: Record, root: int | None) -> None:
+        """Take a record of the current session from a broadcast of `root`."""
+        row = self._owner.row
+        if record.form is not Form.FIX and any(
+            each.session_id == row.session_id
+            and each.order[1:] == row.order[1:]
+            and is_record_of(record, each)
+            for each in (*self._sent_rows, row)
+        ):
+            self._broadcast_key = (root, row.session_id, row.order[1:])
+
+    def awaits_broadcast(self, root: int | None) -> bool:
+        """Return whether `root` may lack the cells. It can miss the frame that confirmed them."""
+        row = self._owner.row
+        return not self.uses_fixes and self._broadcast_key != (root, row.session_id, row.order[1:])
 
     def has_report(self, now_us: int) -> bool:
         """Return whether an invited owner sends its row, or only a sign of life."""

@@ -1,5 +1,6 @@
 """Queues the reply to a request in rounds. Replies are broadcast, so others gain from them."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 from cellmesh.protocol.cells.records import Form
@@ -31,6 +32,7 @@ MAX_REPEATED_COUNT = 24  # The texts of a shorter reply are sent twice, which sa
 RESUPPLY_US = 240 * SECOND_US
 MAX_QUEUED_COUNT = 240
 INTERVAL_MARGIN_US = 2 * SECOND_US  # For the rounding of an age, and the request's airtime.
+MIN_NAMED_COUNT = 4
 MAX_LOCAL_ROW_COUNT = 64  # In one reply; about what the polls of two rounds leave room for.
 
 
@@ -50,7 +52,7 @@ class Server:
         state = self._state
         is_local = not (state.router.is_root or role.is_downlink)
         backlog = state.replies if is_local else state.backlog
-        addresses = list(request.addresses)
+        addresses = self._select_held_owners(request.addresses)
         items: list[Item] = []
         for missing in request.ranges:
             items += self._list_range(missing, requester)
@@ -63,8 +65,9 @@ class Server:
             ):
                 self._queue_changed_texts(backlog, since_us, now_us)
         for summary in request.summaries:
-            if summary.topic is Topic.ROWS:
-                addresses += self._list_differing_owners(summary, now_us)
+            # The rows of whole buckets would crowd the named ones out of a short reply.
+            if summary.topic is Topic.ROWS and not (is_local and len(addresses) >= MIN_NAMED_COUNT):
+                addresses += self._select_held_owners(self._list_differing_owners(summary, now_us))
         if request.heads is not None:
             items += self._list_lacking_items(request.heads, requester, now_us)
         if is_local:  # A requester that needs a body must ask another node.
@@ -76,13 +79,12 @@ class Server:
             backlog.add_item(item, Priority.REPAIR, now_us, now_us, count)
         if role.is_downlink and items and (task := backlog.items.get(items[0])):
             task.forward_us = now_us  # A forward tells the root that a poll is worthwhile.
-        addresses = [
-            each
-            for each in addresses
-            if state.replica.records[each] is not None or each == self._context.address
-        ]
         for address in addresses[: MAX_LOCAL_ROW_COUNT if is_local else None]:
             backlog.add_row(address, Form.COMPLETE, Priority.REPAIR, now_us, now_us, 1)
+
+    def _select_held_owners(self, addresses: Iterable[int]) -> list[int]:
+        records, address = self._state.replica.records, self._context.address
+        return [each for each in addresses if records[each] is not None or each == address]
 
     def _is_useless_stub(self, item: Item, request: Request, requester: int) -> bool:
         return (
