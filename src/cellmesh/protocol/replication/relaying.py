@@ -20,6 +20,7 @@ from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import (
     LOCAL_NOTICE_KINDS,
+    MAX_REPAIR_LEVEL,
     SERIAL_BITS,
     SUMMONS_SLOT,
     Correction,
@@ -67,9 +68,16 @@ def is_receipt(item: Item | None) -> bool:
     return isinstance(item, Notice) and item.kind in (NoticeKind.RECEIPT, NoticeKind.QUERY)
 
 
-def has_room_for_receipts(schedule: Schedule | None) -> bool:
-    """In rounds a receipt travels like a message, unless a burst of messages needs the slots."""
-    return schedule is not None and schedule.window_count <= MAX_RECEIPT_WINDOW_COUNT
+def is_message_burst(schedule: Schedule) -> bool:
+    return schedule.window_count > MAX_RECEIPT_WINDOW_COUNT
+
+
+def has_room_for_receipts(state: NodeState) -> bool:
+    """Return whether receipts travel like messages. A large mesh has room only in its census."""
+    schedule = state.schedule
+    if schedule is None or is_message_burst(schedule):
+        return False
+    return schedule.repair_level == MAX_REPAIR_LEVEL or not is_large_mesh(state.context.network)
 
 
 class Relaying:
@@ -80,6 +88,8 @@ class Relaying:
         self._control_us: dict[Item, int] = {}
         self._owner_floods = OwnerFloodLimiter(state)
         self._overheard_us: dict[MessageId, int] = {}
+        self._collected_us: dict[MessageId, int] = {}  # Direct messages, heard from their senders.
+        self._returned_receipts: list[Notice] = []
         for entry in state.outbox.list_pending_entries():
             self.add_own_entry(entry, 0)
 
@@ -143,9 +153,14 @@ class Relaying:
         self._serials_us = {key: us for key, us in self._serials_us.items() if us > since_us}
         self._control_us = {key: us for key, us in self._control_us.items() if us > since_us}
         self._overheard_us = {key: us for key, us in self._overheard_us.items() if us > since_us}
+        self._collected_us = {key: us for key, us in self._collected_us.items() if us > since_us}
 
     def note_rows(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         state, content = self._state, frame.content
+        while self._returned_receipts and not frame.header.role.is_downlink:  # A pass cancels it.
+            state.backlog.add_item(
+                self._returned_receipts.pop(), Priority.URGENT, now_us, now_us, 1
+            )
         if state.backlog.rows or state.replies.rows:
             drop_overheard_rows(self._state, frame, now_us)
         if state.can_collect and frame.header.role.is_downlink and not state.router.is_root:
@@ -183,6 +198,8 @@ class Relaying:
         drop_overheard_item(self._state, frame, item, now_us)
         is_unheard = self._queue_item(frame, item, is_new, now_us)
         state = self._state
+        if state.can_collect:
+            self._return_receipt(frame, item, now_us)
         if state.schedule is None and (task := state.backlog.items.get(item)) is not None:
             task.holders.add(frame.sender)
         return is_unheard
@@ -221,6 +238,22 @@ class Relaying:
             backlog.add_item(item, priority, due_us, now_us, send_count)
             self._limit_wait(backlog.items.get(item), now_us)
         return True
+
+    def _return_receipt(self, frame: Frame, item: Item, now_us: int) -> None:
+        """In a census the relays miss whole crews, so a repeater near the sender repeats it."""
+        state = self._state
+        if isinstance(item, Entry) and is_direct(item.recipient) and frame.sender == item.id.sender:
+            self._collected_us[item.id] = now_us
+        elif (
+            isinstance(item, Notice)
+            and item.kind is NoticeKind.RECEIPT
+            and frame.header.role.is_downlink
+            and self._collected_us.pop(item.id, None) is not None
+            and state.schedule is not None
+            and state.schedule.repair_level == MAX_REPAIR_LEVEL
+            and self._is_receipt_forwarded
+        ):
+            self._returned_receipts.append(item)
 
     def _end_direct_repeats(self, message_id: MessageId) -> None:
         """The root repeats a direct message more often than others until its receipt arrives."""
@@ -270,7 +303,7 @@ class Relaying:
     @property
     def _is_receipt_forwarded(self) -> bool:
         state = self._state
-        return has_room_for_receipts(state.schedule) and state.is_core and not state.router.is_root
+        return has_room_for_receipts(state) and state.is_core and not state.router.is_root
 
     def _is_destination(self, item: Notice | EpochFloor | Correction) -> bool:
         address = self._context.address
@@ -326,7 +359,7 @@ class Relaying:
     def _awaits_receipt(self, entry: Entry, now_us: int) -> bool:
         return (
             is_direct(entry.recipient)
-            and has_room_for_receipts(self._state.schedule)
+            and has_room_for_receipts(self._state)
             and entry.recipient != self._context.address
             and Notice(NoticeKind.RECEIPT, entry.id) not in self._control_us
             and self._state.replica.get_state(entry.recipient, now_us) is not OwnerState.GONE
