@@ -13,6 +13,8 @@ from cellmesh.protocol.context import SECOND_US
 
 BEAT_AGE_US = 420 * SECOND_US  # Of the evidence of an owner that is asked for a beat.
 RETRY_US = 90 * SECOND_US
+# An owner of this age has lost two beats, probably to stronger ones. One a round gets a whole slot.
+SOLITARY_AGE_US = BEAT_AGE_US + 2 * RETRY_US
 LANES_PER_ROOT_REPEATER_COUNT = 0.8
 MIN_DISTANCE_M = 1500  # Between the owners of one slot.
 MAX_SLOT_COUNT = 10
@@ -33,6 +35,10 @@ def choose_beats(known: list[Candidate], repeater_count: int, now_us: int) -> li
     lane_count = max(1, round(LANES_PER_ROOT_REPEATER_COUNT * math.sqrt(repeater_count)))
     slots: list[list[int]] = []
     max_count = min(MAX_SLOT_COUNT, 2 + len(due) // (SPREAD_ROUNDS * lane_count))
+    if due and due[0].evidence_age_us > SOLITARY_AGE_US:
+        reporter = due.pop(0).reporter
+        reporter.beat_us = now_us
+        slots.append([reporter.address])
     while due and len(slots) < max_count:
         chosen: list[Candidate] = []
         for each in due:
