@@ -29,7 +29,7 @@ PROMPT_SEND_COUNT = 2
 # At a higher load a retry is not held against the parent: a further relay would add collisions.
 MAX_FAILURE_LOAD = 0.55
 MAX_PROMPT_LOAD = 0.25  # Below it, urgent data does not wait for the slot of bids.
-CALM_GAP_DIVISOR = 3
+CALM_GAP_DIVISOR = 3  # Below that load, the gap is this much shorter.
 
 
 class ContentionAccess:

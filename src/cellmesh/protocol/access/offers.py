@@ -20,10 +20,11 @@ from cellmesh.protocol.wire.frames import (
     Role,
 )
 
-FRAME_SIZE_BYTES = 190  # Longer frames meet more hidden terminals.
-MAX_DATA_SIZE_BYTES = 245
-BRIEF_FRAME_SIZE_BYTES = 49
-EARLY_SIZE_BYTES = 16
+FRAME_SIZE_BYTES = 190  # Without the request. Longer frames meet more hidden terminals.
+MAX_DATA_SIZE_BYTES = 245  # With the request; the rest is for liveness.
+BRIEF_FRAME_SIZE_BYTES = 49  # Of a leaf without a grant, under a congested parent.
+BRIEF_RANGE_COUNT = 2
+EARLY_SIZE_BYTES = 16  # For a leaf's offers of rows that are not yet due.
 LOOKAHEAD_S = 1.5  # A relay's frame also takes what is due within this time.
 RECEIPT_DELAY_S = 30
 # After this many unacknowledged frames, a sender retries only its oldest entries.
@@ -82,38 +83,45 @@ class OfferBuilder:
         self, packer: Packer, request: Request | None, is_brief: bool, now_us: int
     ) -> None:
         """`is_brief` limits a leaf to a short frame, which asks for a grant if more is due."""
-        has_more = False
+        is_relay, is_due = self._state.router.is_relay, self._create_due_filter(now_us)
         if is_brief:
-            packer.max_size_bytes, packer.can_overflow = BRIEF_FRAME_SIZE_BYTES, False
-            has_more = request is not None and not packer.add_fields(request=request)
-            if has_more and request is not None:
-                packer.add_fields(request=request._replace(ranges=request.ranges[:2], summaries=()))
-            packer.add_items(self._create_due_filter(now_us))
-            packer.add_rows(self._create_due_filter(now_us))
+            has_more = not self._add_brief_data(packer, request, is_due)
         else:
-            if request is not None:
-                request_bytes = packer.measure_content(
-                    Content(request=request)
-                ) - packer.measure_content(Content())
-                packer.max_size_bytes = min(
-                    packer.max_size_bytes, MAX_DATA_SIZE_BYTES - request_bytes
-                )
-            self._add_due_data(packer, now_us)
-            if request is not None:
-                self._set_request(packer, request)
-        if not self._state.router.is_relay:  # What its parent lacks goes along early.
+            has_more = False
+            self._add_full_data(packer, request, is_due)
+        if not is_relay:
             packer.max_size_bytes = min(packer.max_size_bytes, packer.size_bytes + EARLY_SIZE_BYTES)
             packer.add_rows(lambda task: True)
-        is_due = self._create_due_filter(now_us)
-        tasks = set(self._state.backlog.list_tasks()).difference(packer.tasks)
-        is_relay = self._state.router.is_relay
         has_more |= any(
             is_due(task) and not (task.send_count or (is_relay and is_receipt(task)))
-            for task in tasks
+            for task in set(self._state.backlog.list_tasks()).difference(packer.tasks)
         )
         if has_more:
             request = packer.content.request or Request(self._context.address)
             self._set_request(packer, request._replace(is_mutual=True))
+
+    @staticmethod
+    def _add_brief_data(packer: Packer, request: Request | None, is_due: TaskFilter) -> bool:
+        """Return whether the whole request fits."""
+        packer.max_size_bytes, packer.can_overflow = BRIEF_FRAME_SIZE_BYTES, False
+        is_whole = request is None or packer.add_fields(request=request)
+        if request is not None and not is_whole:
+            ranges = request.ranges[:BRIEF_RANGE_COUNT]
+            packer.add_fields(request=request._replace(ranges=ranges, summaries=()))
+        packer.add_items(is_due)
+        packer.add_rows(is_due)
+        return is_whole
+
+    def _add_full_data(self, packer: Packer, request: Request | None, is_due: TaskFilter) -> None:
+        """The request goes in last, because only a frame's first item may exceed its size."""
+        if request is None:
+            self._add_due_data(packer, is_due)
+            return
+        measure_content = packer.measure_content
+        request_bytes = measure_content(Content(request=request)) - measure_content(Content())
+        packer.max_size_bytes = min(packer.max_size_bytes, MAX_DATA_SIZE_BYTES - request_bytes)
+        self._add_due_data(packer, is_due)
+        self._set_request(packer, request)
 
     @staticmethod
     def _set_request(packer: Packer, request: Request) -> None:
@@ -121,9 +129,7 @@ class OfferBuilder:
         packer.add_fields(request=request)
         packer.max_size_bytes = limit_bytes
 
-    def _add_due_data(self, packer: Packer, now_us: int) -> None:
-        is_due = self._create_due_filter(now_us)
-
+    def _add_due_data(self, packer: Packer, is_due: TaskFilter) -> None:
         def is_unsent(task: Task) -> bool:
             return is_due(task) and not task.send_count
 

@@ -7,7 +7,7 @@ from cellmesh.protocol.replication.state import NodeState
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
 MIN_LEAF_LOAD = 0.05  # If the accepted frames of leaves take less, they are not what jams a relay.
-OWN_WAIT_DIVISOR = 2.5
+OWN_WAIT_DIVISOR = 2.5  # A report waits one level less than a request.
 FREE_AIRTIME_FACTOR = 1.3  # Airtime beyond this many reports lengthens the next wait.
 
 

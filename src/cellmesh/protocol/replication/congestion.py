@@ -10,10 +10,10 @@ import math
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 
 LEVEL_COUNT = 8
-LEVEL_FACTOR = (
-    2.5  # Of the mean waits at two successive levels. Level 0 waits one report's airtime.
-)
-# Of the time without a decoded relay's frame. Unslotted senders then lose about a third of theirs.
+# The ratio of the mean waits at two successive levels. Level 0 waits one report's airtime.
+LEVEL_FACTOR = 2.5
+MIN_LEVEL = -0.5
+# Of the time without an accepted frame of a relay.
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
 SAMPLE_INTERVAL_S = 0.5
@@ -41,11 +41,10 @@ class CongestionControl:
     def note_sample(self, is_busy: bool, neighbour_count: int) -> None:
         self._level += LEVELS_PER_BUSY_S * SAMPLE_INTERVAL_S * (is_busy - TARGET_BUSY_SHARE)
         limit = math.log(max(1, neighbour_count) / CROWD_CHANNEL_SHARE, LEVEL_FACTOR)
-        self._level = min(max(-0.5, self._level), limit)
+        self._level = min(max(MIN_LEVEL, self._level), limit)
 
     def note_relay_frame(self, airtime_us: int) -> None:
         """Take back the samples of a frame that no leaf sent or destroyed."""
         airtime_s = airtime_us / self._context.scale_delay_us(1)
-        self._level = max(
-            -0.5, self._level - LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE)
-        )
+        decrease = LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE)
+        self._level = max(MIN_LEVEL, self._level - decrease)

@@ -23,8 +23,8 @@ from cellmesh.protocol.replication.sketch import (
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import SALT_BITS, Request, Summary, Topic
 
-# A summary covers one page of addresses. Its first byte has the page's index, the coding and its
-# sender's congestion level.
+# A summary covers one page of addresses. Its first byte has the page's index, the coding and a
+# level: the sender's congestion level for rows, and the slot count of its window for heads.
 PAGE_SIZE = MAX_SYMBOL_COUNT
 COUNTER_MODULUS = 30  # It keeps a symbol within the field of a sketch.
 HASH_BITS = 3

@@ -3,7 +3,8 @@
 An open request names its own sender as the server, so any neighbour may answer (`supplier.py`).
 A relay's frames carry sketches of its version vectors, which show each neighbour on the tree what
 either side lacks. A leaf speaks only if it differs from its parent. In an open request, `is_mutual`
-says that the sender has more data queued. See journal/deep-meshes.md.
+says that the sender has more data queued, and `addresses` names the node to which it grants the
+next frame (`access/reservations.py`). See journal/deep-meshes.md.
 """
 
 from dataclasses import dataclass, field
@@ -34,10 +35,8 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_RANGE_COUNT = 10
-BASE_DIFFERENCE_COUNTS = (
-    2,
-    5,
-)  # What a relay's sketch corrects, by topic, unless it knows of more.
+# What a relay's sketch corrects, by topic, unless it knows of more differences.
+BASE_DIFFERENCE_COUNTS = (2, 5)
 SPARE_DIFFERENCE_COUNT = 3
 SKETCH_GROWTH_FACTOR = 3  # After a sketch that was too small.
 MIN_SUMMARY_INTERVAL_S = 3
@@ -150,12 +149,13 @@ class Reconciler:
         ranges = tuple(map(describe_range, self._list_due_entries(soon_us)[:MAX_RANGE_COUNT]))
         if not (ranges or summaries):
             return None
-        self._is_grant_due = not (self._has_granted and self._state.load.congestion.slot_count)
+        # A frame with a grant has no window, so the two take turns.
+        is_grant_due = not (self._has_granted and self._state.load.congestion.slot_count)
         parent = self._state.router.parent
         grantees = sorted(
             self._bids_us,
             key=lambda each: (parent is not None and each == parent.address, self._bids_us[each]),
-        )[: self._is_grant_due]
+        )[:is_grant_due]
         return Request(self._context.address, tuple(grantees), ranges, summaries)
 
     def note_sent(self, content: Content, now_us: int) -> None:

@@ -35,6 +35,7 @@ LATE_ANSWER_INTERVAL = 3
 CHILD_NEED_COUNT = 2
 VOLUNTEER_NEED_COUNT = 3
 WEAK_VOLUNTEER_NEED_COUNT = 5
+DOUBTFUL_NEED_COUNT = 3  # Added if the ticks do not show which side is ahead.
 VOLUNTEER_MARGIN_DB = 3
 REPLY_S = 2  # Volunteers wait for the responsible node's reply.
 VOLUNTEER_WINDOW_S = 3
@@ -258,7 +259,7 @@ class Supplier:
                 return
         count = self._admit_need(address, difference.own_counter, difference.other_counter)
         if not lead and not difference.is_counter_equal:
-            count -= 1 if self._is_responsible else 3  # The neighbour is more likely to be ahead.
+            count -= 1 if self._is_responsible else DOUBTFUL_NEED_COUNT
         if count > 0:
             form = Form.COMPLETE if count > MAX_BRIEF_ANSWER_COUNT else form
             self._offer_row(address, form)
@@ -289,7 +290,9 @@ class Supplier:
             for head in rings.list_heads(sender):
                 stream = rings.streams[sender][head.session_id]
                 # A preface decides which streams count as heads.
-                items += stream.list_entries(1, 1) if stream.preface and count > 2 else ()
+                items += (
+                    stream.list_entries(1, 1) if stream.preface and count > MAX_GUESS_COUNT else ()
+                )
                 items.append(Notice(NoticeKind.HEAD, stream.get_id(head.entry_count)))
         self._offer_items(items, sender, (Topic.HEADS, sender))
 
