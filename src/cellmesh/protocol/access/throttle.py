@@ -6,7 +6,6 @@ from cellmesh.protocol.replication.state import NodeState
 
 RELAY_WEIGHT = 12  # A relay's frames serve many nodes, so its wait is this much shorter.
 MAX_CALM_LEVEL = 1  # Above this congestion level, a leaf's long frame needs a grant.
-MIN_LEAF_LOAD = 0.05  # If the accepted frames of leaves take less, they are not what jams a relay.
 OWN_WAIT_DIVISOR = 2.5  # A report waits one level less than a request.
 FREE_AIRTIME_FACTOR = 1.3  # Airtime beyond this many reports lengthens the next wait.
 
@@ -26,7 +25,7 @@ class Throttle:
 
     def review_role(self, now_us: int) -> None:
         router = self._state.router
-        if router.children:
+        if router.is_relay:
             self.sample_us = min(self.sample_us, now_us)
         else:
             self.sample_us = NEVER_US
@@ -36,8 +35,9 @@ class Throttle:
 
     def note_carrier_sense(self, is_busy: bool, now_us: int) -> None:
         if now_us >= self.sample_us:
-            is_busy &= self._state.load.get_leaf_load(now_us) > MIN_LEAF_LOAD
-            self._congestion.note_sample(is_busy, len(self._state.neighbours.table))
+            # A relay accepts few frames of the neighbours that jam it.
+            crowd_size = max(len(self._state.neighbours.table), len(self._context.network.roster))
+            self._congestion.note_sample(is_busy, crowd_size)
             self._schedule_sample(now_us)
 
     def note_parent_level(self, level: int, due_us: int, now_us: int) -> None:

@@ -17,7 +17,7 @@ MIN_LEVEL = -0.5
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
 SAMPLE_INTERVAL_S = 0.5
-CROWD_CHANNEL_SHARE = 0.1  # What all neighbours use at the highest level that a relay advertises.
+CROWD_CHANNEL_SHARE = 0.1  # What a whole crowd uses at the highest level that a relay advertises.
 
 
 class CongestionControl:
@@ -38,9 +38,9 @@ class CongestionControl:
     def reset_level(self) -> None:
         self._level = 0
 
-    def note_sample(self, is_busy: bool, neighbour_count: int) -> None:
+    def note_sample(self, is_busy: bool, crowd_size: int) -> None:
         self._level += LEVELS_PER_BUSY_S * SAMPLE_INTERVAL_S * (is_busy - TARGET_BUSY_SHARE)
-        limit = math.log(max(1, neighbour_count) / CROWD_CHANNEL_SHARE, LEVEL_FACTOR)
+        limit = math.log(max(1, crowd_size) / CROWD_CHANNEL_SHARE, LEVEL_FACTOR)
         self._level = min(max(MIN_LEVEL, self._level), limit)
 
     def note_relay_frame(self, airtime_us: int) -> None:

@@ -26,10 +26,6 @@ class LoadMeter:
         self._decay_shares(now_us)
         return max(self._heard_share, self._busy_share)
 
-    def get_leaf_load(self, now_us: int) -> float:
-        self._decay_shares(now_us)
-        return self._leaf_share
-
     def get_relay_load(self, now_us: int) -> float:
         """Return the load without the leaves' accepted frames. Leaves yield to relays."""
         return max(0, self.get_load(now_us) - self._leaf_share)

@@ -246,7 +246,9 @@ class Supplier:
         publisher = state.publisher
         if address == self._context.address and (publisher.attempt_count or publisher.is_unknown):
             if self._requester is state.router.parent:
-                publisher.hasten_retry(self._own_due_us)
+                # Each failure suggests more hidden siblings, which the same summary has alerted.
+                delay_us = (self._own_due_us - self._now_us) * max(1, publisher.attempt_count) ** 2
+                publisher.hasten_retry(self._now_us + delay_us)
             return
         if difference.other_counter is None:
             self.repaired_us = self._now_us
