@@ -12,7 +12,7 @@ from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.neighbours import Neighbour
-from cellmesh.protocol.replication.relaying import Relaying, has_room_for_receipts
+from cellmesh.protocol.replication.relaying import Relaying, is_message_burst
 from cellmesh.protocol.replication.repair_lag import RepairLag
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.values import MessageId
@@ -104,7 +104,8 @@ class Control:
             self._receipt_ids.append(notice.id)
         elif notice.kind is NoticeKind.QUERY:
             state.inbox.repeat_receipt(notice.id)
-            if state.schedule and state.router.is_root:
+            is_direct = source is not None and source.address == notice.id.sender
+            if state.schedule and (state.router.is_root or (state.is_core and is_direct)):
                 self._answer_query(notice, source, now_us)
             if state.schedule is None:  # Every query floods the mesh, so the senders take turns.
                 interval_s = QUERY_INTERVAL_PER_MEMBER_S * len(self._context.network.roster)
@@ -157,11 +158,13 @@ class Control:
         )
 
     def _answer_query(self, query: Notice, source: Neighbour | None, now_us: int) -> None:
-        """The root repeats the receipt if it has seen one, and otherwise the message."""
+        """Repeat the receipt if this repeater has seen one. If not, the root repeats the entry."""
         state = self._state
         if query.id in self._receipt_ids:
             state.backlog.items.pop(query, None)
-            state.inbox.receipts.append(Notice(NoticeKind.RECEIPT, query.id))
+            self._relaying.originate_item(Notice(NoticeKind.RECEIPT, query.id), now_us, now_us)
+        elif not state.router.is_root:
+            return
         elif (entry := state.rings.get_whole_entry(query.id)) is not None:
             self._relaying.originate_item(replace(entry, is_backfill=True), now_us, now_us)
         elif source is not None:
@@ -203,7 +206,7 @@ class Control:
         entries = state.outbox.list_unconfirmed_entries(self._get_receipt_timeout_us(), now_us)
         if len(state.backlog.items) >= MAX_QUERY_COUNT or not state.duty.has_reserve(now_us):
             return
-        if state.schedule is not None and not has_room_for_receipts(state.schedule):
+        if state.schedule is not None and is_message_burst(state.schedule):
             return
         scale_delay_us = self._context.scale_delay_us
         is_repairing = now_us - self._intake.backfill_heard_us < scale_delay_us(QUERY_CALM_S)
