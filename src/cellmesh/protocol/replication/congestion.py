@@ -10,14 +10,14 @@ import math
 from cellmesh.protocol.context import REPORT_SIZE_BYTES, NodeContext
 
 LEVEL_COUNT = 8
-LEVEL_FACTOR = (
-    2.5  # Of the mean waits at two successive levels. Level 0 waits one report's airtime.
-)
-# Of the time without a decoded relay's frame. Unslotted senders then lose about a third of theirs.
+# The ratio of the mean waits at two successive levels. Level 0 waits one report's airtime.
+LEVEL_FACTOR = 2.5
+MIN_LEVEL = -0.5
+# Of the time without an accepted frame of a relay.
 TARGET_BUSY_SHARE = 0.33
 LEVELS_PER_BUSY_S = 0.4
 SAMPLE_INTERVAL_S = 0.5
-CROWD_CHANNEL_SHARE = 0.1  # What all neighbours use at the highest level that a relay advertises.
+CROWD_CHANNEL_SHARE = 0.1  # What a whole crowd uses at the highest level that a relay advertises.
 
 
 class CongestionControl:
@@ -38,14 +38,13 @@ class CongestionControl:
     def reset_level(self) -> None:
         self._level = 0
 
-    def note_sample(self, is_busy: bool, neighbour_count: int) -> None:
+    def note_sample(self, is_busy: bool, crowd_size: int) -> None:
         self._level += LEVELS_PER_BUSY_S * SAMPLE_INTERVAL_S * (is_busy - TARGET_BUSY_SHARE)
-        limit = math.log(max(1, neighbour_count) / CROWD_CHANNEL_SHARE, LEVEL_FACTOR)
-        self._level = min(max(-0.5, self._level), limit)
+        limit = math.log(max(1, crowd_size) / CROWD_CHANNEL_SHARE, LEVEL_FACTOR)
+        self._level = min(max(MIN_LEVEL, self._level), limit)
 
     def note_relay_frame(self, airtime_us: int) -> None:
         """Take back the samples of a frame that no leaf sent or destroyed."""
         airtime_s = airtime_us / self._context.scale_delay_us(1)
-        self._level = max(
-            -0.5, self._level - LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE)
-        )
+        decrease = LEVELS_PER_BUSY_S * airtime_s * (1 - TARGET_BUSY_SHARE)
+        self._level = max(MIN_LEVEL, self._level - decrease)
