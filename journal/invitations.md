@@ -117,6 +117,14 @@ costs alone are 4 s.
   for minutes and none was heard. A third attempt may now use any slot; p99 there is still 284 to 551 s.
 - After a partition the root spent its slots on absent owners, each until it had failed three times.
 
+## A row that only a repeater has confirmed
+
+A soak seed of 74 nodes never converged: a repeater's own row had been echoed by a neighbour, so it
+counted as confirmed, and the repeater's polls carried only evidence. The same happened to a radio
+whose row was in a poll that the root missed. Up to 250 members, an invited owner now repeats its row
+until it hears it from the current root. With this and the readers' new repair, `district` converges
+in 172 to 212 s, where it never did.
+
 ## What it cost
 
 Against the log at `d84844e` (replication-log.md), messages and false gone reports are far better and
@@ -127,7 +135,8 @@ positions are not. On generated valleys, position p95 rose from 59 to 103 s at 1
 
 ## What to try next
 
-1. Rows that cost the root no slot: a crew's rows in one frame, sent straight to the root.
+1. Records near 2 bytes, as low bits against a verified base. A crew's rows in one frame, sent straight
+   to the root, gained little without them (liveness.md).
 2. Slots before the polls in the same round, which takes one round out of every row's delay.
 3. A second opening for messages in a long round, with a forward sequence of the best repeaters only.
 4. A slot of its own for a summoned owner that has failed before.

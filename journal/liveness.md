@@ -45,3 +45,52 @@ member with the best link to the root, and the root polls it like a repeater.
 - The 260 radios without a crew then fill fewer visits, so each of their rows pays more for its poll.
 
 A gain of 10 to 20% did not pay for 500 lines, a second way to report, and a slower simulator.
+
+## How early to ask for beats
+
+`millbrook`, on several states of the message path, so the position figures differ by more than the
+beats explain. The earlier rule on the same code gave 766 to 865 s.
+
+| Beats from | Other change | False gone, by run | Position p95 |
+|---|---|---|---|
+| 520 s | | 273, 0, 1,139, 21, 19, 833, 3 | 766 to 865 s |
+| 500 s | Forwards on omission | 0, 641, 0 | 798 to 932 s |
+| 420 s | Forwards on omission (chosen) | 0, 0 | 890, 1,006 s |
+| 320 s | | 4, 0, 0 | 969 to 1,010 s |
+| 320 s | Forwards on omission | 6, 0, 24, 0, 1 | 1,010 to 1,115 s |
+| 320 s | Forwards after 130 s of waiting | 202, 0, 509 | 885 to 995 s |
+| 300 s | Forwards once the waits sum to 200 s | 0, 0, 26 | 1,014 to 1,113 s |
+| 300 s | Polls for overdue beats | 0, 0 | 1,083, 1,127 s |
+| 420 s | Polls for overdue beats | 0, 209, 564 | 847 to 893 s |
+
+At 320 s with forwards on omission, `churn` had 15,810 false gone reports and `implosion` 54,975. No
+option came near zero there, and each costs a fifth to a third of the rows, so the choice serves the
+connected mesh.
+
+The false reports of `millbrook` are of one to eight owners a run. Two traces showed the causes:
+
+- Four beats of one owner reached repeaters that the root hears badly. A lost forward cancels the
+  copies of all the repeaters that overhear it, and nothing told them of the loss. Now a repeater
+  compares the root's ranges with its own evidence, and **forwards on omission**.
+- A weak owner's beats reached no repeater, three times running. An owner that has lost two beats
+  now gets a slot of its own, one owner a round.
+
+## Failures and wrong guesses
+
+- **`thousand` did not improve.** Messages take about half of its rounds of 35 to 40 s, the census
+  never ends, and every variant but one left 0.85 to 1.3 million reports. That one, at 280,426, did
+  not repeat on later code.
+- **Rounds of even length.** Reports yielded the time that a burst of messages took, and regained it
+  afterwards. Message p99 was 63 to 95 s against 73 and 89 s, which is no difference.
+- **A smaller core** (14 dB at the root instead of 6), **tighter slots**, **more beats to a slot** and
+  **a lower weight for stationary owners** each changed position p95 by less than the spread of the runs.
+- Four changes went in together before any was measured alone: rows instead of empty reports, a
+  narrower backlog count in forwards, and two kinds of forwards. `implosion` then delivered 97.9%, and
+  all were taken out without finding which was at fault.
+
+## What to try next
+
+Zero reports after a cut need evidence of every owner at the root every 4 minutes, for under a tenth
+of the air. Option B had the best ages for its cost, and lost rows partly because its polls' extra
+bytes were counted against the rows' room. Its lists need an age for each range, and a gathering path
+that is cheaper than one frame for each repeater.
