@@ -22,6 +22,8 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
+OWN_MISMATCH_ROUNDS = 3
+MAX_MERGE_PAUSE_ROUNDS = 6
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
@@ -64,7 +66,17 @@ class MessageNeeds:
     @property
     def is_mismatch_shared(self) -> bool:
         """Whether the heads differ from the root's although no missed broadcast explains it."""
-        if Topic.HEADS not in self._comparison.mismatches:
+        mismatch = self._comparison.mismatches.get(Topic.HEADS)
+        if mismatch is None:
+            return False
+        if self.has_new_root and not self._has_outlasted_merge:
+            return True
+        # A missed later frame leaves no silence. The repeaters soon end a mismatch that all have.
+        is_old = (
+            self._now_us - max(mismatch.since_us, self._merge_end_us)
+            > OWN_MISMATCH_ROUNDS * self._period_us
+        )
+        if is_old and not self._state.can_collect:
             return False
         return self.has_new_root or not self._absence.has_missed_since(
             self._comparison.matched_us or 0, self._period_us, self._now_us
@@ -90,6 +102,11 @@ class MessageNeeds:
         """Whether the root has changed since the heads last matched, as after a heal."""
         matched_us = self._comparison.matched_us
         return matched_us is not None and matched_us < self._absence.root_changed_us
+
+    @property
+    def _has_outlasted_merge(self) -> bool:
+        since_us = max(self._absence.root_changed_us, self._merge_end_us)
+        return self._now_us - since_us > MAX_MERGE_PAUSE_ROUNDS * self._period_us
 
     @property
     def has_mismatch(self) -> bool:

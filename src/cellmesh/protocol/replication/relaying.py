@@ -342,6 +342,14 @@ class Relaying:
             is_urgent = False  # It waits for this repeater's poll.
         elif state.schedule and not state.router.is_root and is_large_mesh(self._context.network):
             is_urgent = record.is_ended  # A status is not worth a frame of its own.
+        # Only a complete record has a walk-in's name and key, so the root repeats the first.
+        is_introduction = (
+            record.member is not None
+            and state.router.is_root
+            and state.schedule is not None
+            and record.address not in state.announcements.table
+        )
+        is_urgent |= is_introduction
         priority = Priority.URGENT if is_urgent else Priority.NORMAL
         if backlog is state.replies:
             count = 1
@@ -351,7 +359,7 @@ class Relaying:
             count = TEXT_SEND_COUNT
         else:
             count = SHUTDOWN_SEND_COUNT if record.is_ended else ROW_SEND_COUNT
-        form = min(record.form, Form.BRIEF)
+        form = Form.COMPLETE if is_introduction else min(record.form, Form.BRIEF)
         backlog.add_row(
             record.address, form, priority, now_us + self._draw_hold_us(priority), now_us, count
         )

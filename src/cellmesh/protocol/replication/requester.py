@@ -34,8 +34,10 @@ AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mism
 CROWD_MEMORY_ROUNDS = 6
 PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and start no search.
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
+RECENT_MATCH_ROUNDS = 20  # Until then, requests with the time of the last match return.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+MAX_OWN_BACKOFF_FACTOR = 3
 SAMPLED_ATTEMPT_COUNT = 2
 MIN_MERGE_LAG_COUNT = 3
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
@@ -107,7 +109,14 @@ class Requester:
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         """Take the digests of the root, or of the parent of a radio that hears no repeater."""
         self._note_time(now_us)
+        was_matched = Topic.HEADS not in self.comparison.mismatches
         self.comparison.compare_digests(digests, now_us)
+        if (
+            was_matched
+            and Topic.HEADS in self.comparison.mismatches
+            and not self._state.inbox.missing_entries
+        ):
+            self.attempt_count = self._next_request_us = self._backoff_us = 0
         if not (
             self.comparison.mismatches or self._state.inbox.missing_entries or self.absence.times_us
         ):
@@ -264,8 +273,10 @@ class Requester:
                 mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
+        is_pressing = not is_root and self.message_needs.has_own_need
+        max_factor = MAX_OWN_BACKOFF_FACTOR if is_pressing else MAX_BACKOFF_FACTOR
         factor = (self.attempt_count - PROMPT_ATTEMPT_COUNT) / (1 if is_root else 2)
-        factor = min(max(1, factor), MAX_BACKOFF_FACTOR) * self._context.rng.uniform(0.75, 1.25)
+        factor = min(max(1, factor), max_factor) * self._context.rng.uniform(0.75, 1.25)
         delay_us = int(interval_us * factor)
         self._next_request_us = now_us + (min(delay_us, self._grace_us) if is_prompt else delay_us)
         self._awaits_reply, self._backoff_us = is_near, 0 if is_prompt else delay_us
@@ -346,6 +357,9 @@ class Requester:
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if self.message_needs.has_mismatch and comparison.matched_us is not None:
             count = comparison.mismatches[Topic.HEADS].request_count
+            is_recent = now_us - comparison.matched_us < RECENT_MATCH_ROUNDS * self._period_us
+            if is_recent:
+                count %= INTERVAL_ATTEMPT_COUNT + 1
             if count < INTERVAL_ATTEMPT_COUNT and not self.message_needs.has_new_root:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
         return tuple(intervals)
