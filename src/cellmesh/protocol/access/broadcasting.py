@@ -247,7 +247,7 @@ class Broadcasting:
 
         if not is_small_mesh(self._context.network):
             self._add_liveness(packer, now_us)
-        if (owed := self._replicator.requester.mutual_request) and owed.heads:
+        if (owed := self._replicator.repair.mutual.owed) and owed.heads:
             self._add_request(packer, now_us)  # It fills this frame, and a later one has the rest.
         packer.add_items(_is_new_message)
         packer.add_rows(_is_new_message)
@@ -297,12 +297,15 @@ class Broadcasting:
 
     def _add_request(self, packer: Packer, now_us: int) -> None:
         requester, schedule = self._replicator.requester, packer.header.schedule
-        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
-        if request is None and requester.get_due_us() <= now_us and schedule and schedule.polls:
+        mutual = self._replicator.repair.mutual
+        if request := mutual.build_request(packer.max_size_bytes - packer.size_bytes):
+            if packer.add_fields(request=request):
+                mutual.note_request_sent(request)
+        elif requester.get_due_us() <= now_us and schedule and schedule.polls:
             source = requester.get_entry_source()
             if source is None or not self._state.directory.is_repeater(source):
                 source = schedule.polls[0].address
             request = requester.build_request(source, REQUEST_ADDRESS_COUNT)
-        if request is not None and packer.add_fields(request=request):
-            interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
-            requester.note_request_sent(request, interval_us, now_us)
+            if packer.add_fields(request=request):
+                interval_us = self._context.scale_delay_us(REQUEST_INTERVAL_S)
+                requester.note_request_sent(request, interval_us, now_us)

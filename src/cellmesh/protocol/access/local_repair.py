@@ -1,4 +1,4 @@
-"""Requests to neighbours in rounds, beside the scheduled frames (`side_channel.py`).
+"""Requests to neighbours in rounds, in an exchange or beside the scheduled frames.
 
 A reply with entries comes in the same round if a window is left, and any other in the next.
 Requests that repeaters can hear are rationed.
@@ -14,9 +14,10 @@ from cellmesh.protocol.access.exchange import (
 from cellmesh.protocol.access.layout import REQUEST_SLOT_COUNT, Layout
 from cellmesh.protocol.access.local_replies import LocalReplies
 from cellmesh.protocol.access.root_requests import RootRequests
+from cellmesh.protocol.access.server_choice import draw_peer, list_servers
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
@@ -37,21 +38,12 @@ RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not 
 BUSY_ROW_PROBABILITY = 0.25  # Replies to an exchange go on beside the polls.
 BOOST_DB_PER_ATTEMPT = 2 * POWER_STEP_DB
 LISTENING_ROUNDS = 1.4
-CANDIDATE_COUNT = 4
-REPEATER_CANDIDATE_COUNT = 2
-FAILURE_PENALTY_DB = 15
-SUCCESS_BONUS_DB = 6  # A server that is still replying would collide with another.
 REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
 EXCHANGE_REPEATER_PENALTY_DB = 18  # Its antenna hears all the other requests better too.
-DECAY_DB_PER_S = 0.1  # Either end may have moved since a neighbour was heard.
-MAX_RATED_MARGIN_DB = 60
-SERVER_SPREAD_DB = 8  # The choice among the strongest neighbours is random within this range.
 WINDOW_SPREAD_DB = 10
 EARLY_PENALTY_DB = 6  # A request before the message slots competes with replies.
 
 STALLED_ROUND_COUNT = 6  # Without the root's answer. A repeater then compares with any other.
-STALLED_PROBABILITY = 0.2
-MIN_PEER_MARGIN_DB = 10
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
@@ -60,6 +52,7 @@ UPLINK_PROBABILITY = 0.35
 
 class LocalRepair:
     def __init__(self, replicator: Replicator, transmitter: Transmitter, agenda: Agenda) -> None:
+        self._replicator = replicator
         self._requester = replicator.requester
         self._intake = replicator.intake
         self._state = replicator.state
@@ -131,42 +124,36 @@ class LocalRepair:
 
     def _plan_exchange_request(self, layout: Layout, now_us: int) -> None:
         """A node that lacks much lists it all in the reply slot, and then listens for rounds."""
-        requester, servers = (
-            self._requester,
-            self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us),
-        )
-        if self._state.can_collect and requester.message_needs.is_mismatch_shared:
-            servers = self._choose_stalled_peers(servers)
-        if (
-            not servers
-            or now_us
-            < max(self._bulk_us, requester.streamed_us) + LISTENING_ROUNDS * layout.period_us
-        ):
+        requester, server = self._requester, self._choose_exchange_server(now_us)
+        listening_us = max(self._bulk_us, requester.streamed_us)
+        if server is None or now_us < listening_us + LISTENING_ROUNDS * layout.period_us:
             return
         boost_db = BOOST_DB_PER_ATTEMPT * requester.attempt_count
-        reduction_db = max(0, get_power_reduction_db(self._state, servers[0]) - boost_db)
-        window = get_request_window(
-            layout, self._context.rng.randrange(REQUEST_SLOT_COUNT), reduction_db
-        )
+        reduction_db = max(0, get_power_reduction_db(self._state, server) - boost_db)
+        index = self._context.rng.randrange(REQUEST_SLOT_COUNT)
+        window = get_request_window(layout, index, reduction_db)
         if requester.lacks_much:
             window, self._bulk_us = get_reply_window(layout, reduction_db), now_us
         requester.cancel_wait()
-        self._plan = (servers[0], window, layout)
+        self._plan = (server, window, layout)
         self._agenda.plan_action(window.start_us, self._send_request)
 
-    def _choose_stalled_peers(self, servers: list[Neighbour]) -> list[Neighbour]:
-        """Return a repeater, perhaps of the other side, if none of this side reaches the root."""
-        state, rng = self._state, self._context.rng
-        if self._root_requests.unanswered_count < STALLED_ROUND_COUNT:
-            return [] if self._requester.message_needs.has_new_root else servers
-        peers = [
-            each
-            for each in state.neighbours.table.values()
-            if each.is_repeater
-            and each.margin_db >= MIN_PEER_MARGIN_DB
-            and each.address != state.router.root
-        ]
-        return [rng.choice(peers)] if peers and rng.random() < STALLED_PROBABILITY else []
+    def _choose_exchange_server(self, now_us: int) -> Neighbour | None:
+        """After a heal a repeater waits for the root, unless none of its side can reach it."""
+        needs, servers = (
+            self._requester.message_needs,
+            self._list_servers(EXCHANGE_REPEATER_PENALTY_DB, now_us),
+        )
+        if self._state.can_collect and needs.is_mismatch_shared:
+            if self._root_requests.unanswered_count >= STALLED_ROUND_COUNT:
+                return draw_peer(self._state)
+            if needs.has_new_root:
+                return None
+        return next(iter(servers), None)
+
+    def _list_servers(self, repeater_penalty_db: int, now_us: int) -> list[Neighbour]:
+        last = None if self._plan is None else self._plan[0]
+        return list_servers(self._replicator, last, repeater_penalty_db, now_us)
 
     def _pack_request(self, request: Request, reduction_db: int, now_us: int) -> Packer:
         header = Header(Role.REPLY, reduction_db)
@@ -178,31 +165,6 @@ class LocalRepair:
         packer = self._pack_request(request, window.power_reduction_db, now_us)
         if not packer.is_empty:
             self._transmitter.transmit(packer.seal_frame(lambda task: 0), now_us)
-
-    def _list_servers(self, repeater_penalty_db: int, now_us: int) -> list[Neighbour]:
-        """Return the neighbours to ask, in the order of preference."""
-        state, requester = self._state, self._requester
-        last, parent = self._plan and self._plan[0], state.router.parent
-
-        def rate_server(server: Neighbour) -> float:
-            age_s = (now_us - server.heard_us) / SECOND_US
-            penalty_db = FAILURE_PENALTY_DB * server.failure_count + DECAY_DB_PER_S * age_s
-            penalty_db += repeater_penalty_db * server.is_repeater
-            penalty_db += FAILURE_PENALTY_DB * (server is parent and server is last)
-            penalty_db -= SUCCESS_BONUS_DB * (server is last and not server.failure_count)
-            spread_db = SERVER_SPREAD_DB * self._context.rng.random()
-            return min(server.margin_db, MAX_RATED_MARGIN_DB) - penalty_db + spread_db
-
-        servers = [
-            each for each in state.neighbours.table.values() if each.address != state.router.root
-        ]
-        servers.sort(key=rate_server, reverse=True)
-        repeaters = [each for each in servers if each.is_repeater][:REPEATER_CANDIDATE_COUNT]
-        # A whole crew may lack a message, and only repeaters keep every body.
-        is_near_held = self._is_large and not requester.message_needs.lacks_body
-        if requester.lacks_messages and requester.attempt_count % 2 == 1 and not is_near_held:
-            return repeaters + servers[:CANDIDATE_COUNT]
-        return servers[:CANDIDATE_COUNT] + repeaters
 
     def _plan_request(self, layout: Layout, schedule: Schedule, now_us: int) -> bool:
         """Return whether a near neighbour is within reach in this round."""

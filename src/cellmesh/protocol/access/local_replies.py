@@ -66,9 +66,7 @@ class LocalReplies:
         if schedule.has_exchange and not self._is_parent:
             self._agenda.plan_action(layout.reply_us, self._send_exchange_reply)
         repair = self._replicator.repair
-        has_reply = bool(
-            state.replies or repair.requester.mutual_request or repair.pending_liveness
-        )
+        has_reply = bool(state.replies or repair.mutual.owed or repair.pending_liveness)
         if not (has_reply or self._is_parent) or state.duty.get_balance_us(now_us) < 0:
             return
         channel, reduction_db = SideChannel(state, layout, schedule), 0
@@ -161,7 +159,7 @@ class LocalReplies:
         self._transmit_reply(self._window, now_us)
 
     def _transmit_reply(self, window: Window, now_us: int) -> None:
-        state, requester, radio = self._state, self._replicator.requester, self._context.radio
+        state, mutual, radio = self._state, self._replicator.repair.mutual, self._context.radio
         assert self._round is not None
         header = Header(Role.REPLY, window.power_reduction_db)
         network, offset_us = self._context.network, now_us + radio.turnaround_us - self._round_us
@@ -180,9 +178,9 @@ class LocalReplies:
         if not self._is_parent:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
-        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
+        request = mutual.build_request(packer.max_size_bytes - packer.size_bytes)
         if request is not None and packer.add_fields(can_overflow=True, request=request):
-            requester.mutual_request = None
+            mutual.owed = None
         packer.add_rows(lambda task: True)
         if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
             packer.header = header._replace(schedule=None)

@@ -16,6 +16,7 @@ ROW_FORMAT = struct.Struct(">HI4q")
 HASH_BITS = 32
 MULTIPLIER = 0x9E3779B1
 MAX_EARLY_COUNT = 4
+SPARE_BUCKET_COUNT = 4
 
 
 def shorten_hash(total: int, salt: int, size_bits: int) -> int:
@@ -84,6 +85,10 @@ class Digests:
             totals[address % bucket_count] += value
         hashes = tuple(shorten_hash(total, salt, BUCKET_HASH_BITS) for total in totals)
         return Summary(topic, salt, hashes)
+
+    def summarize_rows(self, salt: int, max_bucket_count: int) -> Summary:
+        bucket_count = min(len(self.list_hashes(Topic.ROWS)) + SPARE_BUCKET_COUNT, max_bucket_count)
+        return self.summarize(Topic.ROWS, salt, bucket_count)
 
     def find_differing_buckets(self, summary: Summary) -> set[int]:
         own = self.summarize(summary.topic, summary.salt, len(summary.hashes))

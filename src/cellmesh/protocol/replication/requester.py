@@ -1,12 +1,12 @@
 """Decides when a node in rounds asks a neighbour, and builds the request."""
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.head_vectors import HeadVectors
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.message_needs import MessageNeeds
+from cellmesh.protocol.replication.mutual_requests import MAX_BUCKET_COUNT
 from cellmesh.protocol.replication.row_needs import RowNeeds
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
@@ -19,13 +19,11 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_ADDRESS_COUNT = 40
-MAX_BUCKET_COUNT = 48
 MAX_NEAR_BUCKET_COUNT = 96
 REQUEST_SIZE_BYTES = 78  # With its frame. A vector of the heads fills what is left.
 REQUEST_OVERHEAD_BYTES = 18
 MAX_FEW_RANGE_COUNT = 4
 VECTOR_OVERHEAD_BYTES = 6
-MUTUAL_OVERHEAD_BYTES = 10
 RANGE_SIZE_BYTES = 3.7  # Also of an interval.
 MAX_VECTOR_RANGE_SHARE = 0.3  # Of a request that has a vector too.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
@@ -39,7 +37,6 @@ ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
 MAX_OWN_BACKOFF_FACTOR = 3
 SAMPLED_ATTEMPT_COUNT = 2
-MIN_MERGE_LAG_COUNT = 3
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 16
 
@@ -63,7 +60,6 @@ class Requester:
         self.compared_server: int | None = None  # To which the root has sent its vector.
         self.is_comparison_due = False  # The next long poll is to carry a vector.
         self.attempt_count = 0  # Requests since the last one that brought anything.
-        self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
     def lacks_messages(self) -> bool:
@@ -219,10 +215,13 @@ class Requester:
             room_bytes -= RANGE_SIZE_BYTES * len(ranges) + 2 * len(addresses)
             heads = self._vectors.describe_page(room_bytes - VECTOR_OVERHEAD_BYTES)
         summaries: tuple[Summary, ...] = ()
-        if Topic.ROWS in topics and heads is None and size_bytes == REQUEST_SIZE_BYTES:
-            summaries = (
-                self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
-            )
+        is_sized = (
+            size_bytes != REQUEST_SIZE_BYTES
+        )  # For a slot or a poll, which hashes may exceed.
+        if Topic.ROWS in topics and heads is None and not is_sized:
+            max_count = MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT
+            salt = self._context.rng.getrandbits(SALT_BITS)
+            summaries = (state.digests.summarize_rows(salt, max_count),)
         if is_near:  # Only a parent passes on what it learns.
             is_mutual = state.router.parent is not None and state.router.parent.address == server
         else:
@@ -230,34 +229,10 @@ class Requester:
         is_mutual &= bool(summaries or heads)
         return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
-    def owe_request(self, request: Request, requester: int) -> None:
-        """A root that lags in several rings of one page sends a vector of all the senders."""
-        heads, owed = request.heads, self.mutual_request
-        if heads and self._state.router.is_root:
-            if owed and owed.heads:
-                return
-            if self._vectors.count_lags(heads) >= MIN_MERGE_LAG_COUNT:
-                heads = heads._replace(address_count=MAX_NODE_COUNT)
-        self.mutual_request = request._replace(server=requester, heads=heads)
-
-    def build_mutual_request(self, size_bytes: int) -> Request | None:
-        """The root also names the outage that it answers, which ends the readers' absences."""
-        request = self.mutual_request
-        return request and Request(
-            request.server,
-            summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
-            intervals=request.intervals if self._state.router.is_root else (),
-            heads=request.heads
-            and self._vectors.describe_page(size_bytes - MUTUAL_OVERHEAD_BYTES, request.heads),
-        )
-
     def note_request_sent(
         self, request: Request, interval_us: int, now_us: int, is_near: bool = False
     ) -> None:
-        owed, is_root = self.mutual_request, self._state.router.is_root
-        if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.mutual_request = self._continue_vector(owed, request)
-            return
+        is_root = self._state.router.is_root
         if request.heads is not None and request.server != self._state.router.root:
             self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
@@ -280,17 +255,6 @@ class Requester:
         delay_us = int(interval_us * factor)
         self._next_request_us = now_us + (min(delay_us, self._grace_us) if is_prompt else delay_us)
         self._awaits_reply, self._backoff_us = is_near, 0 if is_prompt else delay_us
-
-    @staticmethod
-    def _continue_vector(owed: Request, sent: Request) -> Request | None:
-        if not (owed.heads and sent.heads and sent.heads.address_count < owed.heads.address_count):
-            return None
-        count = sent.heads.address_count
-        heads = owed.heads._replace(
-            first_address=(owed.heads.first_address + count) % MAX_NODE_COUNT,
-            address_count=owed.heads.address_count - count,
-        )
-        return Request(owed.server, heads=heads)
 
     @property
     def _period_us(self) -> int:
@@ -363,8 +327,3 @@ class Requester:
             if count < INTERVAL_ATTEMPT_COUNT and not self.message_needs.has_new_root:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
         return tuple(intervals)
-
-    def _summarize_rows(self, max_count: int) -> Summary:
-        digests, salt = self._state.digests, self._context.rng.getrandbits(SALT_BITS)
-        bucket_count = min(len(digests.list_hashes(Topic.ROWS)) + 4, max_count)
-        return digests.summarize(Topic.ROWS, salt, bucket_count)

@@ -8,6 +8,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake, RowNews
+from cellmesh.protocol.replication.mutual_requests import MutualRequests
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.outage import Outage
 from cellmesh.protocol.replication.requester import Requester
@@ -35,6 +36,7 @@ class RoundRepair:
         self._history = History()
         self.outage = Outage()
         self.requester = Requester(state, intake)
+        self.mutual = MutualRequests(state)
         self._server = Server(state, intake, self._history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
         self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
@@ -176,7 +178,7 @@ class RoundRepair:
             if outage is not None:
                 self.outage.note_answer(now_us)
                 self._server.answer_request(outage, address, Role.REPLY, now_us)
-                self.requester.owe_request(outage, address)
+                self.mutual.note_request(outage, address)
 
     def _should_join_reply(self, role: Role, request: Request) -> bool:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
@@ -215,4 +217,4 @@ class RoundRepair:
         if self.reply_listener is not None and state.replies.items:
             self.reply_listener(now_us)
         if request.is_mutual or (state.router.is_root and request.intervals):
-            self.requester.owe_request(request, sender.address)
+            self.mutual.note_request(request, sender.address)
