@@ -273,6 +273,8 @@ class Broadcasting:
             now_us - self._replicator.intake.row_changed_us > STABLE_ROUNDS * self._period_us
         )
         packer.add_digests(Topic if is_stable and state.publisher.is_settled else [Topic.HEADS])
+        if is_stable and is_calm:
+            self._replicator.repair.repeat_changed_rows(now_us)
         return packer
 
     def _add_liveness(self, packer: Packer, now_us: int) -> None:

@@ -22,7 +22,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
 from cellmesh.protocol.replication.replicator import Replicator
-from cellmesh.protocol.replication.requester import REQUEST_SIZE_BYTES
+from cellmesh.protocol.replication.requester import MAX_ADDRESS_COUNT, REQUEST_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     MAX_REPAIR_LEVEL,
     POWER_STEP_DB,
@@ -37,6 +37,7 @@ MAX_NEAR_ROW_COUNT = 5  # A near reply holds few complete records; a small mesh'
 RETRY_PROBABILITY = 0.7  # In each round, so that requests that collided do not meet again.
 BUSY_ROW_PROBABILITY = 0.25  # Replies to an exchange go on beside the polls.
 BOOST_DB_PER_ATTEMPT = 2 * POWER_STEP_DB
+ROOT_ADDRESS_COUNT = 8
 LISTENING_ROUNDS = 1.4
 REPEATER_PENALTY_DB = 10  # It must be weak at the root, and so has few windows for a reply.
 EXCHANGE_REPEATER_PENALTY_DB = 18  # Its antenna hears all the other requests better too.
@@ -47,6 +48,7 @@ STALLED_ROUND_COUNT = 6  # Without the root's answer. A repeater then compares w
 AUDIBLE_REQUESTS_PER_ROUND = 12  # Of all radios together, in the long run.
 LARGE_AUDIBLE_REQUESTS_PER_ROUND = 6  # The message slots of a large mesh are busier.
 MAX_TOKEN_COUNT = 4
+MIN_ROOT_MARGIN_DB = 10
 UPLINK_PROBABILITY = 0.35
 
 
@@ -115,8 +117,23 @@ class LocalRepair:
         )
         if not (may_use_uplink and prefers_uplink) and self._plan_request(layout, schedule, now_us):
             return False
+        if not (may_use_uplink or self._is_large or is_small_mesh(self._context.network)):
+            self._plan_row_request(layout, schedule)
         self._token_count -= may_use_uplink
         return may_use_uplink
+
+    def _plan_row_request(self, layout: Layout, schedule: Schedule) -> None:
+        """A radio near the root may never have a window, so it asks the root in the open slot."""
+        state, root_db = self._state, self._state.get_root_margin_db()
+        is_overdue = self._requester.note_missing_window()
+        if is_overdue and self._token_count >= 1 and root_db >= MIN_ROOT_MARGIN_DB:
+            assert state.router.root is not None
+            self._token_count -= 1
+            slots = (schedule.turn_count, layout.message_slot)
+            start_us, end_us = map(layout.get_slot_start_us, slots)
+            window = Window(start_us, end_us, 0)
+            self._plan = (state.neighbours.table[state.router.root], window, layout)
+            self._agenda.plan_action(window.start_us, self._send_request)
 
     def _send_call(self, now_us: int) -> None:
         if self._context.rng.random() < self._requester.get_call_probability():
@@ -212,10 +229,11 @@ class LocalRepair:
         assert self._plan is not None
         requester, (server, window, layout) = self._requester, self._plan
         if requester.get_due_us() <= now_us:
-            size_bytes = REQUEST_SIZE_BYTES
-            if now_us < layout.call_us:
+            is_root, size_bytes = server.address == self._state.router.root, REQUEST_SIZE_BYTES
+            if now_us < layout.call_us or is_root:
                 size_bytes = self._context.radio.get_max_size_bytes(window.end_us - window.start_us)
-            request = requester.build_request(server.address, size_bytes=size_bytes)
+            address_count = ROOT_ADDRESS_COUNT if is_root else MAX_ADDRESS_COUNT
+            request = requester.build_request(server.address, address_count, size_bytes)
             server.failure_count += server is not self._state.router.parent
             requester.note_request_sent(request, layout.period_us, now_us, is_near=True)
             if now_us < layout.reply_us:

@@ -13,8 +13,8 @@ from cellmesh.protocol.wire.frames import Content, EndedSession, Header, Role
 
 OWNER_SLOT_COUNT = 3
 LAST_DELAYS_US = (24 * SECOND_US, 26 * SECOND_US)  # Just before the node stops.
-WITNESS_SLOT_COUNT = 2
-WITNESS_COUNT = 12  # For each of these in the first round, if all neighbours are witnesses.
+WITNESS_SLOT_COUNT = 3
+WITNESS_COUNT = 30  # For each of these in the first round, if all neighbours are witnesses.
 
 
 class ShutdownReports:

@@ -59,7 +59,11 @@ class MessageNeeds:
         for item in content.items:
             if isinstance(item, Notice) and item.kind in (NoticeKind.MISSING, NoticeKind.LOST):
                 self._searched_us[item.id.sender] = now_us
+        # The root also repeats a direct message with the query for its receipt.
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
+        count -= sum(
+            isinstance(each, Notice) and each.kind is NoticeKind.QUERY for each in content.items
+        )
         if count >= MERGE_ENTRY_COUNT:
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 

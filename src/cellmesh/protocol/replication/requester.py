@@ -141,6 +141,11 @@ class Requester:
             self._awaits_reply, self._backoff_us = True, max(0, self._next_request_us - now_us)
             self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
 
+    def note_missing_window(self) -> bool:
+        """Count a request that found no window as failed. Return whether the root may be asked."""
+        self._row_needs.note_request(tuple(self._row_needs.list_addresses()))
+        return bool(self._row_needs.list_shared_addresses())
+
     def cancel_wait(self) -> None:
         self._next_request_us, self._awaits_reply = 0, False
 

@@ -42,6 +42,7 @@ class RoundRepair:
         self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
         self.pending_liveness: tuple[Liveness, int] | None = None  # With the end of its age.
         self._liveness_shared_us = 0
+        self._changed_addresses: set[int] = set()  # Since the root last repeated such rows.
         self._root_us: int | None = None  # The last time at which this node became the root.
 
     def note_frame(
@@ -103,9 +104,19 @@ class RoundRepair:
         self._liveness_shared_us = now_us
         return liveness._replace(age_us=liveness.age_us + now_us - sent_us)
 
+    def repeat_changed_rows(self, now_us: int) -> None:
+        """Once the rows are stable, the root has time for the readers that missed every send."""
+        backlog = self._state.backlog
+        addresses = self._changed_addresses - backlog.rows.keys()  # The others are being repeated.
+        for address in sorted(addresses):
+            backlog.add_row(address, Form.BRIEF, Priority.REPAIR, now_us, now_us, 1)
+        self._changed_addresses -= addresses
+
     def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         role = frame.header.role
-        for record, is_urgent, _ in news:
+        for record, is_urgent, is_change in news:
+            if is_change and self._state.router.is_root:
+                self._changed_addresses.add(record.address)
             if is_urgent:
                 self._history.note_row(record.address, now_us)
         if role.is_downlink or role is Role.REPLY:
