@@ -10,7 +10,7 @@ from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
@@ -30,6 +30,7 @@ WINDOW_SPREAD_DB = 6
 FIT_BONUS_DB = 10  # For a window that holds the whole reply.
 DELAY_PENALTY_DB = 5  # For each frame's time that a reply of several frames leaves unused.
 SLOT_PENALTY_DB = 4  # The interference in a slot is harder to predict than in a poll.
+DROWNING_PROBABILITY = 0.3  # In other rounds, such a parent sends in the report slots.
 TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
 LIVENESS_SIZE_BYTES = 40
@@ -73,13 +74,8 @@ class LocalReplies:
         self._later_windows = []
         windows: list[Window] = []
         if self._is_parent:
-            # A child that is known to be weak is served even at the cost of a poll.
             reduction_db = self.links.get_child_reduction_db(AMPLE_MARGIN_DB, 0)
-            max_db = self.links.get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
-            windows = self._later_windows = [
-                each._replace(power_reduction_db=min(each.power_reduction_db, max_db))
-                for each in channel.list_parent_windows(reduction_db)
-            ]
+            windows = self._list_parent_windows(channel, schedule, reduction_db)
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             windows = self._later_windows = self._list_reply_windows(channel, layout, target)
@@ -92,6 +88,24 @@ class LocalReplies:
                 return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
+
+    def _list_parent_windows(
+        self, channel: SideChannel, schedule: Schedule, reduction_db: int
+    ) -> list[Window]:
+        """A weak child is served at the cost of a poll, in a large mesh never of a repeat."""
+        max_db = self.links.get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
+        is_large, windows = is_large_mesh(self._context.network), []
+        may_drown = not is_large or self._context.rng.random() < DROWNING_PROBABILITY
+        for window, poll in zip(
+            channel.list_parent_windows(reduction_db), schedule.polls, strict=True
+        ):
+            is_tolerated = window.power_reduction_db <= max_db
+            window = window._replace(power_reduction_db=min(window.power_reduction_db, max_db))
+            if is_tolerated or not is_large:
+                self._later_windows.append(window)
+            if is_tolerated or (may_drown and not (is_large and poll.is_repeat)):
+                windows.append(window)
+        return windows
 
     def _drop_waiting_rows(self) -> None:
         """A requester asks again after a round. A node that lacks a message must listen."""

@@ -78,7 +78,7 @@ class SideChannel:
                     break
                 polled = state.neighbours.table.get(poll.address)
                 noise_db = max(noise_db, gain_db + (0 if polled is None else polled.margin_db))
-                limit_db = min(limit_db, POLL_LIMITS_DB[poll.margin_level])
+                limit_db = min(limit_db, POLL_LIMITS_DB[max(0, poll.margin_level - poll.is_repeat)])
                 if last > first:
                     limit_db = min(limit_db, INAUDIBLE_MARGIN_DB)
                 window = Window(

@@ -24,6 +24,8 @@ MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
 OWN_MISMATCH_ROUNDS = 3
 MAX_MERGE_PAUSE_ROUNDS = 6
+MERGE_MEMORY_ROUNDS = 15
+FUTILE_REQUEST_COUNT = 2
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
@@ -108,6 +110,18 @@ class MessageNeeds:
         return matched_us is not None and matched_us < self._absence.root_changed_us
 
     @property
+    def _may_be_futile(self) -> bool:
+        """Whether several requests have not ended a mismatch, while the root merges or just has."""
+        mismatch = self._comparison.mismatches.get(Topic.HEADS)
+        return (
+            mismatch is not None
+            and mismatch.request_count >= FUTILE_REQUEST_COUNT
+            and self._merge_end_us > 0
+            and self._merge_end_us > self._now_us - MERGE_MEMORY_ROUNDS * self._period_us
+            and self._comparison.matched_us is not None
+        )
+
+    @property
     def _has_outlasted_merge(self) -> bool:
         since_us = max(self._absence.root_changed_us, self._merge_end_us)
         return self._now_us - since_us > MAX_MERGE_PAUSE_ROUNDS * self._period_us
@@ -134,7 +148,7 @@ class MessageNeeds:
         if not times_us:
             return 0
         if state.can_collect or self.has_own_need:
-            return 1
+            return 1 if state.can_collect or not self._may_be_futile else MAX_SHARED_URGENCY
         since_us = max(min(times_us), self._merge_end_us)
         round_count = min(
             int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
