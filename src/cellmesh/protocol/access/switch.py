@@ -33,6 +33,7 @@ class Access:
     def __init__(self, replicator: Replicator, transmitter: Transmitter) -> None:
         self._state = replicator.state
         self._intake = replicator.intake
+        self._absence = replicator.requester.absence
         self._transmitter = transmitter
         self._contention = ContentionAccess(replicator, transmitter)
         self._rounds = RoundAccess(replicator, transmitter)
@@ -84,7 +85,7 @@ class Access:
     def review_route(self, now_us: int) -> None:
         if self._state.schedule is None:
             self._state.router.challenge_root(now_us)
-            self._state.router.choose_parent(now_us)
+            self._state.router.choose_parent(now_us, is_beaconing=True)
             self._contention.review_load(now_us)
             self._contention.schedule_route_news(now_us)
 
@@ -103,7 +104,11 @@ class Access:
             state.router.has_news = state.router.is_root
             self._contention.schedule_route_news(arrival_us)
         if state.schedule is None:
-            state.load.note_airtime(arrival_us - start_us, arrival_us)
+            state.load.note_airtime(
+                arrival_us - start_us, route is not None and route.is_relay, arrival_us
+            )
+            if route is not None and route.is_relay and state.router.is_relay:
+                state.load.congestion.note_relay_frame(arrival_us - start_us)
         if route is not None:
             schedule, router = state.schedule, state.router
             stale_us = NEVER_US
@@ -112,7 +117,7 @@ class Access:
             is_lesser = router.note_route(sender, route, start_us, arrival_us, stale_us)
             if schedule is None:
                 if router.parent is None or sender is router.parent or route.is_relay:
-                    router.choose_parent(arrival_us)
+                    router.choose_parent(arrival_us, is_beaconing=True)
                 self._contention.note_route(is_lesser, arrival_us)
             elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
                 self._rounds.note_lesser_root(arrival_us)
@@ -122,10 +127,13 @@ class Access:
         """Take a frame again, after its content has been merged."""
         if self._state.schedule is None:
             self._contention.note_content(frame, sender, now_us)
+            if frame.sender == self._state.router.root and frame.header.role is Role.OFFER:
+                self._absence.note_suspension(now_us)
 
     def _get_resumption_us(self) -> int:
         scale_delay_us, end_us = self._state.context.scale_delay_us, self._suspension_end_us
-        calm_us = self._intake.backfill_heard_us + scale_delay_us(CALM_S)
+        repair_us = max(self._intake.backfill_heard_us, self._contention.get_repair_us())
+        calm_us = repair_us + scale_delay_us(CALM_S)
         return min(max(end_us, calm_us), end_us + scale_delay_us(MAX_EXTENSION_S))
 
     def _should_suspend_rounds(self, frame: Frame, now_us: int) -> bool:
