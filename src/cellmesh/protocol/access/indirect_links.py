@@ -1,6 +1,7 @@
 """The link between a radio that hears no repeater, the child, and the radio that is its parent."""
 
 from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.state import NodeState
 
 PARENT_MARGIN_DB = 14
@@ -12,6 +13,7 @@ OFFER_PROBABILITY = 0.4  # In a round, without a child. Other radios may offer t
 DIRECT_COST = 4  # Of a typical path through a repeater.
 LESSER_ROOT_MEMORY_ROUNDS = 30
 OFFERING_RADIO_COUNT = 4  # Of the radios that hear a neighbour outside the rounds.
+STRONG_OFFER_WEIGHT = 2
 OFFER_ROUND_COUNT = 3
 
 
@@ -21,22 +23,26 @@ class IndirectLinks:
         self._rng = state.context.rng
         self._offer_count = 0  # The rounds, this one included, in which it may send the schedule.
         self._lesser_root_us = DISTANT_PAST_US
+        self._targets: list[Neighbour] = []  # The children, the last ones, or a radio outside.
 
     @property
     def has_children(self) -> bool:
         return bool(self._state.router.children) and not self._state.can_collect
 
-    def note_lesser_root(self, period_us: int, now_us: int) -> None:
+    def note_lesser_root(self, sender: Neighbour, period_us: int, now_us: int) -> None:
         """A neighbour does not follow the rounds. One that was only paused soon hears them."""
         state, elapsed_us = self._state, now_us - self._lesser_root_us
         if elapsed_us > LESSER_ROOT_MEMORY_ROUNDS * period_us:
             self._lesser_root_us = now_us
-        elif (
-            elapsed_us > period_us
-            and not state.can_collect
-            and self._rng.random() * len(state.neighbours.table) < OFFERING_RADIO_COUNT
-        ):
-            self._offer_count = max(self._offer_count, OFFER_ROUND_COUNT)
+        elif elapsed_us > period_us and not state.can_collect:
+            count = OFFERING_RADIO_COUNT * (
+                STRONG_OFFER_WEIGHT if sender.margin_db >= PARENT_MARGIN_DB else 1
+            )
+            if self._rng.random() * len(state.neighbours.table) < count:
+                self._offer_count, self._targets = (
+                    max(self._offer_count, OFFER_ROUND_COUNT),
+                    [sender],
+                )
 
     def note_direct_radio(self, address: int, now_us: int) -> None:
         """A radio that reports without a route hears a repeater, so it could be a parent."""
@@ -57,16 +63,19 @@ class IndirectLinks:
         """Return whether this node sends the schedule in this round."""
         self._drop_former_children(now_us - CHILD_TIMEOUT_ROUNDS * period_us)
         self._offer_count = max(self._offer_count - 1, PARTING_ROUND_COUNT * self.has_children)
+        if self.has_children:
+            self._targets = list(
+                filter(None, map(self._state.neighbours.table.get, self._state.router.children))
+            )
         self._keep_parent(now_us - SILENT_PARENT_ROUNDS * period_us)
         is_offering = self.has_children or self._rng.random() < OFFER_PROBABILITY
         return self._offer_count > 0 and is_offering
 
     def get_child_reduction_db(self, margin_db: int, default_db: int) -> int:
-        """Return the power reduction that reaches every child that was heard at `margin_db`."""
+        """Return the power reduction that reaches every target of the schedule at `margin_db`."""
         neighbours = self._state.neighbours
-        children = filter(None, map(neighbours.table.get, self._state.router.children))
         return min(
-            (neighbours.get_power_reduction_db(each, margin_db) for each in children),
+            (neighbours.get_power_reduction_db(each, margin_db) for each in self._targets),
             default=default_db,
         )
 

@@ -23,6 +23,7 @@ from cellmesh.protocol.access.uplink import Uplink
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Backlog
+from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.replicator import Replicator
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frames import Role, Schedule
@@ -140,9 +141,9 @@ class RoundAccess:
             timeout_us = now_us + int(self._timeout_round_count * schedule.period_us)
             self._timeout_us = max(self._timeout_us, min(timeout_us, limit_us))
 
-    def note_lesser_root(self, now_us: int) -> None:
+    def note_lesser_root(self, sender: Neighbour, now_us: int) -> None:
         if self._state.schedule is not None:
-            self._repair.links.note_lesser_root(self._state.schedule.period_us, now_us)
+            self._repair.links.note_lesser_root(sender, self._state.schedule.period_us, now_us)
 
     def note_write(self, now_us: int) -> None:
         if self._layout is not None and not self._state.can_collect:

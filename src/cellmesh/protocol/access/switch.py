@@ -120,7 +120,7 @@ class Access:
                     router.choose_parent(arrival_us, is_beaconing=True)
                 self._contention.note_route(is_lesser, arrival_us)
             elif is_lesser and frame.header.schedule is None and not sender.is_repeater:
-                self._rounds.note_lesser_root(arrival_us)
+                self._rounds.note_lesser_root(sender, arrival_us)
         self._rounds.note_frame(frame, start_us, arrival_us)
 
     def note_content(self, frame: Frame, sender: Neighbour, now_us: int) -> None:
