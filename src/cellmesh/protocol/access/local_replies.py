@@ -10,7 +10,7 @@ from cellmesh.protocol.access.layout import GUARD_US, Layout
 from cellmesh.protocol.access.side_channel import SideChannel, Window
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.context import DISTANT_PAST_US
-from cellmesh.protocol.mesh_size import is_small_mesh
+from cellmesh.protocol.mesh_size import is_large_mesh, is_small_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.packing import Packer
@@ -30,6 +30,7 @@ WINDOW_SPREAD_DB = 6
 FIT_BONUS_DB = 10  # For a window that holds the whole reply.
 DELAY_PENALTY_DB = 5  # For each frame's time that a reply of several frames leaves unused.
 SLOT_PENALTY_DB = 4  # The interference in a slot is harder to predict than in a poll.
+DROWNING_PROBABILITY = 0.3  # In other rounds, such a parent sends in the report slots.
 TASK_SIZE_BYTES = 12  # Typical, of a complete record or an entry.
 EMPTY_SIZE_BYTES = 20
 LIVENESS_SIZE_BYTES = 40
@@ -66,22 +67,15 @@ class LocalReplies:
         if schedule.has_exchange and not self._is_parent:
             self._agenda.plan_action(layout.reply_us, self._send_exchange_reply)
         repair = self._replicator.repair
-        has_reply = bool(
-            state.replies or repair.requester.mutual_request or repair.pending_liveness
-        )
+        has_reply = bool(state.replies or repair.mutual.owed or repair.pending_liveness)
         if not (has_reply or self._is_parent) or state.duty.get_balance_us(now_us) < 0:
             return
         channel, reduction_db = SideChannel(state, layout, schedule), 0
         self._later_windows = []
         windows: list[Window] = []
         if self._is_parent:
-            # A child that is known to be weak is served even at the cost of a poll.
             reduction_db = self.links.get_child_reduction_db(AMPLE_MARGIN_DB, 0)
-            max_db = self.links.get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
-            windows = self._later_windows = [
-                each._replace(power_reduction_db=min(each.power_reduction_db, max_db))
-                for each in channel.list_parent_windows(reduction_db)
-            ]
+            windows = self._list_parent_windows(channel, schedule, reduction_db)
         elif target is not None:
             reduction_db = state.neighbours.get_power_reduction_db(target, AMPLE_MARGIN_DB)
             windows = self._later_windows = self._list_reply_windows(channel, layout, target)
@@ -94,6 +88,24 @@ class LocalReplies:
                 return
         end_us = layout.get_slot_start_us(schedule.turn_count) - GUARD_US
         self._plan_frame(windows or [Window(layout.uplink_us, end_us, reduction_db)])
+
+    def _list_parent_windows(
+        self, channel: SideChannel, schedule: Schedule, reduction_db: int
+    ) -> list[Window]:
+        """A weak child is served at the cost of a poll, in a large mesh never of a repeat."""
+        max_db = self.links.get_child_reduction_db(PARENT_MARGIN_DB, MAX_POWER_REDUCTION_DB)
+        is_large, windows = is_large_mesh(self._context.network), []
+        may_drown = not is_large or self._context.rng.random() < DROWNING_PROBABILITY
+        for window, poll in zip(
+            channel.list_parent_windows(reduction_db), schedule.polls, strict=True
+        ):
+            is_tolerated = window.power_reduction_db <= max_db
+            window = window._replace(power_reduction_db=min(window.power_reduction_db, max_db))
+            if is_tolerated or not is_large:
+                self._later_windows.append(window)
+            if is_tolerated or (may_drown and not (is_large and poll.is_repeat)):
+                windows.append(window)
+        return windows
 
     def _drop_waiting_rows(self) -> None:
         """A requester asks again after a round. A node that lacks a message must listen."""
@@ -161,7 +173,7 @@ class LocalReplies:
         self._transmit_reply(self._window, now_us)
 
     def _transmit_reply(self, window: Window, now_us: int) -> None:
-        state, requester, radio = self._state, self._replicator.requester, self._context.radio
+        state, mutual, radio = self._state, self._replicator.repair.mutual, self._context.radio
         assert self._round is not None
         header = Header(Role.REPLY, window.power_reduction_db)
         network, offset_us = self._context.network, now_us + radio.turnaround_us - self._round_us
@@ -180,9 +192,9 @@ class LocalReplies:
         if not self._is_parent:
             packer.add_rows(_is_text)
         packer.add_items(lambda task: True)
-        request = requester.build_mutual_request(packer.max_size_bytes - packer.size_bytes)
+        request = mutual.build_request(packer.max_size_bytes - packer.size_bytes)
         if request is not None and packer.add_fields(can_overflow=True, request=request):
-            requester.mutual_request = None
+            mutual.owed = None
         packer.add_rows(lambda task: True)
         if packer.is_empty and state.replies:  # The largest content leaves no room for a schedule.
             packer.header = header._replace(schedule=None)

@@ -1,12 +1,12 @@
 """Decides when a node in rounds asks a neighbour, and builds the request."""
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.replication.absence import Absence
 from cellmesh.protocol.replication.comparison import Comparison
 from cellmesh.protocol.replication.head_vectors import HeadVectors
 from cellmesh.protocol.replication.intake import Intake
 from cellmesh.protocol.replication.message_needs import MessageNeeds
+from cellmesh.protocol.replication.mutual_requests import MAX_BUCKET_COUNT
 from cellmesh.protocol.replication.row_needs import RowNeeds
 from cellmesh.protocol.replication.state import NodeState
 from cellmesh.protocol.wire.frames import (
@@ -19,13 +19,11 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_ADDRESS_COUNT = 40
-MAX_BUCKET_COUNT = 48
 MAX_NEAR_BUCKET_COUNT = 96
 REQUEST_SIZE_BYTES = 78  # With its frame. A vector of the heads fills what is left.
 REQUEST_OVERHEAD_BYTES = 18
 MAX_FEW_RANGE_COUNT = 4
 VECTOR_OVERHEAD_BYTES = 6
-MUTUAL_OVERHEAD_BYTES = 10
 RANGE_SIZE_BYTES = 3.7  # Also of an interval.
 MAX_VECTOR_RANGE_SHARE = 0.3  # Of a request that has a vector too.
 GRACE_ROUNDS = 1.6  # Within this time, a repeat or a reply may still bring what is missing.
@@ -34,10 +32,11 @@ AHEAD_URGENCY = 0.25  # A row that was only overheard probably explains the mism
 CROWD_MEMORY_ROUNDS = 6
 PROMPT_ATTEMPT_COUNT = 4  # So many requests of a reader have no backoff and start no search.
 INTERVAL_ATTEMPT_COUNT = 2  # Further requests for a mismatch have a vector.
+RECENT_MATCH_ROUNDS = 20  # Until then, requests with the time of the last match return.
 ROOT_ROW_ATTEMPT_COUNT = 3
 MAX_BACKOFF_FACTOR = 6
+MAX_OWN_BACKOFF_FACTOR = 3
 SAMPLED_ATTEMPT_COUNT = 2
-MIN_MERGE_LAG_COUNT = 3
 CALL_PROBABILITY = 0.03  # For each missing range, and each request so far.
 MAX_CALL_REQUEST_COUNT = 16
 
@@ -61,7 +60,6 @@ class Requester:
         self.compared_server: int | None = None  # To which the root has sent its vector.
         self.is_comparison_due = False  # The next long poll is to carry a vector.
         self.attempt_count = 0  # Requests since the last one that brought anything.
-        self.mutual_request: Request | None = None  # Owed to a neighbour; it has no hashes yet.
 
     @property
     def lacks_messages(self) -> bool:
@@ -107,7 +105,14 @@ class Requester:
     def compare_digests(self, digests: tuple[int | None, int | None], now_us: int) -> None:
         """Take the digests of the root, or of the parent of a radio that hears no repeater."""
         self._note_time(now_us)
+        was_matched = Topic.HEADS not in self.comparison.mismatches
         self.comparison.compare_digests(digests, now_us)
+        if (
+            was_matched
+            and Topic.HEADS in self.comparison.mismatches
+            and not self._state.inbox.missing_entries
+        ):
+            self.attempt_count = self._next_request_us = self._backoff_us = 0
         if not (
             self.comparison.mismatches or self._state.inbox.missing_entries or self.absence.times_us
         ):
@@ -135,6 +140,11 @@ class Requester:
         if is_same and not self._awaits_reply and request.server != self._context.address:
             self._awaits_reply, self._backoff_us = True, max(0, self._next_request_us - now_us)
             self._next_request_us = max(self._next_request_us, now_us + self._grace_us)
+
+    def note_missing_window(self) -> bool:
+        """Count a request that found no window as failed. Return whether the root may be asked."""
+        self._row_needs.note_request(tuple(self._row_needs.list_addresses()))
+        return bool(self._row_needs.list_shared_addresses())
 
     def cancel_wait(self) -> None:
         self._next_request_us, self._awaits_reply = 0, False
@@ -210,10 +220,13 @@ class Requester:
             room_bytes -= RANGE_SIZE_BYTES * len(ranges) + 2 * len(addresses)
             heads = self._vectors.describe_page(room_bytes - VECTOR_OVERHEAD_BYTES)
         summaries: tuple[Summary, ...] = ()
-        if Topic.ROWS in topics and heads is None and size_bytes == REQUEST_SIZE_BYTES:
-            summaries = (
-                self._summarize_rows(MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT),
-            )
+        is_sized = (
+            size_bytes != REQUEST_SIZE_BYTES
+        )  # For a slot or a poll, which hashes may exceed.
+        if Topic.ROWS in topics and heads is None and not is_sized:
+            max_count = MAX_NEAR_BUCKET_COUNT if is_near else MAX_BUCKET_COUNT
+            salt = self._context.rng.getrandbits(SALT_BITS)
+            summaries = (state.digests.summarize_rows(salt, max_count),)
         if is_near:  # Only a parent passes on what it learns.
             is_mutual = state.router.parent is not None and state.router.parent.address == server
         else:
@@ -221,34 +234,10 @@ class Requester:
         is_mutual &= bool(summaries or heads)
         return Request(server, addresses, ranges, summaries, is_mutual, intervals, heads)
 
-    def owe_request(self, request: Request, requester: int) -> None:
-        """A root that lags in several rings of one page sends a vector of all the senders."""
-        heads, owed = request.heads, self.mutual_request
-        if heads and self._state.router.is_root:
-            if owed and owed.heads:
-                return
-            if self._vectors.count_lags(heads) >= MIN_MERGE_LAG_COUNT:
-                heads = heads._replace(address_count=MAX_NODE_COUNT)
-        self.mutual_request = request._replace(server=requester, heads=heads)
-
-    def build_mutual_request(self, size_bytes: int) -> Request | None:
-        """The root also names the outage that it answers, which ends the readers' absences."""
-        request = self.mutual_request
-        return request and Request(
-            request.server,
-            summaries=(self._summarize_rows(MAX_BUCKET_COUNT),) if request.summaries else (),
-            intervals=request.intervals if self._state.router.is_root else (),
-            heads=request.heads
-            and self._vectors.describe_page(size_bytes - MUTUAL_OVERHEAD_BYTES, request.heads),
-        )
-
     def note_request_sent(
         self, request: Request, interval_us: int, now_us: int, is_near: bool = False
     ) -> None:
-        owed, is_root = self.mutual_request, self._state.router.is_root
-        if owed and not (request.is_mutual or is_near) and request.server == owed.server:
-            self.mutual_request = self._continue_vector(owed, request)
-            return
+        is_root = self._state.router.is_root
         if request.heads is not None and request.server != self._state.router.root:
             self._vectors.advance_page(request.heads)
         is_prompt = not is_root and self.attempt_count < PROMPT_ATTEMPT_COUNT
@@ -264,22 +253,13 @@ class Requester:
                 mismatch.digest_count = 0
             mismatch.request_count += 1
         self.attempt_count += 1
+        is_pressing = not is_root and self.message_needs.has_own_need
+        max_factor = MAX_OWN_BACKOFF_FACTOR if is_pressing else MAX_BACKOFF_FACTOR
         factor = (self.attempt_count - PROMPT_ATTEMPT_COUNT) / (1 if is_root else 2)
-        factor = min(max(1, factor), MAX_BACKOFF_FACTOR) * self._context.rng.uniform(0.75, 1.25)
+        factor = min(max(1, factor), max_factor) * self._context.rng.uniform(0.75, 1.25)
         delay_us = int(interval_us * factor)
         self._next_request_us = now_us + (min(delay_us, self._grace_us) if is_prompt else delay_us)
         self._awaits_reply, self._backoff_us = is_near, 0 if is_prompt else delay_us
-
-    @staticmethod
-    def _continue_vector(owed: Request, sent: Request) -> Request | None:
-        if not (owed.heads and sent.heads and sent.heads.address_count < owed.heads.address_count):
-            return None
-        count = sent.heads.address_count
-        heads = owed.heads._replace(
-            first_address=(owed.heads.first_address + count) % MAX_NODE_COUNT,
-            address_count=owed.heads.address_count - count,
-        )
-        return Request(owed.server, heads=heads)
 
     @property
     def _period_us(self) -> int:
@@ -346,11 +326,9 @@ class Requester:
         intervals = [self.absence.describe_interval(now_us)] if self.absence.times_us else []
         if self.message_needs.has_mismatch and comparison.matched_us is not None:
             count = comparison.mismatches[Topic.HEADS].request_count
+            is_recent = now_us - comparison.matched_us < RECENT_MATCH_ROUNDS * self._period_us
+            if is_recent:
+                count %= INTERVAL_ATTEMPT_COUNT + 1
             if count < INTERVAL_ATTEMPT_COUNT and not self.message_needs.has_new_root:
                 intervals.append(Interval(Topic.HEADS, now_us - comparison.matched_us))
         return tuple(intervals)
-
-    def _summarize_rows(self, max_count: int) -> Summary:
-        digests, salt = self._state.digests, self._context.rng.getrandbits(SALT_BITS)
-        bucket_count = min(len(digests.list_hashes(Topic.ROWS)) + 4, max_count)
-        return digests.summarize(Topic.ROWS, salt, bucket_count)

@@ -8,6 +8,7 @@ from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Priority
 from cellmesh.protocol.replication.history import History
 from cellmesh.protocol.replication.intake import Intake, RowNews
+from cellmesh.protocol.replication.mutual_requests import MutualRequests
 from cellmesh.protocol.replication.neighbours import Neighbour
 from cellmesh.protocol.replication.outage import Outage
 from cellmesh.protocol.replication.requester import Requester
@@ -35,11 +36,13 @@ class RoundRepair:
         self._history = History()
         self.outage = Outage()
         self.requester = Requester(state, intake)
+        self.mutual = MutualRequests(state)
         self._server = Server(state, intake, self._history, self.requester.absence)
         self.reply_target: Neighbour | None = None  # The weakest neighbour that awaits a reply.
         self.reply_listener: Callable[[int], None] | None = None  # Told of entries to supply.
         self.pending_liveness: tuple[Liveness, int] | None = None  # With the end of its age.
         self._liveness_shared_us = 0
+        self._changed_addresses: set[int] = set()  # Since the root last repeated such rows.
         self._root_us: int | None = None  # The last time at which this node became the root.
 
     def note_frame(
@@ -101,9 +104,19 @@ class RoundRepair:
         self._liveness_shared_us = now_us
         return liveness._replace(age_us=liveness.age_us + now_us - sent_us)
 
+    def repeat_changed_rows(self, now_us: int) -> None:
+        """Once the rows are stable, the root has time for the readers that missed every send."""
+        backlog = self._state.backlog
+        addresses = self._changed_addresses - backlog.rows.keys()  # The others are being repeated.
+        for address in sorted(addresses):
+            backlog.add_row(address, Form.BRIEF, Priority.REPAIR, now_us, now_us, 1)
+        self._changed_addresses -= addresses
+
     def _record_history(self, frame: Frame, news: list[RowNews], now_us: int) -> None:
         role = frame.header.role
-        for record, is_urgent, _ in news:
+        for record, is_urgent, is_change in news:
+            if is_change and self._state.router.is_root:
+                self._changed_addresses.add(record.address)
             if is_urgent:
                 self._history.note_row(record.address, now_us)
         if role.is_downlink or role is Role.REPLY:
@@ -176,7 +189,7 @@ class RoundRepair:
             if outage is not None:
                 self.outage.note_answer(now_us)
                 self._server.answer_request(outage, address, Role.REPLY, now_us)
-                self.requester.owe_request(outage, address)
+                self.mutual.note_request(outage, address)
 
     def _should_join_reply(self, role: Role, request: Request) -> bool:
         """After a heal, several repeaters answer the root's hashes, so more polls carry data."""
@@ -215,4 +228,4 @@ class RoundRepair:
         if self.reply_listener is not None and state.replies.items:
             self.reply_listener(now_us)
         if request.is_mutual or (state.router.is_root and request.intervals):
-            self.requester.owe_request(request, sender.address)
+            self.mutual.note_request(request, sender.address)
