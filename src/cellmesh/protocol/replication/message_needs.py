@@ -22,6 +22,10 @@ from cellmesh.protocol.wire.frames import (
 
 MAX_RANGE_COUNT = 60
 SHARED_MISMATCH_ROUNDS = 1.6  # Until then a repeat may end a mismatch that no absence explains.
+OWN_MISMATCH_ROUNDS = 3
+MAX_MERGE_PAUSE_ROUNDS = 6
+MERGE_MEMORY_ROUNDS = 15
+FUTILE_REQUEST_COUNT = 2
 SHARED_RANGE_ROUNDS = 3  # By then the root has begun its search for an entry that it lacks too.
 SEARCH_SILENCE_US = 55 * SECOND_US  # A search repeats its notice more often than this.
 LOST_SILENCE_US = 700 * SECOND_US
@@ -57,14 +61,28 @@ class MessageNeeds:
         for item in content.items:
             if isinstance(item, Notice) and item.kind in (NoticeKind.MISSING, NoticeKind.LOST):
                 self._searched_us[item.id.sender] = now_us
+        # The root also repeats a direct message with the query for its receipt.
         count = sum(isinstance(each, Entry) and each.is_backfill for each in content.items)
+        count -= sum(
+            isinstance(each, Notice) and each.kind is NoticeKind.QUERY for each in content.items
+        )
         if count >= MERGE_ENTRY_COUNT:
             self._merge_end_us = now_us + MERGE_ROUNDS * self._period_us
 
     @property
     def is_mismatch_shared(self) -> bool:
         """Whether the heads differ from the root's although no missed broadcast explains it."""
-        if Topic.HEADS not in self._comparison.mismatches:
+        mismatch = self._comparison.mismatches.get(Topic.HEADS)
+        if mismatch is None:
+            return False
+        if self.has_new_root and not self._has_outlasted_merge:
+            return True
+        # A missed later frame leaves no silence. The repeaters soon end a mismatch that all have.
+        is_old = (
+            self._now_us - max(mismatch.since_us, self._merge_end_us)
+            > OWN_MISMATCH_ROUNDS * self._period_us
+        )
+        if is_old and not self._state.can_collect:
             return False
         return self.has_new_root or not self._absence.has_missed_since(
             self._comparison.matched_us or 0, self._period_us, self._now_us
@@ -92,6 +110,23 @@ class MessageNeeds:
         return matched_us is not None and matched_us < self._absence.root_changed_us
 
     @property
+    def _may_be_futile(self) -> bool:
+        """Whether several requests have not ended a mismatch, while the root merges or just has."""
+        mismatch = self._comparison.mismatches.get(Topic.HEADS)
+        return (
+            mismatch is not None
+            and mismatch.request_count >= FUTILE_REQUEST_COUNT
+            and self._merge_end_us > 0
+            and self._merge_end_us > self._now_us - MERGE_MEMORY_ROUNDS * self._period_us
+            and self._comparison.matched_us is not None
+        )
+
+    @property
+    def _has_outlasted_merge(self) -> bool:
+        since_us = max(self._absence.root_changed_us, self._merge_end_us)
+        return self._now_us - since_us > MAX_MERGE_PAUSE_ROUNDS * self._period_us
+
+    @property
     def has_mismatch(self) -> bool:
         """Whether the heads differ from the root's, and a request is worthwhile."""
         state, mismatch = self._state, self._comparison.mismatches.get(Topic.HEADS)
@@ -113,7 +148,7 @@ class MessageNeeds:
         if not times_us:
             return 0
         if state.can_collect or self.has_own_need:
-            return 1
+            return 1 if state.can_collect or not self._may_be_futile else MAX_SHARED_URGENCY
         since_us = max(min(times_us), self._merge_end_us)
         round_count = min(
             int((self._now_us - since_us) / self._period_us * DOUBLINGS_PER_ROUND),
