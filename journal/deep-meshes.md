@@ -1,5 +1,90 @@
 # Deep meshes: a routing tree with rationed airtime
 
+## Sketches, congestion control and reservations
+
+**Problem.** 222 of 10,000 seeds of the fault search failed, nearly all on convergence, and 183 of them
+had 13 to 80 nodes. The data is small: a brief record has 7 bytes, so 80 rows take 5 s of a relay's
+airtime, and 80 complete records after a common restart take 15 to 25 s. A mesh has 430 s for that.
+
+**Where the air went.** A ledger of the first 100 s of the final quiet, over 200 mid-sized tuning
+seeds: a node had 50% of the channel in use around it, 31 points of it by relays. Relays' bytes were 31%
+requests, vectors and repaired entries, 22% complete records, 19% headers, 15% short records and 9% new
+messages. A parent received 60% of its children's frames.
+
+Four experiments, outside the product, bounded what any one cure could gain:
+
+| On 200 mid-sized seeds | Failed | Mean convergence |
+|---|---|---|
+| As it was | 97 | 141 s |
+| No faults | 42 | 63 s |
+| An oracle that defers a frame while its receivers hear another | 84 | 117 s |
+| A duty cycle of 30% for radios | 91 | 139 s |
+| No rounds | 95 | 137 s |
+
+So collisions were not the first cause. Traces showed these classes:
+
+| Cause | Cure | Test in `tests/protocol/` |
+|---|---|---|
+| A leaf answered a different digest with vectors of 65 bytes. They collided, and used up its ration for minutes, so its own row waited too. | Sketches in the relay's frames; a leaf sends an excerpt. | `test_leaf_asks_for_a_missed_message_in_a_short_frame` |
+| Equal rations for all leaves starved the few that needed the channel, yet did not stop a crowd. | A congestion level that the relay measures. | `test_relay_throttles_a_crowd_of_hidden_leaves_...` |
+| Several holders, hidden from each other, answered one relay at once, in long frames. | Grants. | `test_leaf_hands_its_parent_a_backlog_under_grants` |
+| Leaves destroyed 10 to 16% of the frames between two relays. | Windows. | None of its own |
+| An entry that had left the ring was new again at each echo, and circulated as urgent without end. | `Rings.add_entry` refuses it. | `test_evicted_entry_is_not_new_again` |
+| Every reader flooded one epoch floor or correction, up to 78 copies in 100 s. | A doubling interval. | `test_floods_of_one_epoch_floor_grow_rarer` |
+| A node kept a parent that had been out of range for 100 s, and stale costs made loops of relays. | A cost for silence; a check of the ancestors. | `test_silent_parent_...`, `test_route_that_leads_back_...` |
+| Restarted owners' records repeated up to three stamps of 6 bytes, and were complete more often than the reader needed. | References, shared stamps, and a form for each requester. | None of its own |
+| Every node took a suspension of rounds for an absence, and its request suspended them again. | `Absence.note_suspension`. | `test_blank_node_is_repaired_once_...` in `tests/field_faults/` |
+
+**Steps.** Failed tuning seeds and mean convergence, with none counted as 300 s. "Chains" are the slowest
+chains and canyons of up to 12 nodes. The sets changed twice, so compare only within a block. Each row
+includes those above it. A change redraws every collision: differences of 4 seeds are noise.
+
+| Step | Mid-sized | Chains |
+|---|---|---|
+| Start | 76 of 160, 138 s | 40 of 100, 137 s |
+| Sketches; a second ration for a leaf's own requests | 86, 156 s | 27, 105 s |
+| Start | 60 of 120, 144 s | 39 of 80, 154 s |
+| Sketches, congestion level, grants, exact forms | 55, 137 s | 26, 124 s |
+| Spaced floods; relays wait by their parent's level | 49, 129 s | |
+| Frames of 190 bytes; a relay's ration ignores its leaves | 50, 127 s | |
+| Start, with other work merged; the mid-sized seeds that took over 60 s | 80 of 110, 209 s | 28 of 50, 161 s |
+| All of the above, the slot for bids, references, and the two routing rules | 66, 176 s | 22, 141 s |
+| Every relay samples; higher levels; no blind repeat of a row for a relay | 63, 165 s | 20, 129 s |
+| Windows | 62, 168 s | 16, 112 s |
+| The final rules | 63, 162 s | 12, 97 s |
+| For comparison: the oracle, added to the second row of this block | 44, 128 s | 4, 44 s |
+
+Without faults, the second block went from 25 to 15 failed seeds. Switched off alone, grants between
+relays cost 7 of 60 chains. The slot for bids, the check of the ancestors and the cost for silence each
+cured a traced case, but none changes the totals by more than the noise.
+
+**Wrong guesses.**
+
+- That cheaper summaries would lower the load. They raised it from 50 to 61%: every leaf now saw exactly
+  what it lacked, and said so. Exact knowledge needs congestion control with it.
+- That a delay with an exponentially growing density suits requests. If no answer cancels them, they
+  all fall at the end of the window. It stays only for volunteers.
+- That a relay should not throttle leaves whose frames it hardly accepts. In a true collapse it accepts
+  none: 40 radios of equal power, all hidden from each other, got 3% through. A test found that.
+- That too many relays were the cause. An oracle that removed stale children left 49 failures at 49.
+
+**No gain**, each tried alone on 110 or 120 seeds: a lower or higher share for relays, shorter frames
+after failures, longer release windows, fewer beacons, larger base sketches, shorter batches, earlier or
+later volunteers, leaves that defer to a busy parent, and a longer report delay.
+
+**Still open.**
+
+- **Hidden relays.** A granted frame arrives 75 to 90% of the time, but only about one relay frame in ten
+  is granted; the others arrive about 60% of the time in a busy mesh. The oracle row is the bound. The next
+  design is a token that passes along the tree while the load is high, so that every long frame is granted.
+- **The uplink of a crowd.** 70 reports take 25 s in slots, and over 100 s by random access at a load that
+  does not collapse. The 40 hidden radios above need about 700 s after a common restart. A relay should
+  poll its leaves.
+- **Bursts of hundreds of messages in a chain of radios.** At 8% duty, 128 entries take a radio 12 s
+  of airtime, or 150 s, for each attempt once its burst allowance is spent.
+- **Rounds.** On 134 valleys and chains that may use rounds, 63 fail, and 51 with rounds disabled.
+  Suspending them at a demand of 45 s instead of 70 s gave 59.
+
 ## Version vectors and open requests
 
 **Problem.** A request went to one named neighbour with hashes of buckets. A hash does not say which
