@@ -26,6 +26,9 @@ new one, and knew of no hole until its heads were repaired, which took up to 10 
 | A reader waits 15 s for a relay's copy; the changes to the message window below | 1 to 15 | 52 | 0 |
 | The changes to gap notices and receipts below | 16 to 39 | 60 | 0 |
 
+One live audit then had a reader whose 15 s ended while the sender was still retrying in vain. A
+retry now restarts the wait, and a leaf waits 40 s.
+
 The largest remaining groups that were traced are unacknowledged messages, which a few radios had
 overheard before their sender's disk was lost.
 

@@ -4,7 +4,7 @@ import math
 from itertools import accumulate
 
 from cellmesh.protocol.access.agenda import Agenda
-from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, Layout
+from cellmesh.protocol.access.layout import GUARD_US, MAX_LATENESS_US, OPEN_SIZE_BYTES, Layout
 from cellmesh.protocol.access.transmitter import Transmitter
 from cellmesh.protocol.access.volunteering import should_volunteer
 from cellmesh.protocol.context import NEVER_US, REPORT_SIZE_BYTES, SECOND_US
@@ -219,7 +219,13 @@ class Uplink:
         airtime_us = self._context.radio.airtime_us[packer.size_bytes]
         # A parent cannot capture a leaf among reports, and no repeater hears a leaf among messages.
         is_leaf = self.find_repeater(now_us) is None and not state.can_collect
-        extension_us = 0 if self._is_message or is_leaf else layout.open_extension_us
+        # In a small mesh every report is strong, so a request that overlaps one is always lost.
+        uses_window = self._is_message or (
+            self._is_small
+            and packer.content.request is not None
+            and packer.size_bytes > OPEN_SIZE_BYTES
+        )
+        extension_us = 0 if uses_window or is_leaf else layout.open_extension_us
         width = max(1, -(-(airtime_us + GUARD_US - extension_us) // layout.slot_us))
         first = max(0, -(-(now_us - MAX_LATENESS_US // 2 - layout.uplink_us) // layout.slot_us))
         # A frame that is too long for its slots starts earlier, and so displaces reports.
@@ -235,7 +241,7 @@ class Uplink:
                 index = rng.choice(range(index, min(index, first) - 1, -width))
             self._agenda.plan_action(layout.get_slot_start_us(index), self._send_frame)
             return
-        if self._is_message or is_leaf:
+        if uses_window or is_leaf:
             if is_leaf or not self._should_spread_retry(packer):
                 first = max(first, min(last, layout.message_slot))
         else:
