@@ -1,5 +1,7 @@
 # Repair in rounds
 
+catch-up.md has the later changes, and their figures.
+
 ## The problem
 
 A reader misses about 2% of the root's broadcasts with all their passes, and 6 to 7% of the rows that
@@ -38,8 +40,6 @@ At f03fce4, in simulated time:
 | 3 | 10 | 89 | 58 | 119 | 53 | 45 | 100% | 0 |
 | 3 | 50 | 229 | 184 | 259 | 83 | 50 | 100% | 0 |
 | 3 | 200 | 1051 | 459 | 764 | 131 | 60 | 82% | 0 |
-
-![Repair against the number of paused radios](../docs/images/repair-implosion.png)
 
 The same script at aa1a631, with the first design:
 
