@@ -58,6 +58,10 @@ Without faults, the second block went from 25 to 15 failed seeds. Switched off a
 relays cost 7 of 60 chains. The slot for bids, the check of the ancestors and the cost for silence each
 cured a traced case, but none changes the totals by more than the noise.
 
+On the fresh seeds 400,001 to 410,000, with the other changes of the same period, 181 fail. The protocol
+of commit `cd0c2a8` fails 254 of the same cases. By size: 45 to 29 up to 12 nodes, 75 to 47 up to 29, 49 to
+34 up to 49, and 85 to 71 above.
+
 **Wrong guesses.**
 
 - That cheaper summaries would lower the load. They raised it from 50 to 61%: every leaf now saw exactly
