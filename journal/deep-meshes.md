@@ -70,6 +70,11 @@ of commit `cd0c2a8` fails 254 of the same cases. By size: 45 to 29 up to 12 node
   all fall at the end of the window. It stays only for volunteers.
 - That a relay should not throttle leaves whose frames it hardly accepts. In a true collapse it accepts
   none: 40 radios of equal power, all hidden from each other, got 3% through. A test found that.
+- That the congestion level could replace the leaves' ration everywhere. `millbrook` under
+  `cells-contention` collapsed: 67% delivered instead of 99.9%, with 11 times the radios' airtime. Above 250
+  members the ration is back. A run of 1,100 s then delivers 99.9%, but the median message takes 19 s,
+  against 7 s before the redesign in a run of 1,300 s. One variant of the routing rules gave 85%, so that
+  mesh is still close to collapse.
 - That too many relays were the cause. An oracle that removed stale children left 49 failures at 49.
 
 **No gain**, each tried alone on 110 or 120 seeds: a lower or higher share for relays, shorter frames

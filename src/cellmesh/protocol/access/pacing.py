@@ -4,6 +4,7 @@ Collisions cause retries, and retries cause collisions, so the rates follow the 
 """
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.replication.backlog import Priority, Task
 from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.replication.state import NodeState
@@ -13,6 +14,9 @@ CHANNEL_SHARE = 0.75
 OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
 BURST_S = 3
+# In a large mesh, a leaf is heard by many relays whose congestion levels it does not follow.
+LARGE_LEAF_CHANNEL_SHARE = 0.25  # What all its leaves use together.
+LARGE_LEAF_BURST_S = 0.75
 URGENT_RESERVE_US = 5 * SECOND_US  # Of the duty cycle.
 
 PROMPT_CROWD_SIZE = 14  # Up to this many nodes, each position is reported at once.
@@ -41,6 +45,7 @@ class Pacing:
         self._state = state
         self._context = context = state.context
         self._ration = AirtimeBudget(CHANNEL_SHARE, context.scale_delay_us(BURST_S))
+        self._is_large = is_large_mesh(context.network)
         self._silence_us = 0
         self._starvation_us = NEVER_US
         self.written_us = DISTANT_PAST_US  # When the node last changed a cell or sent a message.
@@ -68,7 +73,11 @@ class Pacing:
         return (
             now_us >= min(self.rest_us, self._starvation_us)
             or (is_reply and self._ration.get_balance_us(now_us) > -self._ration.burst_us // 2)
-            or (is_granted and self._state.duty.get_balance_us(now_us) > URGENT_RESERVE_US)
+            or (
+                is_granted
+                and not self._is_large
+                and self._state.duty.get_balance_us(now_us) > URGENT_RESERVE_US
+            )
         )
 
     def note_routine_data(self, now_us: int) -> None:
@@ -99,6 +108,9 @@ class Pacing:
             state.router.is_exhausted = not has_reserve
         self._ration.charge_airtime(0, now_us)
         self._ration.share = share
+        if self._is_large:
+            burst_s = BURST_S if state.router.is_relay else LARGE_LEAF_BURST_S
+            self._ration.burst_us = context.scale_delay_us(burst_s)
 
     def draw_beacon_delay_us(self, has_sent_data: bool, now_us: int) -> int:
         context, router = self._context, self._state.router
@@ -141,7 +153,9 @@ class Pacing:
         self._state.publisher.report_delay_us = delay_us
 
     def _compute_share(self, now_us: int) -> float:
-        load = self._state.load
+        load, network = self._state.load, self._context.network
+        if self._is_large and not self._state.router.is_relay:
+            return LARGE_LEAF_CHANNEL_SHARE / len(network.roster)
         spare_share = (CHANNEL_SHARE - load.get_relay_load(now_us)) / OWN_LOAD_WEIGHT
         return max(MIN_RELAYS_SHARE / (2 + self._count_relays(now_us)), spare_share)
 
