@@ -72,9 +72,10 @@ of commit `cd0c2a8` fails 254 of the same cases. By size: 45 to 29 up to 12 node
   none: 40 radios of equal power, all hidden from each other, got 3% through. A test found that.
 - That the congestion level could replace the leaves' ration everywhere. `millbrook` under
   `cells-contention` collapsed: 67% delivered instead of 99.9%, with 11 times the radios' airtime. Above 250
-  members the ration is back. A run of 1,100 s then delivers 99.9%, but the median message takes 19 s,
-  against 7 s before the redesign in a run of 1,300 s. One variant of the routing rules gave 85%, so that
-  mesh is still close to collapse.
+  members the ration is back. In runs of 1,100 s on seeds 1 and 2, a share of 25% for all leaves delivered
+  99.9% and 75%, and the chosen 10% delivered 100% and 99.7%. That mesh is still worse than before the
+  redesign: on seed 2 it had 100%, a message p99 of 271 s instead of 371 s, and 9,910 false gone reports
+  instead of 37,529.
 - That too many relays were the cause. An oracle that removed stale children left 49 failures at 49.
 
 **No gain**, each tried alone on 110 or 120 seeds: a lower or higher share for relays, shorter frames

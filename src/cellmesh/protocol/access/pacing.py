@@ -15,7 +15,7 @@ OWN_LOAD_WEIGHT = 1.4
 MIN_RELAYS_SHARE = 0.5  # What a relay and those that it hears may always use together.
 BURST_S = 3
 # In a large mesh, a leaf is heard by many relays whose congestion levels it does not follow.
-LARGE_LEAF_CHANNEL_SHARE = 0.25  # What all its leaves use together.
+LARGE_LEAF_CHANNEL_SHARE = 0.1  # What all its leaves use together.
 LARGE_LEAF_BURST_S = 0.75
 URGENT_RESERVE_US = 5 * SECOND_US  # Of the duty cycle.
 
