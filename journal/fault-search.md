@@ -15,8 +15,8 @@ because a new position every 30 s hides a repair that does not work.
 
 ## Planted bugs
 
-`python -m tools.planted_bugs.search --seeds 300`, at commit `a9d3f3b`. A seed that fails without the
-bug does not count.
+`python -m tools.planted_bugs.search --seeds 300`, at commit `a9d3f3b`; the two rows with a mark (*) at
+`f04a6f0`. A seed that fails without the bug does not count.
 
 | Planted bug | Seeds to find it | Found as |
 |---|---|---|
@@ -26,7 +26,7 @@ bug does not count.
 | show a copy from before the reader's boot | 1 | `version_regression` |
 | let a fix vouch for the whole row after the reader's boot | 38 | `version_regression` |
 | use a short record without proof of its session | 8 | `unstored_value`, `unwritten_value` |
-| trust a higher epoch without proof of order | not in 300 | |
+| trust a higher epoch without proof of order (*) | 21 | `old_session_preferred` |
 | refresh the age of a relayed row | 10 | `late_gone` |
 | report an owner gone one minute late | 10 | `late_gone` |
 | never raise the epoch after a wipe | 3 | `false_gone`, `no_convergence` |
@@ -37,16 +37,25 @@ bug does not count.
 | overwrite an unacknowledged message | 49 | `unacknowledged_message_evicted` |
 | do not link a session's messages to the previous session's | 4 | `message_reordered` |
 | accept a replayed frame | 5 | `replay_accepted` |
-| ignore a difference between digests in rounds | not in 300 | |
+| ignore a difference between digests in rounds (*) | 130 or fewer | `no_convergence` |
 | ignore a difference between version vectors | 1 | `no_convergence` |
 | accept a message before the first entry of its stream | 36 | `slow_convergence` |
 
 **Two of these finds are doubtful.** Any change to the protocol can tip a marginal seed into late
-convergence, and the republished value and the early message were found only that way. The digests of
-rounds probably survive because few cases run in rounds. `tests/protocol/test_short_records.py` fails
-on the higher epoch, `tests/protocol/test_repair.py` on the digests, and
-`tests/soak/test_regressions.py` on the early message. Two bugs in short records
-survived as long as tiny meshes sent only complete records.
+convergence, and the republished value and the early message were found only that way.
+`tests/soak/test_regressions.py` fails on the early message. Two bugs in short records survived as long
+as tiny meshes sent only complete records.
+
+The two marked bugs first survived 300 seeds. Their new cases draw from a separate random stream, so
+that the other seeds keep their cases.
+
+- **The higher epoch** needs a reader that sees a wiped owner's new session first and its old one
+  second. `bring_old_session` does that in a tenth of the cases. With a random reader it found nothing
+  in 6 cases; in the one that was traced, the reader was out of range of the old session's holders.
+  With the owner's nearest neighbour, and a longer old session, it found the bug in 5 of 13.
+- **The digests** matter only in a mesh that stays in rounds, which faults suspend. A star of 15 to 24
+  nodes, with at most two faults and one node cut off until the quiet, does. Only the 7 such cases of
+  the first 300 seeds were run: 5 fail only with the bug, and seed 86 converges late without it.
 
 With the log design, at `359bcab`, 16 of 17 bugs were found within 175 seeds. The skipped gap and the
 overwritten message first survived 40 seeds. Rings rarely overflowed, and never at a sender that was

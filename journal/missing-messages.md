@@ -42,6 +42,19 @@ The audit's one `confirmed_write_lost` remains possible: a wiped owner writes, a
 contact. A random id of the disk in each stamp would separate that from a plain restore, but not from
 a restore across a wipe, and it would change the stored stamps. It was not built.
 
+Live audits of `crew`, on a shared machine:
+
+| Commit | Speed | Frames dropped for lateness | Runs | Safety findings |
+|---|---|---|---|---|
+| `71cb40e` | 12 | Up to 1% | 10 | None |
+| Later, while the machine was overloaded | 12 | 9 to 31% | 14 | One `silent_loss`, three `acknowledged_message_lost` |
+| `f04a6f0`, with the longer wait and the fix below | 5 | None | 6 | None |
+
+The one lost message that was examined was on all 32 disks. It waited at its recipient behind one entry
+that 31 disks had. A test then showed that a request of more than 32 bytes overlaps the last report in
+every round of a small mesh, and is never heard; it now uses a message window. That is the probable
+cause, but the overloaded runs were not repeated.
+
 ### One message window collapsed
 
 The root added windows for the messages that arrived. With 7 to 13 senders in one window none arrived,
