@@ -23,6 +23,22 @@ due in every round. A pause after each frame, by the total of unacknowledged sen
 the sender was heard again. It now uses one round in five while its oldest entry has failed six times,
 and takes 3.6 to 6.1% (six senders).
 
+## A review of the checks' exceptions
+
+Looking through a reader's later boots is as strict as before: a late message from the same disk is
+still `message_reordered`, and a test now shows that. The check for a recipient counted only nodes that
+had connected, and now counts all. The exception for walk-ins was too wide: it excused every refusal,
+also after the sender had used that walk-in's key. It now ends with the first accepted send.
+
+## After a restart of all nodes
+
+`district` and `millbrook` ended the audit with thousands of false gone reports. **Wrong guess:** a
+third or more of the frames were shifted, so I suspected a fall back to carrier sense, or live timing.
+A live `district` without the audit's load recovers from a restart in 480 s at speed 12. In virtual time
+with that load it stays in rounds, but sends 6 to 13 frames a second instead of 2.7, and 8% of the views
+are not `alive` after 1,000 s. Without the load it takes 360 s. So the traffic that follows the restart
+is the cause; which requests make it up was not traced.
+
 ## With the earlier log design
 
 **Problem.** Every `make audit` run on `crew` (4 of 4 at speed 12) ended in congestion collapse: after

@@ -188,6 +188,11 @@ over all ten. The difference of two `tracemalloc` snapshots, one repetition apar
 their stored records and inbox entries, which is 160 B for each message and node. A ring holds 128
 messages and this run sends about 8 for each node, so no ring fills. Nothing was changed.
 
+## Memory again
+
+The protocol's new tables took `thousand` from 11.82 to 12.16 GB. Every node process kept a cache of
+up to 2,048 checksums, each of which saved one CRC-32 of a few bytes, so I removed it.
+
 ## Not tried
 
 - Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps

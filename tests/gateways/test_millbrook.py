@@ -15,7 +15,7 @@ DIRECT_TEXT = "Direct from the west end"
 CHANNEL_TEXT = "To all from the west end"
 MESH_TIMEOUT_S = 420
 COLD_START_SPEED = 2
-COLD_START_TIMEOUT_S = 900  # Real time. A cold start takes about 1,100 mesh seconds.
+COLD_START_TIMEOUT_S = 900  # Real time. The last walk-in's name can take 1,700 mesh seconds.
 
 
 def find_end_radios(scenario):
