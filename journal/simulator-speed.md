@@ -190,8 +190,10 @@ messages and this run sends about 8 for each node, so no ring fills. Nothing was
 
 ## Memory again
 
-The protocol's new tables took `thousand` from 11.82 to 12.16 GB. Every node process kept a cache of
-up to 2,048 checksums, each of which saved one CRC-32 of a few bytes, so I removed it.
+`thousand` went from 11.82 GB at `575b13e` to 12.16 GB at `910c24b`, as the protocol grew.
+Wrong guess: the cache of up to 2,048 version checksums in each node process. A slightly later commit
+without it took 12.19 GB, so it stays. The cause of the 0.34 MB for each node was not traced; replaying
+one node's grants at both commits, as above, is the next step.
 
 ## Not tried
 

@@ -2,6 +2,7 @@
 
 import struct
 import zlib
+from functools import lru_cache
 from itertools import combinations
 
 from cellmesh.protocol.cells.owner import Owner
@@ -23,6 +24,7 @@ def shorten_hash(total: int, salt: int, size_bits: int) -> int:
     return total * multiplier % (1 << HASH_BITS) >> HASH_BITS - size_bits
 
 
+@lru_cache(maxsize=2048)
 def _hash_versions(address: int, session_id: int, sequences: tuple[int, ...]) -> int:
     return zlib.crc32(ROW_FORMAT.pack(address, session_id, *sequences))
 
