@@ -134,3 +134,8 @@ Transmit time is still 3.8 to 5.6 times that for 10: each reader asks about twic
 2. The total entry count beside the digest, so that a reader knows whether it is ahead or behind. Much
    of `message_needs.py` guesses that.
 3. More room for wiped trucks, which have no near neighbour and still need over 1,000 s.
+
+## A shutdown that still came late
+
+On the last commit, `churn` seed 3 had 434 late gone reports, after seven runs without any. They
+are of a clean shutdown that readers did not learn of within 120 s. It has not been traced.
