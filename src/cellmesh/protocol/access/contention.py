@@ -137,9 +137,7 @@ class ContentionAccess:
                 return
         if is_busy:
             window_s = RELAY_WINDOW_S if self._state.router.is_relay else LEAF_WINDOW_S
-            if self._get_urgent_due_us() <= now_us:
-                window_s = URGENT_WINDOW_S
-            if now_us < self._reservations.window_end_us:
+            if self._get_urgent_due_us() <= now_us or now_us < self._reservations.window_end_us:
                 window_s = URGENT_WINDOW_S
             self._backoff_us = now_us + self._context.draw_delay_us(0.1, window_s)
         elif self._idle_count + 1 < SENSE_COUNT:

@@ -92,8 +92,11 @@ class Gathering:
         )
 
     @property
-    def _has_overdue_evidence(self) -> bool:
-        return any(each in self._evidence_us for each in self._overdue_addresses)
+    def _has_due_liveness(self) -> bool:
+        """Whether a shutdown notice or overdue evidence needs a forward, even without content."""
+        return self._state.shutdowns.needs_forward or any(
+            each in self._evidence_us for each in self._overdue_addresses
+        )
 
     def _add_evidence(self, packer: Packer, now_us: int) -> None:
         liveness, since_us = self._replicator.liveness, now_us - EVIDENCE_TIMEOUT_US
@@ -124,12 +127,11 @@ class Gathering:
         state, publisher = self._state, self._state.publisher
         return (
             state.backlog.get_due_us(Priority.URGENT) <= now_us
-            or state.shutdowns.needs_forward
+            or self._has_due_liveness
             or (publisher.is_urgent and publisher.get_due_us() <= now_us)
             or any(
                 max(task.forward_us, task.due_us) <= now_us for task in state.backlog.list_tasks()
             )
-            or self._has_overdue_evidence
         )
 
     def send_forward(self, now_us: int) -> None:
@@ -142,8 +144,7 @@ class Gathering:
 
         packer.add_items(is_uninvited)
         packer.add_rows(is_uninvited)
-        is_needed = self._has_overdue_evidence or self._state.shutdowns.needs_forward
-        if is_needed or not packer.is_empty:
+        if self._has_due_liveness or not packer.is_empty:
             self._add_evidence(packer, now_us)
             self._send_frame(packer, now_us)
 
