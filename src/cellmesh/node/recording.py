@@ -8,8 +8,10 @@ from cellmesh.protocol.effects import (
     CellStored,
     Event,
     GapNoticed,
+    HistoryReset,
     MessageAcknowledged,
     MessageDelivered,
+    MessageExpired,
     OwnerGone,
     ReceiptReceived,
     SessionStarted,
@@ -37,6 +39,8 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_owner_gone(time_us, event.owner)
         case SessionStarted():
             recorder.record_session_start(time_us, event.epoch, event.session_id)
+        case HistoryReset() | MessageExpired():
+            pass  # History format 1 has no such events.
         case ShutdownCompleted():
             pass  # The host records the stop.
         case _:

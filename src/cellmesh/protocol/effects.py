@@ -23,6 +23,8 @@ class Transmission:
     payload: bytes
     tx_power_dbm: int
     purpose_sizes_bytes: Mapping[Purpose, int]  # Off-air; the sum is len(payload).
+    message_ids: tuple[MessageId, ...] = ()  # Off-air: the messages carried, whole or in part.
+    row_owners: tuple[int, ...] = ()  # Off-air: the owners whose cells are carried.
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +88,8 @@ class MessageDelivered:
     sender_name: str
     recipient: str  # "#channel" or this node's name.
     text: str
+    age_us: int | None = None  # An upper bound on the time since the send; None if unknown.
+    is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,10 +104,34 @@ class GapNoticed:
 
 
 @dataclass(frozen=True, slots=True)
+class HistoryReset:
+    """An inbox entry: the sender lost its disk before session `session_id`.
+
+    That session's messages have no provable order relative to the earlier ones, some of which may
+    be lost or may still arrive.
+    """
+
+    sender: int
+    sender_name: str
+    session_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class MessageExpired:
+    """This direct message of ours left the ring without a receipt."""
+
+    message_id: MessageId
+
+
+@dataclass(frozen=True, slots=True)
 class OwnerGone:
-    """All the owner's cells are unreadable, each until it is in `Effects.shown_copies` again."""
+    """The owner's state became `gone`, from `alive` or from `catching_up`.
+
+    All its cells are unreadable, each until it is in `Effects.shown_copies` again.
+    """
 
     owner: int
+    is_restored: bool = False  # Emitted at boot: this node's disk says that the owner is gone.
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,6 +147,8 @@ Event = (
     | ReceiptReceived
     | MessageDelivered
     | GapNoticed
+    | HistoryReset
+    | MessageExpired
     | OwnerGone
     | ShutdownCompleted
 )

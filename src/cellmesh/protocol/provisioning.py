@@ -28,6 +28,7 @@ class RadioSettings:
     sensitivity_dbm: float
     turnaround_us: int  # From a transmit request to the first symbol, and from the last to receive.
     carrier_sense_us: int
+    max_duty_cycle: float = 1.0  # The legal limit on a node's share of any hour on the air.
 
     def get_max_size_bytes(self, duration_us: int) -> int:
         """Return the largest payload whose airtime is at most `duration_us`, or -1 if none."""
