@@ -1,5 +1,6 @@
 import json
 import random
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -30,6 +31,7 @@ CHAIN = [
 
 
 def run_coverage(tmp_path, nodes, *options):
+    nodes = [replace(node, latitude=node.latitude + 1) for node in nodes]  # 0,0 is not a position.
     write_scenario(create_layout(nodes), tmp_path / "scenario")
     return CliRunner().invoke(main, ["coverage", str(tmp_path / "scenario"), *options])
 

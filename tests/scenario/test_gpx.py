@@ -60,3 +60,19 @@ def test_overlapping_recordings_keep_their_offset_and_others_start_at_zero(creat
 def test_invalid_recording_is_refused(files, expected, create_directory):
     with pytest.raises(InputError, match=expected):
         load_scenario(create_directory(files))
+
+
+def test_recording_whose_times_do_not_advance_is_refused(create_directory):
+    tracks = [format_track("x", "2024-07-01", latitude=latitude) for latitude in (39.3, 39.31)]
+    with pytest.raises(InputError, match=r"times do not advance: 2 points .* 1,112 m away"):
+        load_scenario(create_directory({"anna.gpx": format_gpx(*tracks)}))
+
+
+def test_repeated_times_and_points_without_a_fix_get_a_warning(create_directory, caplog):
+    gpx = format_gpx(
+        format_track("x", "2024-07-01T10:00:00", "2024-07-01T10:00:00", "2024-07-01T10:00:09"),
+        format_track("x", "1980-01-06T00:00:00", latitude=0).replace("-121", "0"),
+    )
+    assert load_track_times(create_directory({"anna.gpx": gpx})) == [[], [0, 9], []]
+    assert "anna.gpx:2: skipped 1 point with the <time> of a later point" in caplog.text
+    assert "anna.gpx:5: skipped 1 point without a GPS fix" in caplog.text

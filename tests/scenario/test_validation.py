@@ -29,7 +29,7 @@ INVALID_CASES = [
     ("nodes.csv", "c,handheld,39,-121,#" + "x" * 24, 4, "25 bytes of UTF-8; the limit is 24"),
     ("nodes.csv", f"c,handheld,39,-121,{NINE_CHANNELS}", 4, "9 channels; the limit is 8"),
     ("tracks.csv", "ana,0,39.3,-121", 2, "unknown node 'ana'; did you mean 'anna'?"),
-    ("tracks.csv", "anna,0,0,0", 2, "from the centre of the nodes"),
+    ("tracks.csv", "anna,0,39,121", 2, "from the centre of the nodes"),
     ("tracks.csv", "anna,5,39.3,-121\nanna,5,39.4,-121", 3, "another position for time_s=5"),
     ("tracks.csv", "anna,1700000000,39.3,-121", 2, "time_s='1700000000' is outside"),
     ("messages.csv", "-1,anna,#all,x", 2, "time_s='-1' is outside"),

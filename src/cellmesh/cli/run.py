@@ -24,6 +24,8 @@ if TYPE_CHECKING:
     from cellmesh.simulation.scheduler import Scheduler
     from cellmesh.simulation.transport import Connection
 
+MAX_LISTED_NODE_COUNT = 5
+
 
 @click.command("run")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
@@ -104,8 +106,22 @@ def run_command(
     from cellmesh.analysis.summary_table import print_result
 
     print_result(result)
+    _warn_of_duty_cycles(**result.summary["duty_cycle_limit"])
     click.echo(f"Summary and history: {directory}")
     context.exit(result.exit_status)
+
+
+def _warn_of_duty_cycles(limit: float, window_s: float, exceeding_nodes: dict[str, float]) -> None:
+    if not exceeding_nodes:
+        return
+    shares = [f"{name} {share:.2%}" for name, share in exceeding_nodes.items()]
+    if len(shares) > MAX_LISTED_NODE_COUNT:
+        shares[MAX_LISTED_NODE_COUNT:] = [f"and {len(shares) - MAX_LISTED_NODE_COUNT} more"]
+    click.echo(
+        f"warning: airtime within {window_s:g} s exceeds max_duty_cycle={limit:g}: "
+        + ", ".join(shares),
+        err=True,
+    )
 
 
 @contextlib.contextmanager

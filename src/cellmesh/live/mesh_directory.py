@@ -20,7 +20,7 @@ from cellmesh.protocol.interface import BootContext
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Scenario
 from cellmesh.scenario.writing import write_scenario
-from cellmesh.simulation.provisioning import provision_scenario
+from cellmesh.simulation.provisioning import create_radio_settings, provision_scenario
 from cellmesh.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     create_private_directory,
@@ -162,7 +162,10 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     if tuple(node.name for node in scenario.nodes) != manifest.node_names:
         raise InputError(f"the nodes in {directory.path / SCENARIO_NAME} were edited")
     manifest = msgspec.structs.replace(manifest, options={**manifest.options, **request.options})
-    return _validate_options(StoredMesh(manifest, scenario, _read_keys(directory.path / KEYS_NAME)))
+    keys = _read_keys(directory.path / KEYS_NAME)
+    # The stored radio settings of an earlier release lack `max_duty_cycle`.
+    network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
+    return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
 
 
 def _read_keys(path: Path) -> MeshKeys:

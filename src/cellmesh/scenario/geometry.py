@@ -6,6 +6,8 @@ EARTH_RADIUS_M = 6_371_000
 
 Coordinates = tuple[float, float]  # (latitude, longitude) in degrees.
 
+NO_FIX: Coordinates = (0, 0)  # What a GPS receiver reports before it has a position.
+
 
 def compute_distance_m(first: Coordinates, second: Coordinates) -> float:
     """Return the great-circle distance by the haversine formula."""

@@ -1,6 +1,6 @@
 """Parsing of GPX 1.0 and 1.1 track recordings into waypoints."""
 
-import logging
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
@@ -10,12 +10,15 @@ from lxml import etree
 
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
+from cellmesh.scenario.geometry import NO_FIX, compute_distance_m
 from cellmesh.scenario.model import Waypoint
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.source import Location, quote_value, read_bytes
+from cellmesh.scenario.node_file import NO_FIX_CAUSE
+from cellmesh.scenario.source import Location, quote_value, read_bytes, warn_of_skipped
 from cellmesh.scenario.track_file import WaypointEntry
 
-logger = logging.getLogger(__name__)
+# A logger that records faster than its timestamps resolve repeats a time over a short distance.
+MAX_DISTANCE_AT_EQUAL_TIME_M = 100
 
 Recording = list[WaypointEntry]  # One node's points from one file, in order of Unix time.
 
@@ -58,34 +61,60 @@ def resolve_track_node(path: Path, track: etree._Element, lookup: NodeLookup) ->
     )
 
 
+def sort_recording(entries: Sequence[WaypointEntry]) -> Recording:
+    """Sort by time. Of several points with equal times, the last one applies."""
+
+    def get_time_s(entry: WaypointEntry) -> float:
+        return entry.waypoint.time_s
+
+    recording, repeated = [], []
+    for _, group in itertools.groupby(sorted(entries, key=get_time_s), get_time_s):
+        *earlier_entries, last = group
+        for location, _, waypoint in earlier_entries:
+            distance_m = compute_distance_m(waypoint[1:], last.waypoint[1:])
+            if distance_m > MAX_DISTANCE_AT_EQUAL_TIME_M:
+                raise location.create_error(
+                    f"the times do not advance: {len(earlier_entries) + 1} points have this "
+                    f"<time>, although the last is {distance_m:,.0f} m away; "
+                    "export the track with its recorded times"
+                )
+            repeated.append(location)
+        recording.append(last)
+    warn_of_skipped(repeated, "point", "with the <time> of a later point")
+    return recording
+
+
 def read_recordings(path: Path, lookup: NodeLookup) -> list[Recording]:
     try:
         root = etree.fromstring(read_bytes(path), etree.XMLParser(resolve_entities=False))
     except etree.XMLSyntaxError as error:
         raise Location(path, error.lineno or 1).create_error(f"invalid XML: {error.msg}") from error
-    # Node index -> Unix time -> entry. Of several points with equal times, the last one applies.
-    entries: dict[int, dict[float, WaypointEntry]] = {}
-    untimed_count = 0
+    entries: dict[int, list[WaypointEntry]] = {}  # By node index.
+    without_time, without_fix = [], []
     for track in root.iterfind("{*}trk"):
         node_index = resolve_track_node(path, track, lookup)
         for point in track.iterfind("{*}trkseg/{*}trkpt"):
             location = locate_element(path, point)
             time_text = point.findtext("{*}time", "").strip()
             if not time_text:
-                untimed_count += 1
+                without_time.append(location)
                 continue
             waypoint = Waypoint(
                 parse_timestamp(location, time_text),
                 parse_angle(location, point, "lat", limits.MAX_ABSOLUTE_LATITUDE),
                 parse_angle(location, point, "lon", 180),
             )
-            entry = WaypointEntry(location, node_index, waypoint)
-            entries.setdefault(node_index, {})[waypoint.time_s] = entry
+            if waypoint[1:] == NO_FIX:
+                without_fix.append(location)
+                continue
+            entries.setdefault(node_index, []).append(WaypointEntry(location, node_index, waypoint))
     if not entries:
-        raise InputError(f"{path}: no <trkpt> has a <time>; expected a recorded track, not a route")
-    if untimed_count:
-        logger.warning("warning: %s: %d points without <time> are ignored", path, untimed_count)
-    return [[by_time[time_s] for time_s in sorted(by_time)] for by_time in entries.values()]
+        raise InputError(
+            f"{path}: no <trkpt> has a <time> and a GPS fix; expected a recorded track, not a route"
+        )
+    warn_of_skipped(without_time, "point", "without <time>")
+    warn_of_skipped(without_fix, "point", NO_FIX_CAUSE)
+    return list(map(sort_recording, entries.values()))
 
 
 def read_gpx_waypoints(paths: Sequence[Path], lookup: NodeLookup) -> Iterator[WaypointEntry]:

@@ -2,6 +2,7 @@
 
 import difflib
 import logging
+import re
 from pathlib import Path
 
 from cellmesh.errors import InputError
@@ -21,7 +22,10 @@ from cellmesh.scenario.settings_file import read_settings
 from cellmesh.scenario.track_file import attach_tracks, read_waypoints
 
 FILE_NAMES = ("scenario.toml", "nodes.csv", "tracks.csv", "messages.csv", "events.csv")
-GPX_DIRECTORY_NAME = "tracks"
+TRACK_DIRECTORY_NAME = "tracks"
+TRACK_SUFFIXES = (".gpx", ".csv")
+# Hidden files, the lock files of office programs, documentation and what Windows adds.
+NON_INPUT_PATTERN = re.compile(r"[.~].*|readme.*|.*\.md|thumbs\.db|desktop\.ini", re.IGNORECASE)
 MISSPELLING_SIMILARITY = 0.8
 
 logger = logging.getLogger(__name__)
@@ -54,14 +58,15 @@ def load_scenario(source: str | Path | None = None) -> Scenario:
     return Scenario(path.stem, Settings(), tuple(read_nodes(path)))
 
 
-def list_visible_paths(directory: Path) -> list[Path]:
-    """Omit hidden files and the lock files of office programs."""
-    return sorted(path for path in directory.iterdir() if not path.name.startswith((".", "~")))
+def list_input_paths(directory: Path) -> list[Path]:
+    return sorted(
+        path for path in directory.iterdir() if not NON_INPUT_PATTERN.fullmatch(path.name)
+    )
 
 
 def find_files(directory: Path) -> dict[str, Path]:
     """Match file names in any letter case. A misspelt name is refused instead of ignored."""
-    candidates = [path for path in list_visible_paths(directory) if not path.is_dir()]
+    candidates = [path for path in list_input_paths(directory) if not path.is_dir()]
     paths: dict[str, Path] = {}
     for path in candidates:
         if path.name.lower() in FILE_NAMES and paths.setdefault(path.name.lower(), path) != path:
@@ -80,23 +85,42 @@ def find_files(directory: Path) -> dict[str, Path]:
     return paths
 
 
-def find_gpx_files(directory: Path) -> list[Path]:
-    paths = list_visible_paths(directory)
-    for path in list(paths):
-        if path.name.lower() == GPX_DIRECTORY_NAME and path.is_dir():
-            paths += list_visible_paths(path)
-    return [path for path in paths if path.suffix.lower() == ".gpx"]
+def find_track_files(directory: Path) -> list[Path]:
+    """Warn of every other file that is not read. In `tracks/`, such a file is refused."""
+    track_paths = []
+    for path in list_input_paths(directory):
+        name = path.name.lower()
+        if name == TRACK_DIRECTORY_NAME and path.is_dir():
+            track_paths += list_input_paths(path)
+        elif path.is_dir():
+            if any(child.suffix.lower() in TRACK_SUFFIXES for child in path.glob("*")):
+                logger.warning("warning: %s is ignored; track files belong in tracks/", path)
+        elif name == "tracks.csv" or name.endswith(".gpx"):
+            track_paths.append(path)
+        elif name not in FILE_NAMES:
+            logger.warning(
+                "warning: %s is ignored; a scenario consists of %s and tracks/",
+                *(path, ", ".join(FILE_NAMES)),
+            )
+    for path in track_paths:
+        if path.suffix.lower() not in TRACK_SUFFIXES:
+            raise InputError(
+                f"{path}: a track must be a {' or '.join(TRACK_SUFFIXES)} file; "
+                "convert it, or remove it"
+            )
+    return track_paths
 
 
-def load_tracks(
-    csv_path: Path | None, gpx_paths: list[Path], lookup: NodeLookup
-) -> tuple[Node, ...]:
-    entries = list(read_waypoints(csv_path, lookup)) if csv_path else []
-    csv_node_indexes = {entry.node_index for entry in entries}
+def load_tracks(paths: list[Path], lookup: NodeLookup) -> tuple[Node, ...]:
+    gpx_paths = [path for path in paths if path.suffix.lower() == ".gpx"]
+    entries = [
+        entry for path in paths if path not in gpx_paths for entry in read_waypoints(path, lookup)
+    ]
+    table_paths = {entry.node_index: entry.location.path for entry in entries}
     for entry in read_gpx_waypoints(gpx_paths, lookup):
-        if entry.node_index in csv_node_indexes:
+        if table_path := table_paths.get(entry.node_index):
             name = lookup.nodes[entry.node_index].name
-            raise entry.location.create_error(f"{name!r} also has a track in {csv_path}")
+            raise entry.location.create_error(f"{name!r} also has a track in {table_path}")
         entries.append(entry)
     return attach_tracks(lookup.nodes, entries)
 
@@ -108,7 +132,7 @@ def load_directory(directory: Path) -> Scenario:
     scenario = Scenario(
         directory.resolve().name,
         settings,
-        load_tracks(paths.get("tracks.csv"), find_gpx_files(directory), lookup),
+        load_tracks(find_track_files(directory), lookup),
         tuple(read_messages(paths["messages.csv"], lookup)) if "messages.csv" in paths else (),
         tuple(read_events(paths["events.csv"], lookup)) if "events.csv" in paths else (),
     )

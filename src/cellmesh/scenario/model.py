@@ -14,6 +14,14 @@ FINAL_QUIET_S = 300
 BOOT_WINDOW_S = 60
 SHUTDOWN_TIMEOUT_S = 30
 BROADCAST_CHANNEL = "#all"
+DERIVED = math.nan  # The default of a setting that follows from other settings.
+
+# An SX1262 at SF11 and 250 kHz. Each spreading factor lowers the required SNR by 2.5 dB, and the
+# noise power is proportional to the bandwidth.
+REFERENCE_SENSITIVITY_DBM = -131.5
+SPREADING_FACTOR_GAIN_DB = 2.5
+EUROPEAN_BAND_MHZ = (863, 870)
+EUROPEAN_MAX_DUTY_CYCLE = 0.1  # That of 869.4 to 869.65 MHz. Other sub-bands allow less.
 
 
 def to_microseconds(time_s: float) -> int:
@@ -51,12 +59,33 @@ class Action(StrEnum):
 
 @dataclass(frozen=True, slots=True)
 class RadioConfig:
+    """Derived values are set at construction, so `replace` keeps them unless given `DERIVED`."""
+
     frequency_mhz: float = 915
     spreading_factor: int = 11
     bandwidth_khz: float = 250
     coding_rate: int = 5  # The denominator of 4/5 to 4/8.
     preamble_symbols: int = 8
-    sensitivity_dbm: float = -131.5
+    sensitivity_dbm: float = DERIVED
+    max_duty_cycle: float = DERIVED  # The limit on a node's share of any hour on the air.
+
+    def __post_init__(self) -> None:
+        for name, value in self.derive_defaults().items():
+            if math.isnan(getattr(self, name)):
+                object.__setattr__(self, name, value)
+
+    def derive_defaults(self) -> dict[str, float]:
+        """Return the default of each `DERIVED` field, by name."""
+        sensitivity_dbm = (
+            REFERENCE_SENSITIVITY_DBM
+            - SPREADING_FACTOR_GAIN_DB * (self.spreading_factor - 11)
+            + 10 * math.log10(self.bandwidth_khz / 250)
+        )
+        is_european = EUROPEAN_BAND_MHZ[0] <= self.frequency_mhz <= EUROPEAN_BAND_MHZ[1]
+        return {
+            "sensitivity_dbm": round(sensitivity_dbm, 1),
+            "max_duty_cycle": EUROPEAN_MAX_DUTY_CYCLE if is_european else 1,
+        }
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
-from cellmesh.scenario.geometry import Coordinates, compute_distance_m
+from cellmesh.scenario.geometry import NO_FIX, Coordinates, compute_distance_m
 from cellmesh.scenario.model import (
     BROADCAST_CHANNEL,
     DEFAULT_ANTENNA_HEIGHTS_M,
@@ -14,7 +14,7 @@ from cellmesh.scenario.model import (
     compute_centre,
 )
 from cellmesh.scenario.names import get_lookup_key, normalize_name, validate_name
-from cellmesh.scenario.source import Location, quote_value
+from cellmesh.scenario.source import Location, quote_value, warn_of_skipped
 from cellmesh.scenario.table import Row, Schema, Table
 
 NODE_SCHEMA = Schema(
@@ -32,6 +32,7 @@ BOOLEANS = dict.fromkeys(("yes", "y", "true", "1"), True) | dict.fromkeys(
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 TX_POWER_RANGE_DBM = (-9, 36)
+NO_FIX_CAUSE = "without a GPS fix (no position, or 0,0)"
 
 
 def parse_coordinates(row: Row) -> Coordinates:
@@ -93,17 +94,21 @@ def parse_node(row: Row) -> Node:
 
 
 def read_nodes(path: Path) -> list[Node]:
-    rows = Table(path, NODE_SCHEMA).rows
-    if not rows:
-        raise InputError(f"{path}: the file lists no nodes")
-    nodes = []
+    rows, nodes, without_fix = [], [], []
     line_number_by_key: dict[str, int] = {}
-    for row in rows:
+    for row in Table(path, NODE_SCHEMA).rows:
         node = parse_node(row)
+        if (node.latitude, node.longitude) == NO_FIX:
+            without_fix.append(row.location)
+            continue
         line_number = line_number_by_key.setdefault(get_lookup_key(node.name), row.line_number)
         if line_number != row.line_number:
             raise row.create_error(f"duplicate name {node.name!r}, first on line {line_number}")
+        rows.append(row)
         nodes.append(node)
+    warn_of_skipped(without_fix, "node", NO_FIX_CAUSE)
+    if not nodes:
+        raise InputError(f"{path}: the file lists no nodes with a position")
     # An outlier displaces the centre, so only the most distant node is reported.
     centre = compute_centre(nodes)
     row, coordinates = max(

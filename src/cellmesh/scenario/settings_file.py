@@ -1,14 +1,15 @@
 """Parsing of `scenario.toml`."""
 
+import logging
 import re
 import tomllib
-from dataclasses import dataclass, fields, is_dataclass, replace
+from dataclasses import dataclass, fields, is_dataclass
 from pathlib import Path
 from typing import Any
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
-from cellmesh.scenario.model import Settings
+from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
 
 # Dotted key -> (minimum, maximum), both inclusive.
@@ -22,6 +23,7 @@ VALUE_RANGES: dict[str, tuple[float, float]] = {
     "radio.coding_rate": (5, 8),
     "radio.preamble_symbols": (6, 1024),
     "radio.sensitivity_dbm": (-160, -50),
+    "radio.max_duty_cycle": (0.001, 1),
     "channel.shadowing_db": (0, 30),
     "channel.fading_db": (0, 30),
     "channel.capture_db": (0, 100),
@@ -32,6 +34,8 @@ VALUE_RANGES: dict[str, tuple[float, float]] = {
     "workload.gps_noise_m": (0, 1000),
     "workload.position_tolerance_m": (1, 10_000),
 }
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,9 +48,9 @@ class SettingsDocument:
         match = re.search(rf"^[^#\n]*(?<!\w){re.escape(key)}[\"']?\s*[=\].]", self.text, re.M)
         return Location(self.path, self.text.count("\n", 0, match.start() if match else 0) + 1)
 
-    def apply_table(self, defaults: Any, table: dict[str, Any], prefix: str) -> Any:
-        """Return the dataclass instance `defaults` with the validated values of `table`."""
-        field_types = {field.name: field.type for field in fields(defaults)}
+    def apply_table(self, table_type: Any, table: dict[str, Any], prefix: str) -> Any:
+        """Return an instance of the dataclass `table_type` with the validated values of `table`."""
+        field_types = {field.name: field.type for field in fields(table_type)}
         changes = {}
         for key, value in table.items():
             location = self.locate_key(key)
@@ -64,10 +68,10 @@ class SettingsDocument:
                 validate_value(location, dotted_key, value, field_types[key] is int)
                 changes[key] = value
             elif isinstance(value, dict):
-                changes[key] = self.apply_table(getattr(defaults, key), value, f"{dotted_key}.")
+                changes[key] = self.apply_table(field_types[key], value, f"{dotted_key}.")
             else:
                 raise location.create_error(f"{key} must be a table, written as [{key}]")
-        return replace(defaults, **changes)
+        return table_type(**changes)
 
 
 def validate_value(location: Location, key: str, value: Any, is_integer: bool) -> None:
@@ -85,11 +89,20 @@ def read_settings(path: Path) -> Settings:
         table = tomllib.loads(document.text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
-    settings: Settings = document.apply_table(Settings(), table, "")
+    settings: Settings = document.apply_table(Settings, table, "")
     if settings.warmup_s >= settings.duration_s:
         raise document.locate_key(
             "duration_s" if "duration_s" in table else "warmup_s"
         ).create_error(
             f"warmup_s={settings.warmup_s} must be less than duration_s={settings.duration_s}"
+        )
+    radio = settings.radio
+    derived_dbm = radio.derive_defaults()["sensitivity_dbm"]
+    if radio.sensitivity_dbm == REFERENCE_SENSITIVITY_DBM != derived_dbm:
+        logger.warning(
+            "warning: %s: sensitivity_dbm=%g is that of the default modem setting; remove the key "
+            "to use %g, which follows from spreading_factor=%d and bandwidth_khz=%g",
+            *(document.locate_key("sensitivity_dbm"), radio.sensitivity_dbm, derived_dbm),
+            *(radio.spreading_factor, radio.bandwidth_khz),
         )
     return settings

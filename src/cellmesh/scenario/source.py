@@ -1,7 +1,8 @@
 """Reading an input file, and errors that name a file and line."""
 
 import difflib
-from collections.abc import Iterable
+import logging
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +10,9 @@ from cellmesh.errors import InputError
 from cellmesh.scenario.limits import MAX_FILE_SIZE_BYTES
 
 MAX_QUOTED_LENGTH = 60
+MAX_LISTED_LINE_COUNT = 10
+
+logger = logging.getLogger(__name__)
 
 
 class Location(NamedTuple):
@@ -20,6 +24,20 @@ class Location(NamedTuple):
 
     def create_error(self, cause: str) -> InputError:
         return InputError(f"{self}: {cause}")
+
+
+def warn_of_skipped(locations: Sequence[Location], noun: str, cause: str) -> None:
+    """Log one warning for all `locations`, which are in one file."""
+    if not locations:
+        return
+    line_numbers = list(dict.fromkeys(str(location.line_number) for location in locations))
+    if len(line_numbers) > MAX_LISTED_LINE_COUNT:
+        line_numbers[MAX_LISTED_LINE_COUNT:] = ["..."]
+    logger.warning(
+        "warning: %s:%s: skipped %d %s %s",
+        *(locations[0].path, ",".join(line_numbers), len(locations)),
+        *(noun if len(locations) == 1 else f"{noun}s", cause),
+    )
 
 
 def quote_value(value: object) -> str:

@@ -7,10 +7,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cellmesh.scenario import limits
+from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.model import Node, Waypoint, compute_centre
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.node_file import parse_coordinates, validate_distance
-from cellmesh.scenario.source import Location
+from cellmesh.scenario.node_file import NO_FIX_CAUSE, parse_coordinates, validate_distance
+from cellmesh.scenario.source import Location, warn_of_skipped
 from cellmesh.scenario.table import Schema, Table
 
 TRACK_SCHEMA = Schema(
@@ -18,6 +19,10 @@ TRACK_SCHEMA = Schema(
     required_column_count=4,
     numeric_columns=("time_s", "latitude", "longitude"),
     max_row_count=limits.MAX_WAYPOINT_COUNT,
+)
+# A file that is named after a node needs no `name` column.
+NODE_TRACK_SCHEMA = replace(
+    TRACK_SCHEMA, columns=("time_s", "latitude", "longitude", "name"), required_column_count=3
 )
 
 
@@ -28,12 +33,19 @@ class WaypointEntry(NamedTuple):
 
 
 def read_waypoints(path: Path, lookup: NodeLookup) -> Iterator[WaypointEntry]:
-    for row in Table(path, TRACK_SCHEMA).rows:
-        yield WaypointEntry(
-            row.location,
-            lookup.resolve_name(row, row.get_required_text("name")),
-            Waypoint(row.parse_number("time_s", 0, limits.MAX_TIME_S), *parse_coordinates(row)),
-        )
+    default_name = path.stem if lookup.find_index(path.stem) is not None else ""
+    without_fix = []
+    for row in Table(path, NODE_TRACK_SCHEMA if default_name else TRACK_SCHEMA).rows:
+        name = row.get_text("name") or default_name or row.get_required_text("name")
+        node_index = lookup.resolve_name(row, name)
+        time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
+        has_position = row.get_text("latitude") or row.get_text("longitude")
+        coordinates = parse_coordinates(row) if has_position else NO_FIX
+        if coordinates == NO_FIX:
+            without_fix.append(row.location)
+        else:
+            yield WaypointEntry(row.location, node_index, Waypoint(time_s, *coordinates))
+    warn_of_skipped(without_fix, "row", NO_FIX_CAUSE)
 
 
 def attach_tracks(nodes: Sequence[Node], entries: Iterable[WaypointEntry]) -> tuple[Node, ...]:

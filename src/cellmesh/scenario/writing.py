@@ -23,10 +23,16 @@ def format_cell(value: Cell) -> str:
 
 
 def format_settings(settings: Settings) -> str:
+    """Derived defaults are comments, so that they follow a later edit of the modem setting."""
+    derived_defaults = settings.radio.derive_defaults()
     lines = []
     for key, value in asdict(settings).items():
         if isinstance(value, dict):
-            lines += ["", f"[{key}]", *(f"{name} = {item!r}" for name, item in value.items())]
+            lines += ["", f"[{key}]"]
+            for name, item in value.items():
+                line = f"{name} = {item!r}"
+                is_derived = derived_defaults.get(name) == item
+                lines.append(f"# {line}  # derived from the keys above" if is_derived else line)
         else:
             lines.append(f"{key} = {value!r}")
     return "\n".join(lines) + "\n"

@@ -11,7 +11,7 @@ from cellmesh.protocol.provisioning import (
     RadioSettings,
     provision_network,
 )
-from cellmesh.scenario.model import Scenario
+from cellmesh.scenario.model import RadioConfig, Scenario
 
 SIMULATED_START_UNIX_S = 1_785_585_600  # 2026-08-01 12:00 UTC.
 MAX_WALL_CLOCK_ERROR_S = 2
@@ -22,17 +22,22 @@ def create_rng(seed: int, *component: object) -> random.Random:
     return random.Random("/".join(map(str, (seed, *component))))
 
 
+def create_radio_settings(radio: RadioConfig) -> RadioSettings:
+    timing = compute_radio_timing(radio)
+    return RadioSettings(
+        timing.airtime_us,
+        timing.symbol_us,
+        radio.sensitivity_dbm,
+        timing.turnaround_us,
+        timing.carrier_sense_us,
+        radio.max_duty_cycle,
+    )
+
+
 def provision_scenario(scenario: Scenario, rng: random.Random) -> list[Provisioning]:
     """Draw all keys from `rng`."""
     settings = scenario.settings
-    timing = compute_radio_timing(settings.radio)
-    radio = RadioSettings(
-        timing.airtime_us,
-        timing.symbol_us,
-        settings.radio.sensitivity_dbm,
-        timing.turnaround_us,
-        timing.carrier_sense_us,
-    )
+    radio = create_radio_settings(settings.radio)
     enrolments = [
         Enrolment(node.name, NodeKind(node.kind), node.channels, node.on_roster, node.tx_power_dbm)
         for node in scenario.nodes

@@ -7,6 +7,7 @@ import numpy as np
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import INJECTED_SENDER, PURPOSES
 from cellmesh.analysis.intervals import SECOND_US, Floats
+from cellmesh.analysis.metrics.duty_limit import check_duty_limit
 from cellmesh.analysis.metrics.percentiles import Figures, compute_share
 from cellmesh.analysis.violations import ViolationKind, ViolationLog
 from cellmesh.channel.airtime import compute_airtime_us
@@ -51,6 +52,7 @@ def measure_airtime(
             "radio": float(duty_cycles[~is_repeater].max(initial=0)),
             "repeater": float(duty_cycles[is_repeater].max(initial=0)),
         },
+        "duty_cycle_limit": check_duty_limit(history),
         "airtime_share": {
             purpose: round(compute_share(airtime_us, total_us), 6)
             for purpose, airtime_us in zip(PURPOSES, purpose_us, strict=True)
