@@ -16,6 +16,9 @@ from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, LiveMesh, wait_
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
+# How the fields that a fixture's version did not have must read.
+ADDED_MESSAGE_FIELDS = {"sent_at": None, "delay_s": None, "is_late": False}
+ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False}
 # By reader and sender: the texts that had not arrived when the fixture was recorded.
 UNDELIVERED_TEXTS = {
     "ana": {},
@@ -59,7 +62,9 @@ def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_
         stored = stored_states[name]
         with resumed_mesh.connect(name) as node:
             assert node.get_info().inbox_id == stored["inbox_id"]
-            assert convert_to_json(node.read_inbox())[: len(stored["inbox"])] == stored["inbox"]
+            inbox = convert_to_json(node.read_inbox())[: len(stored["inbox"])]
+            for item, expected in zip(inbox, stored["inbox"], strict=True):
+                assert item == ADDED_MESSAGE_FIELDS | expected
             sent_messages = convert_to_json(node.list_sent_messages())
             assert read_cell_values(node, name) == get_cell_values(stored["view"])
             assert (
@@ -69,7 +74,7 @@ def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_
         states = ["pending", "acknowledged", "delivered"]
         for message, expected in zip(sent_messages, stored["sent_messages"], strict=True):
             assert states.index(message["state"]) >= states.index(expected["state"])
-            assert message | {"state": expected["state"]} == expected
+            assert message | {"state": expected["state"]} == ADDED_SENT_MESSAGE_FIELDS | expected
 
 
 def test_every_reader_shows_the_stored_cells(resumed_mesh, stored_states):

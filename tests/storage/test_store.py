@@ -4,10 +4,12 @@ import sqlite3
 import stat
 import subprocess
 import sys
+import zlib
+from dataclasses import replace
 
 import pytest
 
-from cellmesh.protocol.effects import GapNoticed, MessageDelivered, StoreRecord
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered, StoreRecord
 from cellmesh.protocol.values import MessageId
 from cellmesh.storage.simulated import SimulatedStore
 from cellmesh.storage.sqlite import DATABASE_NAME, SqliteStore
@@ -62,6 +64,39 @@ def test_inbox_is_read_from_cursor(store):
     assert store.get_inbox_size() == 3
     assert store.read_inbox(0, 2) == [InboxEntry(1, 12.5, MESSAGE), InboxEntry(2, 12.5, GAP)]
     assert store.read_inbox(2, 10) == [InboxEntry(3, 12.5, MESSAGE)]
+
+
+def test_age_lateness_and_reset_are_stored(store):
+    events = [HistoryReset(3, "ana", 9), replace(MESSAGE, age_us=240_000_000, is_late=True)]
+    commit_value(store, "key", b"1", events)
+    reopen_store(store)
+    assert [entry.event for entry in store.read_inbox(0, 10)] == events
+
+
+def test_entry_keeps_speed_of_its_delivery(tmp_path):
+    for speed in (20, 1):
+        with contextlib.closing(SqliteStore(tmp_path / "store", speed=speed)) as store:
+            store.open()
+            commit_value(store, "key", b"1", [MESSAGE])
+            entries = store.read_inbox(0, 10)
+    assert [entry.speed for entry in entries] == [20, 1]
+
+
+def test_format_1_is_migrated(tmp_path):
+    store, path = create_database(tmp_path)
+    payload = (
+        b'{"wall_clock_s":7.5,"message":'
+        b'{"message_id":[3,9,1],"sender_name":"ana","recipient":"#all","text":"old"}}'
+    )
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("PRAGMA user_version = 1")
+        connection.execute("REPLACE INTO inbox VALUES (1, ?, ?)", (payload, zlib.crc32(payload)))
+    assert store.open() == {"key": b"original value"}
+    expected = MessageDelivered(MessageId(3, 9, 1), "ana", "#all", "old", None, False)
+    assert store.read_inbox(0, 10) == [InboxEntry(1, 7.5, expected)]
+    store.close()
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
 
 
 @pytest.mark.parametrize("is_open", [True, False])
@@ -161,8 +196,8 @@ def test_locked_database_is_set_aside(tmp_path):
 def test_newer_format_is_refused_and_kept(tmp_path):
     store, path = create_database(tmp_path)
     with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(StoreError, match="format_version=2"):
+        connection.execute("PRAGMA user_version = 3")
+    with pytest.raises(StoreError, match="format_version=3"):
         store.open()
     assert [entry.name for entry in tmp_path.iterdir()] == ["store"]
 

@@ -98,23 +98,32 @@ class StubNode:
         self.views[view.address] = view
         self.publish_change("nodes", view)
 
-    def deliver_message(self, sender_address, recipient, text):
+    def deliver_message(self, sender_address, recipient, text, **fields):
         sender = self.views[sender_address].name
         cursor = len(self.inbox) + 1
         message_id = f"{self.inbox_id}-{cursor}"
         self._append_inbox_item(
-            InboxMessage(cursor, time.time(), message_id, sender, sender_address, recipient, text)
+            InboxMessage(
+                cursor, time.time(), message_id, sender, sender_address, recipient, text, **fields
+            )
         )
 
-    def deliver_gap(self, sender_address, first_number, last_number):
+    def deliver_gap(self, sender_address, first_number, last_number, **fields):
         sender = self.views[sender_address].name
         cursor = len(self.inbox) + 1
         self._append_inbox_item(
-            InboxGap(cursor, time.time(), sender, sender_address, 7, first_number, last_number)
+            InboxGap(
+                cursor, time.time(), sender, sender_address, 7, first_number, last_number, **fields
+            )
         )
 
-    def set_message_state(self, index, state):
-        self.sent_messages[index] = msgspec.structs.replace(self.sent_messages[index], state=state)
+    def deliver_reset(self, sender_address):
+        self.deliver_gap(sender_address, 1, 0, is_reset=True)
+
+    def set_message_state(self, index, state, **fields):
+        self.sent_messages[index] = msgspec.structs.replace(
+            self.sent_messages[index], state=state, **fields
+        )
         self.publish_change("writes", self.sent_messages[index])
 
     def publish_change(self, topic, change):

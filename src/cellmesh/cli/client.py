@@ -15,7 +15,7 @@ from cellmesh.client import MeshClient, NodeClient
 from cellmesh.client.model import CellWrite, Change, Topic
 from cellmesh.errors import InputError
 
-TIMEOUT_EXIT_STATUS = 1
+FAILED_WAIT_EXIT_STATUS = 1
 
 _VALUE_NAMES = {
     "position": ("LATITUDE", "LONGITUDE"),
@@ -52,7 +52,7 @@ def print_change(change: Change, as_json: bool) -> None:
 
 def exit_with_timeout(expected_state: str, timeout_s: float) -> None:
     click.echo(f"not {expected_state} after {timeout_s:g} s; the node keeps trying", err=True)
-    raise SystemExit(TIMEOUT_EXIT_STATUS)
+    raise SystemExit(FAILED_WAIT_EXIT_STATUS)
 
 
 @click.command("nodes")
@@ -119,6 +119,9 @@ def send_command(
         finally:
             print_change(message, as_json)
     if expected_state and message.state not in (expected_state, "delivered"):
+        if message.is_expired:
+            click.echo("the message left the node's ring without a receipt", err=True)
+            raise SystemExit(FAILED_WAIT_EXIT_STATUS)
         exit_with_timeout(expected_state, timeout_s)
 
 
@@ -131,7 +134,7 @@ def send_command(
 def inbox_command(
     data_directory: Path, node_name: str, after_cursor: int | None, shows_sent: bool, as_json: bool
 ) -> None:
-    """Print a node's messages and gap notices, oldest first."""
+    """Print a node's messages and notices, oldest first."""
     if shows_sent and after_cursor is not None:
         raise InputError("--after does not apply to --sent")
     with NodeClient(data_directory, node_name) as client:

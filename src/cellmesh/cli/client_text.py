@@ -64,7 +64,13 @@ def format_change(change: Change) -> str:
         case InboxMessage():
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  "
+                f"[{_format_send_time(change)}]  "
                 f"{change.sender} -> {change.recipient}: {change.text}"
+            )
+        case InboxGap(is_reset=True):
+            line = (
+                f"{change.cursor}  {_format_timestamp(change.received_at)}  RESET: "
+                f"{change.sender} lost its disk; earlier messages may be missing or out of order"
             )
         case InboxGap():
             line = (
@@ -72,12 +78,20 @@ def format_change(change: Change) -> str:
                 f"{change.first_number} to {change.last_number} of {change.sender} were missed"
             )
         case SentMessage():
-            line = f"{change.message_id}  {change.state}  -> {change.recipient}: {change.text}"
+            state = f"{change.state}, EXPIRED" if change.is_expired else change.state
+            line = f"{change.message_id}  {state}  -> {change.recipient}: {change.text}"
         case CellWrite(cell, value, _, state):
             if isinstance(value, dict):
                 value = " ".join(f"{key}={number}" for key, number in value.items())
             line = f"{cell}  {state}  {value}"
     return escape_text(line)
+
+
+def _format_send_time(message: InboxMessage) -> str:
+    prefix = "LATE, " if message.is_late else ""
+    if message.sent_at is None:
+        return f"{prefix}send time unknown"
+    return f"{prefix}sent {_format_timestamp(message.sent_at)}, delay {format_age(message.delay_s)}"
 
 
 def _format_timestamp(unix_time_s: float) -> str:

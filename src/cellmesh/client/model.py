@@ -88,6 +88,7 @@ class SentMessage(Struct, frozen=True, tag="sent_message"):
     recipient: str
     text: str
     state: MessageState
+    is_expired: bool = False  # A direct message that left this node's ring without a receipt.
 
 
 class InboxMessage(Struct, frozen=True, tag="message"):
@@ -98,10 +99,17 @@ class InboxMessage(Struct, frozen=True, tag="message"):
     sender_address: int
     recipient: str  # "#channel" or the connected node's name.
     text: str
+    sent_at: float | None = None  # `received_at` less `delay_s` in real time; None if unknown.
+    delay_s: float | None = None  # An upper bound on the time from send to delivery.
+    is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
 
 
 class InboxGap(Struct, frozen=True, tag="gap"):
-    """Whatever was addressed to this node in a range of one session's messages was missed."""
+    """Whatever was addressed to this node in a range of one session's messages was missed.
+
+    With `is_reset` the range is empty: the sender lost its disk before session `session_id`, so
+    an unknown number of its earlier messages may be lost or may still arrive.
+    """
 
     cursor: int
     received_at: float
@@ -109,7 +117,8 @@ class InboxGap(Struct, frozen=True, tag="gap"):
     sender_address: int
     session_id: int
     first_number: int
-    last_number: int  # Inclusive.
+    last_number: int  # Inclusive. Numbers may skip values, so the range gives no message count.
+    is_reset: bool = False
 
 
 InboxItem = InboxMessage | InboxGap

@@ -120,7 +120,7 @@ class NodeClient(_ConnectionOwner):
         """Return `write` once it is acknowledged or superseded, or as pending at the timeout."""
         return self._wait_for_write(
             lambda: msgspec.structs.replace(write, state=self.get_cell_state(write)),
-            ("acknowledged", "superseded"),
+            lambda current: current.state != "pending",
             timeout_s,
         )
 
@@ -141,12 +141,14 @@ class NodeClient(_ConnectionOwner):
         state: Literal["acknowledged", "delivered"],
         timeout_s: float | None,
     ) -> SentMessage:
-        """Return the message once it reaches `state`, or in its earlier state at the timeout.
+        """Return the message once it reaches `state` or expires, or as it is at the timeout.
 
-        Only a direct message becomes delivered.
+        Only a direct message becomes delivered, or expires.
         """
         return self._wait_for_write(
-            lambda: self.get_sent_message(message_id), (state, "delivered"), timeout_s
+            lambda: self.get_sent_message(message_id),
+            lambda message: message.state in (state, "delivered") or message.is_expired,
+            timeout_s,
         )
 
     def read_inbox(self, after_cursor: int = 0) -> list[InboxItem]:
@@ -179,11 +181,14 @@ class NodeClient(_ConnectionOwner):
         return Subscription(connection)
 
     def _wait_for_write(
-        self, get_write: Callable[[], WriteT], states: Iterable[str], timeout_s: float | None
+        self,
+        get_write: Callable[[], WriteT],
+        is_complete: Callable[[WriteT], bool],
+        timeout_s: float | None,
     ) -> WriteT:
         deadline_s = None if timeout_s is None else time.monotonic() + timeout_s
         with self.subscribe(["writes"]) as subscription:
-            while (write := get_write()).state not in states:
+            while not is_complete(write := get_write()):
                 remaining_s = None if deadline_s is None else deadline_s - time.monotonic()
                 if remaining_s is not None and remaining_s <= 0:
                     break

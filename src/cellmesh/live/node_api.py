@@ -72,7 +72,9 @@ class NodeApi:
         node, _ = self._get_node()
         for message_id in self._store.sent_messages:
             state = node.get_message_state(views.parse_message_id(message_id))
-            if state in (WriteState.ACKNOWLEDGED, WriteState.DELIVERED):
+            if state is None:
+                self._store.expire_message(message_id)
+            elif state in (WriteState.ACKNOWLEDGED, WriteState.DELIVERED):
                 self._store.advance_message_state(
                     message_id, "delivered" if state is WriteState.DELIVERED else "acknowledged"
                 )
@@ -231,9 +233,12 @@ class NodeApi:
                     self._advance_message(message_id, "acknowledged")
                 case events.ReceiptReceived(message_id):
                     self._advance_message(message_id, "delivered")
+                case events.MessageExpired(message_id):
+                    if self._store.expire_message(views.format_message_id(message_id)):
+                        self._notify_message(message_id)
                 case events.OwnerGone(owner):
                     addresses.append(owner)
-                case events.MessageDelivered() | events.GapNoticed():
+                case events.MessageDelivered() | events.GapNoticed() | events.HistoryReset():
                     for subscriber in self._subscribers:
                         subscriber.notify_inbox()
         for subscriber in self._subscribers:

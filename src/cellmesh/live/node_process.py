@@ -61,7 +61,7 @@ async def run_node(
                 driver.update_timer()
 
     disable_wakeup_preemption()
-    store = NodeStore(directory.get_store_directory(address))
+    store = NodeStore(directory.get_store_directory(address), speed=mesh_clock.speed)
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)

@@ -72,7 +72,23 @@ class NodeStore(SqliteStore):
         message = self.sent_messages.get(message_id)
         if message is None or _MESSAGE_STATES.index(state) <= _MESSAGE_STATES.index(message.state):
             return False
-        self._write_sent_message(msgspec.structs.replace(message, state=state))
+        is_expired = message.is_expired and state != "delivered"
+        self._write_sent_message(
+            msgspec.structs.replace(message, state=state, is_expired=is_expired)
+        )
+        return True
+
+    def expire_message(self, message_id: str) -> bool:
+        """Return whether the message changed. Only an undelivered direct message expires."""
+        message = self.sent_messages.get(message_id)
+        if (
+            message is None
+            or message.is_expired
+            or message.state == "delivered"
+            or message.recipient.startswith("#")
+        ):
+            return False
+        self._write_sent_message(msgspec.structs.replace(message, is_expired=True))
         return True
 
     def _write_sent_message(self, message: SentMessage) -> None:

@@ -17,7 +17,7 @@ from cellmesh.client.model import (
     Telemetry,
     Version,
 )
-from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.effects import HistoryReset, MessageDelivered
 from cellmesh.protocol.interface import CellView, OwnerView
 from cellmesh.protocol.values import (
     CellCopy,
@@ -71,8 +71,9 @@ def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:
 
 
 def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
-    cursor, received_at, event = entry
+    cursor, received_at, event, speed = entry
     if isinstance(event, MessageDelivered):
+        delay_s = _convert_age(event.age_us)
         return InboxMessage(
             cursor,
             received_at,
@@ -81,16 +82,14 @@ def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
             event.message_id.sender,
             event.recipient,
             event.text,
+            sent_at=None if delay_s is None else received_at - delay_s / speed,
+            delay_s=delay_s,
+            is_late=event.is_late,
         )
-    return InboxGap(
-        cursor,
-        received_at,
-        event.sender_name,
-        event.sender,
-        event.session_id,
-        event.first_number,
-        event.last_number,
-    )
+    fields = (cursor, received_at, event.sender_name, event.sender, event.session_id)
+    if isinstance(event, HistoryReset):
+        return InboxGap(*fields, first_number=1, last_number=0, is_reset=True)
+    return InboxGap(*fields, event.first_number, event.last_number)
 
 
 def _convert_cell(cell: CellView | None) -> Cell[Any] | None:

@@ -15,11 +15,12 @@ from pathlib import Path
 
 import msgspec
 
-from cellmesh.protocol.effects import GapNoticed, MessageDelivered
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.storage.files import PRIVATE_FILE_MODE, create_private_directory, sync_path
 from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 
-FORMAT_VERSION = 1
+# Version 2 added optional fields to the rows, so a version 1 database needs only the new number.
+FORMAT_VERSION = 2
 DATABASE_NAME = "store.sqlite3"
 LOCK_TIMEOUT_S = 5.0
 
@@ -39,6 +40,8 @@ class _InboxRow(msgspec.Struct, omit_defaults=True):
     wall_clock_s: float
     message: MessageDelivered | None = None
     gap: GapNoticed | None = None
+    reset: HistoryReset | None = None
+    speed: float = 1.0
 
 
 class _UnusableDatabaseError(StoreError):
@@ -54,13 +57,20 @@ class SqliteStore(Store):
     renamed to `<directory>.corrupt-N` or `<directory>.locked-N`, and the node boots empty.
 
     `use_fsync=False` is for virtual time only, where a power loss is simulated by `close`.
+    `speed` is stored with each new inbox entry.
     """
 
     def __init__(
-        self, directory: Path, *, use_fsync: bool = True, lock_timeout_s: float = LOCK_TIMEOUT_S
+        self,
+        directory: Path,
+        *,
+        use_fsync: bool = True,
+        lock_timeout_s: float = LOCK_TIMEOUT_S,
+        speed: float = 1.0,
     ) -> None:
         super().__init__()
         self._use_fsync = use_fsync
+        self._speed = speed
         self._directory = directory
         self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
         self._lock_timeout_s = lock_timeout_s
@@ -88,9 +98,9 @@ class SqliteStore(Store):
             ):
                 _verify_checksum(b"", payload, checksum)
                 row = msgspec.json.decode(payload, type=_InboxRow)
-                event = row.message or row.gap
+                event = row.message or row.gap or row.reset
                 assert event is not None
-                entries.append(InboxEntry(cursor, row.wall_clock_s, event))
+                entries.append(InboxEntry(cursor, row.wall_clock_s, event, row.speed))
         return entries
 
     def get_inbox_size(self) -> int:
@@ -135,9 +145,13 @@ class SqliteStore(Store):
                     )
             for wall_clock_s, event in inbox:
                 payload = msgspec.json.encode(
-                    _InboxRow(wall_clock_s, message=event)
-                    if isinstance(event, MessageDelivered)
-                    else _InboxRow(wall_clock_s, gap=event)
+                    _InboxRow(
+                        wall_clock_s,
+                        message=event if isinstance(event, MessageDelivered) else None,
+                        gap=event if isinstance(event, GapNoticed) else None,
+                        reset=event if isinstance(event, HistoryReset) else None,
+                        speed=self._speed,
+                    )
                 )
                 connection.execute(
                     "INSERT INTO inbox (entry, checksum) VALUES (?, ?)",
@@ -176,10 +190,10 @@ class SqliteStore(Store):
         # The exclusive lock keeps other processes out for as long as the node runs.
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         (version,) = connection.execute("PRAGMA user_version").fetchone()
-        if version not in (0, FORMAT_VERSION):
+        if not 0 <= version <= FORMAT_VERSION:
             raise StoreError(
                 f"{self._directory} has format_version={version}; "
-                f"this program supports format_version={FORMAT_VERSION}"
+                f"this program supports up to format_version={FORMAT_VERSION}"
             )
         connection.execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         connection.execute("PRAGMA journal_mode = WAL")
@@ -196,6 +210,8 @@ class SqliteStore(Store):
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != b"ok":
             raise _UnusableDatabaseError("corrupt", result.decode(errors="replace"))
+        if 0 < version < FORMAT_VERSION:
+            connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
     def _set_aside(self, error: _UnusableDatabaseError) -> None:
         candidates = (

@@ -4,9 +4,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from cellmesh.protocol.effects import GapNoticed, MessageDelivered, StoreRecord
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered, StoreRecord
 
-InboxEvent = MessageDelivered | GapNoticed
+InboxEvent = MessageDelivered | GapNoticed | HistoryReset
 
 
 class StoreError(Exception):
@@ -17,6 +17,7 @@ class InboxEntry(NamedTuple):
     cursor: int  # Counts from 1 on an empty disk, without gaps.
     wall_clock_s: float  # The node's wall clock at delivery.
     event: InboxEvent
+    speed: float = 1.0  # Monotonic seconds per wall-clock second, at delivery.
 
 
 class Store(ABC):
