@@ -11,11 +11,11 @@ from audit.checks import Finding
 from audit.checks.index import RecordIndex, list_cells
 from audit.record import Read, Write
 from cellmesh.client.model import Cell, CellName, Version
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
 POSITION_TOLERANCE_M = 20
 # The live channel may shift a frame by one airtime, and a node may read one up to 1 s late.
 AGE_TOLERANCE_S = 2
-_METRES_PER_DEGREE = 111_195
 
 
 def is_value_of(write: Write, value: Any) -> bool:
@@ -28,8 +28,8 @@ def is_value_of(write: Write, value: Any) -> bool:
 def _is_stored_form(write: Write, value: Any) -> bool:
     if write.cell != "position":
         return bool(write.value == value)
-    north_m = (value["latitude"] - write.value["latitude"]) * _METRES_PER_DEGREE
-    east_m = (value["longitude"] - write.value["longitude"]) * _METRES_PER_DEGREE
+    north_m = (value["latitude"] - write.value["latitude"]) * METRES_PER_DEGREE
+    east_m = (value["longitude"] - write.value["longitude"]) * METRES_PER_DEGREE
     east_m *= math.cos(math.radians(value["latitude"]))
     return math.hypot(north_m, east_m) <= POSITION_TOLERANCE_M * 1.005  # Spherical earth.
 

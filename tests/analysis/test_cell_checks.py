@@ -3,8 +3,8 @@
 import pytest
 
 from cellmesh.analysis.history.schema import POSITION, STATUS, TELEMETRY
-from cellmesh.channel.mobility import METRES_PER_DEGREE
 from cellmesh.protocol.values import pack_position
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
 
 def count_violations(history):

@@ -15,11 +15,10 @@ from cellmesh.planning.variants import list_capacity_variants, list_comparison_v
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.provisioning import NodeKind as MemberKind
 from cellmesh.scenario.generator import GeneratorSettings
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.scheduler import SimulationError
-
-METRES_PER_DEGREE = 111_195
 
 
 def create_result(case, on_time_ratio, p95_s, max_s=None):

@@ -74,5 +74,5 @@ def test_repeated_times_and_points_without_a_fix_get_a_warning(create_directory,
         format_track("x", "1980-01-06T00:00:00", latitude=0).replace("-121", "0"),
     )
     assert load_track_times(create_directory({"anna.gpx": gpx})) == [[], [0, 9], []]
-    assert "anna.gpx:2: skipped 1 point with the <time> of a later point" in caplog.text
+    assert "anna.gpx:2: skipped 1 point with the time of a later point" in caplog.text
     assert "anna.gpx:5: skipped 1 point without a GPS fix" in caplog.text

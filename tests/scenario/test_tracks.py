@@ -39,7 +39,7 @@ def test_file_that_is_not_read_gets_a_warning(name, create_directory, caplog):
 def test_waypoints_without_a_fix_are_skipped_with_a_warning(create_directory, caplog):
     text = "name,time_s,lat,lon\nanna,0,39.3,-121\nanna,20,0,-0.0\nanna,40,,\nanna,60,39.4,-121"
     assert load_scenario(create_directory({"tracks.csv": text})).nodes[1].track == EXPECTED_TRACK
-    assert "tracks.csv:3,4: skipped 2 rows without a GPS fix" in caplog.text
+    assert "tracks.csv:3,4: skipped 2 points without a GPS fix" in caplog.text
 
 
 def test_node_without_a_fix_is_skipped_with_a_warning(create_directory, nodes_csv, caplog):

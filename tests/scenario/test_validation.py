@@ -22,7 +22,7 @@ INVALID_CASES = [
     ("nodes.csv", "c,handheld,39,121", 4, "km from the centre of the nodes; the limit is 300 km"),
     ("nodes.csv", "c,handheld,39", 4, "longitude is empty"),
     ("nodes.csv", "c,handheld,39,5,-121,5", 4, "the row has 6 fields, but the header has 5"),
-    ("nodes.csv", "é" * 17 + ",handheld,39,-121", 4, "34 bytes of UTF-8; the limit is 32"),
+    ("nodes.csv", "é" * 20 + ",handheld,39,-121", 4, "40 bytes of UTF-8; the limit is 39"),
     ("nodes.csv", "#c,handheld,39,-121", 4, "starts with '#'"),
     ("nodes.csv", "c\x1b[2J,handheld,39,-121", 4, r"'c\x1b[2J' contains a control character"),
     ("nodes.csv", "c,handheld,39,-121,all", 4, "channel='all' is not '#' followed by a name"),
@@ -88,7 +88,7 @@ def test_error_names_file_line_and_cause(file_name, content, line_number, cause,
         ({"nodes.csv": "name\nZoë".encode("cp1252")}, ":2: the file is not UTF-8 text"),
         ({"events.csv": ""}, "events.csv: the file is empty"),
         ({"message.csv": ""}, "save it as messages.csv"),
-        ({"tracks.xlsx": ""}, "save it as tracks.csv"),
+        ({"tracks.ods": ""}, "save it as tracks.csv"),
         ({"scenario.toml": "seed ="}, "invalid TOML"),
     ],
 )
@@ -113,3 +113,49 @@ def test_oversized_file_is_refused(create_directory):
     with (directory / "tracks.csv").open("wb") as file:
         file.truncate(limits.MAX_FILE_SIZE_BYTES + 1)
     assert "exceeds the limit of 64 MiB" in get_error_message(directory)
+
+
+def test_all_errors_of_a_node_list_are_reported_together(create_directory):
+    directory = create_directory(
+        {
+            "nodes.csv": "name,kind,lat,lon,height,powr_dbm,on_roster\n"
+            "a,drone,99,-121,,50\n"
+            "b,truck,39,-121,30\n"
+            "B,truck,39,-121,40\n"
+            "c,truck,39,121\n"
+            "d,truck,-39,-121\n"
+            f"{'e' * 33},truck,39,-121,,,no\n"
+        }
+    )
+    expected_starts = [
+        "1: unknown column 'powr_dbm'",
+        "2: kind='drone' is not one of handheld, vehicle, base, repeater",
+        "2: latitude='99' is outside",
+        "2: tx_power_dbm='50' is outside",
+        "3,4: antenna_height has no unit",
+        "4: duplicate name 'B'",
+        "5: latitude=39.0, longitude=121.0 is",
+        "6: latitude=-39.0, longitude=-121.0 is",
+        "7: with on_roster=no, name=",
+    ]
+    for line, start in zip(get_error_message(directory).split("\n"), expected_starts, strict=True):
+        assert line.startswith(f"{directory / 'nodes.csv'}:{start}")
+
+
+def test_errors_of_all_files_are_reported_together(create_directory):
+    rows = {
+        "scenario.toml": "sed = 1\nwarmup_s = -1",
+        "tracks.csv": "nobody,x,39,-121",
+        "messages.csv": "1,nobody,#none,x",
+        "events.csv": "1,crash,nobody nothing,",
+    }
+    directory = create_directory({name: HEADERS[name] + text for name, text in rows.items()})
+    message = get_error_message(directory)
+    assert [message.count(f"{name}:") for name in rows] == [2, 2, 2, 2]
+
+
+def test_report_ends_after_a_hundred_errors(create_directory):
+    rows = "".join(f"x{number},anna,#all,x\n" for number in range(500))
+    message = get_error_message(create_directory({"messages.csv": HEADERS["messages.csv"] + rows}))
+    assert message.count("is not a decimal number") == 100
+    assert message.endswith("messages.csv:102: stopped after 100 errors")

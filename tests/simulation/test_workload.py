@@ -7,11 +7,10 @@ import pytest
 
 from cellmesh.node.writes import PositionWrite, TelemetryWrite
 from cellmesh.scenario.editing import remove_nodes
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.model import Action, Event, Waypoint
 from cellmesh.simulation.workload import ScheduledAction, ScheduledWrite, Workload
 from tests.support.probe_node import create_line_scenario
-
-METRES_PER_DEGREE = 111_195
 
 
 def list_writes(items, write_type, node):

@@ -1,7 +1,7 @@
 """Small channel layouts, in metres."""
 
 from cellmesh.channel.medium import Medium
-from cellmesh.channel.mobility import METRES_PER_DEGREE
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings, Waypoint
 
 DETERMINISTIC_CHANNEL = {

@@ -6,8 +6,8 @@ from cellmesh.baselines.options import FloodingOptions
 from cellmesh.baselines.transmitter import SECOND_US
 from cellmesh.protocol.interface import BootContext
 from cellmesh.protocol.values import CellCopy, CellKind, unpack_position
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
-METRES_PER_DEGREE = 111_320
 IDENTITY_INTERVAL_S = 3 * 3600
 MAX_FIRST_POSITION_DELAY_S = 300
 MAX_WALK_IN_IDENTITY_DELAY_S = 30

@@ -9,9 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.channel.draws import Floats
+from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.model import Node
-
-METRES_PER_DEGREE = math.radians(6_371_008.8)  # The mean Earth radius.
 
 Waypoint = tuple[float, float, float]  # time_s, latitude, longitude
 

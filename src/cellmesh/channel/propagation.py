@@ -29,6 +29,14 @@ def convert_from_db(value_db: float) -> float:
     return math.pow(10, value_db / 10)
 
 
+def _build_known_gains(scenario: Scenario) -> Floats:
+    """Return the gains of the scenario's links as a symmetric matrix, with NaN for other pairs."""
+    gains = np.full((len(scenario.nodes),) * 2, np.nan)
+    for first, second, path_loss_db in scenario.links:
+        gains[first, second] = gains[second, first] = convert_from_db(-path_loss_db)
+    return gains
+
+
 class _Antennas(NamedTuple):
     """What a link's gain depends on at each of its ends. The last axis is the node."""
 
@@ -36,6 +44,7 @@ class _Antennas(NamedTuple):
     north_m: Floats
     square_keys: Keys  # A hash of the node and its shadowing square.
     egli_factors: Floats
+    node_indexes: NDArray[np.int64]
 
     def select_nodes(self, nodes: int | slice | NDArray[np.integer]) -> "_Antennas":
         return _Antennas._make(values[..., nodes] for values in self)
@@ -61,8 +70,13 @@ class Propagation:
         # Friis: gain = (wavelength / (4 pi d))^2. Egli: gain = (h1 h2)^2 (40 / f)^2 / d^4.
         self._free_space_factor = (SPEED_OF_LIGHT_M_PER_US / frequency_mhz / (4 * math.pi)) ** 2
         self._egli_factors = np.array(
-            [node.antenna_height_m**2 * 40 / frequency_mhz for node in nodes]
+            [
+                (node.antenna_height_m + node.site_height_m) ** 2 * 40 / frequency_mhz
+                for node in nodes
+            ]
         )
+        self._node_indexes = np.arange(len(nodes))
+        self._known_gains = _build_known_gains(scenario) if scenario.links else None
         self._shadowing_table = build_lognormal_table(settings.channel.shadowing_db)
 
     def compute_gains(self, senders: Sequence[int], times_us: Sequence[int]) -> Floats:
@@ -70,9 +84,9 @@ class Propagation:
         antennas = self._locate_antennas(self.mobility.compute_paths_m(times_us))
         indexes = np.array(senders)[:, None]
         flat_indexes = indexes + np.arange(len(senders))[:, None] * self.mobility.node_count
-        *by_time, egli_factors = antennas
+        *by_time, egli_factors, _ = antennas
         own_antennas = _Antennas._make(
-            [*(values.take(flat_indexes) for values in by_time), egli_factors[indexes]]
+            [*(values.take(flat_indexes) for values in by_time), egli_factors[indexes], indexes]
         )
         gains = self._compute_pair_gains(own_antennas, antennas)
         gains.put(flat_indexes, 0)
@@ -117,7 +131,9 @@ class Propagation:
         squares = np.floor(positions_m * (1 / SHADOWING_SQUARE_M)).astype(np.int64)
         square_numbers = (squares[0] << 32) + squares[1]
         square_keys = mix_keys(self.node_keys + square_numbers.view(np.uint64))
-        return _Antennas(positions_m[0], positions_m[1], square_keys, self._egli_factors)
+        return _Antennas(
+            positions_m[0], positions_m[1], square_keys, self._egli_factors, self._node_indexes
+        )
 
     def _compute_pair_gains(self, first: _Antennas, second: _Antennas) -> Floats:
         squared_distance = np.square(first.east_m - second.east_m)
@@ -129,4 +145,7 @@ class Propagation:
         # The sum of two keys is symmetric, so both directions draw the same shadowing.
         pair_hashes = mix_keys(first.square_keys + second.square_keys)
         gains *= select_quantiles(self._shadowing_table, pair_hashes)
+        if self._known_gains is not None:
+            known_gains = self._known_gains[first.node_indexes, second.node_indexes]
+            np.copyto(gains, known_gains, where=~np.isnan(known_gains))
         return gains

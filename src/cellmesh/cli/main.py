@@ -18,6 +18,7 @@ COMMAND_MODULES = {
     "compare": "compare",
     "capacity": "capacity",
     "coverage": "coverage",
+    "import": "import_nodes",
     "generate": "generate",
     "soak": "soak",
     "host": "host",
@@ -51,7 +52,8 @@ class LazyGroup(click.Group):
         try:
             return super().invoke(ctx)
         except InputError as error:
-            click.echo(f"error: {error}", err=True)
+            for line in str(error).split("\n"):
+                click.echo(f"error: {line}", err=True)
             ctx.exit(INPUT_ERROR_EXIT_STATUS)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.model import Action, Scenario
+from cellmesh.scenario.model import Action, Link, Scenario
 from cellmesh.scenario.names import NodeLookup
 
 
@@ -36,7 +36,12 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
         event_nodes = tuple(new_indexes[index] for index in event.nodes if index in new_indexes)
         if event_nodes or not event.nodes:  # A `heal` with an emptied list would heal everything.
             events.append(replace(event, nodes=event_nodes))
-    return replace(scenario, nodes=nodes, messages=messages, events=tuple(events))
+    links = tuple(
+        Link(new_indexes[first], new_indexes[second], path_loss_db)
+        for first, second, path_loss_db in scenario.links
+        if first in new_indexes and second in new_indexes
+    )
+    return replace(scenario, nodes=nodes, messages=messages, events=tuple(events), links=links)
 
 
 def truncate_scenario(scenario: Scenario, duration_s: float) -> Scenario:

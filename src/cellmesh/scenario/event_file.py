@@ -4,11 +4,13 @@ import csv
 from pathlib import Path
 
 from cellmesh.scenario import limits
+from cellmesh.scenario.formats.selection import read_table
+from cellmesh.scenario.header import Schema
 from cellmesh.scenario.lifecycle import InvalidTransitionError, NodeLifecycle, NodeState
 from cellmesh.scenario.model import Action, Event
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import quote_value
-from cellmesh.scenario.table import Row, Schema, Table
+from cellmesh.scenario.table import Row
 
 EVENT_SCHEMA = Schema(
     columns=("time_s", "action", "nodes", "value"),
@@ -26,7 +28,10 @@ def parse_node_list(row: Row, lookup: NodeLookup) -> tuple[int, ...]:
     names = next(csv.reader([text], delimiter=" "))
     whole_cell_index = lookup.find_index(text)
     if whole_cell_index is None:
-        return tuple(dict.fromkeys(lookup.resolve_name(row, name) for name in names))
+        indexes = [
+            row.table.errors.try_call(None, lookup.resolve_name, row, name) for name in names
+        ]
+        return tuple(dict.fromkeys(index for index in indexes if index is not None))
     if len(names) > 1 and all(lookup.find_index(name) is not None for name in names):
         raise row.create_error(
             f"nodes={text!r} is ambiguous: it names one node and also {len(names)} nodes; "
@@ -49,19 +54,28 @@ def parse_value(row: Row, action: Action) -> float | str | None:
     return None
 
 
-def parse_event(row: Row, lookup: NodeLookup) -> Event:
-    time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
-    action = row.parse_choice("action", ACTIONS)
-    if action in NETWORK_ACTIONS and row.get_text("nodes"):
-        raise row.create_error(f"{action} applies to the whole network, so nodes must be empty")
-    nodes = parse_node_list(row, lookup)
-    if not nodes and action not in NETWORK_ACTIONS and action is not Action.HEAL:
-        raise row.create_error(f"{action} needs at least one name in nodes")
-    return Event(time_s, action, nodes, parse_value(row, action))
+def parse_event(row: Row, lookup: NodeLookup) -> Event | None:
+    """Errors are recorded in the row's table."""
+    errors = row.table.errors
+    time_s = errors.try_call(0, row.parse_number, "time_s", 0, limits.MAX_TIME_S)
+    action = errors.try_call(None, lambda: row.parse_choice("action", ACTIONS))
+    nodes = errors.try_call((), parse_node_list, row, lookup)
+    if action is None:
+        return None
+    has_names = bool(row.get_text("nodes"))
+    if has_names and action in NETWORK_ACTIONS:
+        errors.add_error(
+            row.location, f"{action} applies to the whole network, so nodes must be empty"
+        )
+    if not has_names and action not in NETWORK_ACTIONS and action is not Action.HEAL:
+        errors.add_error(row.location, f"{action} needs at least one name in nodes")
+    return Event(time_s, action, nodes, errors.try_call(None, parse_value, row, action))
 
 
-def read_events(path: Path, lookup: NodeLookup) -> list[Event]:
-    entries = [(row, parse_event(row, lookup)) for row in Table(path, EVENT_SCHEMA).rows]
+def read_events(path: Path, lookup: NodeLookup) -> tuple[Event, ...]:
+    table = read_table(path, EVENT_SCHEMA)
+    entries = [(row, event) for row in table.rows if (event := parse_event(row, lookup))]
+    table.errors.raise_errors()  # An invalid row would make valid transitions after it fail.
     entries.sort(key=lambda entry: entry[1].time_s)
     lifecycles: dict[int, NodeLifecycle] = {}
     for row, event in entries:
@@ -74,8 +88,10 @@ def read_events(path: Path, lookup: NodeLookup) -> list[Event]:
             try:
                 lifecycles[index].apply_action(event.time_s, event.action)
             except InvalidTransitionError as error:
-                raise row.create_error(
+                table.errors.add_error(
+                    row.location,
                     f"cannot {event.action} {lookup.nodes[index].name!r} "
-                    f"at time_s={event.time_s:g}: {error}"
-                ) from error
-    return [event for _, event in entries]
+                    f"at time_s={event.time_s:g}: {error}",
+                )
+    table.errors.raise_errors()
+    return tuple(event for _, event in entries)

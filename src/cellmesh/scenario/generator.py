@@ -134,7 +134,7 @@ def populate_scenario(
     radio_count = len(list_radio_indexes(scenario.nodes))
     message_rate = resolve_message_rate(radio_count, messages_per_hour)
     validate_workload(settings, radio_count, moving_share, message_rate)
-    groups, projection = infer_groups(scenario.nodes)
+    groups, projection = infer_groups(scenario)
     rng = create_rng(settings.seed, "movement")
     nodes = add_tracks(rng, scenario.nodes, groups, projection, moving_share, settings.end_s)
     return add_traffic(replace(scenario, nodes=nodes), message_rate)

@@ -2,7 +2,8 @@
 
 import math
 
-EARTH_RADIUS_M = 6_371_000
+EARTH_RADIUS_M = 6_371_008.8  # The mean radius.
+METRES_PER_DEGREE = math.radians(EARTH_RADIUS_M)  # Along a great circle.
 
 Coordinates = tuple[float, float]  # (latitude, longitude) in degrees.
 

@@ -1,7 +1,8 @@
 """The stated limits of a scenario. Input beyond them is refused before a run starts."""
 
 MAX_NODE_COUNT = 1024  # Addresses have 10 bits.
-MAX_NAME_SIZE_BYTES = 32
+MAX_NAME_SIZE_BYTES = 32  # Of a name that frames carry: a walk-in radio's.
+MAX_ROSTER_NAME_SIZE_BYTES = 39  # That of Meshtastic's `User.long_name`.
 MAX_CHANNEL_NAME_SIZE_BYTES = 24  # The leading "#" included.
 MAX_CHANNELS_PER_NODE = 8  # With the name limits, one frame holds a walk-in radio's identity.
 MAX_MESSAGE_SIZE_BYTES = 200
@@ -15,4 +16,7 @@ MAX_SEED = 2**63 - 1
 MAX_WAYPOINT_COUNT = 1_000_000
 MAX_MESSAGE_COUNT = 200_000
 MAX_EVENT_COUNT = 200_000
+MAX_LINK_COUNT = MAX_NODE_COUNT * (MAX_NODE_COUNT - 1) // 2
 MAX_FILE_SIZE_BYTES = 64 * 1024 * 1024
+MAX_UNPACKED_SIZE_BYTES = 16 * 1024 * 1024  # Of an .xlsx or .kmz file.
+MAX_WORKBOOK_CELL_COUNT = 500_000

@@ -1,32 +1,25 @@
-"""Locating a scenario's files and combining them into a validated `Scenario`."""
+"""Combining a scenario's files into a validated `Scenario`."""
 
-import difflib
 import logging
-import re
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.bundled import (
-    DEFAULT_SCENARIO_NAME,
-    EXAMPLES_DIRECTORY,
-    list_bundled_names,
-)
+from cellmesh.scenario.bundled import DEFAULT_SCENARIO_NAME, EXAMPLES_DIRECTORY, list_bundled_names
+from cellmesh.scenario.directory import FILE_NAMES, ScenarioFiles, find_files, is_scenario_file
 from cellmesh.scenario.editing import truncate_scenario
+from cellmesh.scenario.error_log import FileErrors
 from cellmesh.scenario.event_file import read_events
-from cellmesh.scenario.gpx_file import read_gpx_waypoints
+from cellmesh.scenario.link_file import read_links
 from cellmesh.scenario.message_file import read_messages
-from cellmesh.scenario.model import Node, Scenario, Settings
+from cellmesh.scenario.model import Scenario, Settings
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.node_file import read_nodes
 from cellmesh.scenario.settings_file import read_settings
-from cellmesh.scenario.track_file import attach_tracks, read_waypoints
-
-FILE_NAMES = ("scenario.toml", "nodes.csv", "tracks.csv", "messages.csv", "events.csv")
-TRACK_DIRECTORY_NAME = "tracks"
-TRACK_SUFFIXES = (".gpx", ".csv")
-# Hidden files, the lock files of office programs, documentation and what Windows adds.
-NON_INPUT_PATTERN = re.compile(r"[.~].*|readme.*|.*\.md|thumbs\.db|desktop\.ini", re.IGNORECASE)
-MISSPELLING_SIMILARITY = 0.8
+from cellmesh.scenario.track_file import read_tracks
 
 logger = logging.getLogger(__name__)
 
@@ -51,91 +44,46 @@ def load_scenario(source: str | Path | None = None) -> Scenario:
             return load_directory(path.parent)
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
-    if path.name == "nodes.csv" and any(
-        path.with_name(name).exists() for name in FILE_NAMES if name != path.name
+    if is_scenario_file(path) and any(
+        path.with_name(name).exists() for stem, name in FILE_NAMES.items() if stem != "nodes"
     ):
         logger.warning("warning: only %s is read; pass its directory to read the other files", path)
     return Scenario(path.stem, Settings(), tuple(read_nodes(path)))
 
 
-def list_input_paths(directory: Path) -> list[Path]:
-    return sorted(
-        path for path in directory.iterdir() if not NON_INPUT_PATTERN.fullmatch(path.name)
-    )
-
-
-def find_files(directory: Path) -> dict[str, Path]:
-    """Match file names in any letter case. A misspelt name is refused instead of ignored."""
-    candidates = [path for path in list_input_paths(directory) if not path.is_dir()]
-    paths: dict[str, Path] = {}
-    for path in candidates:
-        if path.name.lower() in FILE_NAMES and paths.setdefault(path.name.lower(), path) != path:
-            raise InputError(
-                f"{path}: the name differs from {paths[path.name.lower()]} only in case"
-            )
-    for path in candidates:
-        for name in FILE_NAMES:
-            stem = path.name.lower().partition(".")[0]
-            similarity = difflib.SequenceMatcher(None, stem, Path(name).stem).ratio()
-            is_input = path.suffix.lower() in (".csv", ".tsv", ".txt", ".toml", ".xlsx", ".ods")
-            if name not in paths and is_input and similarity >= MISSPELLING_SIMILARITY:
-                raise InputError(f"{path}: unknown file name; save it as {name}, or remove it")
-    if "nodes.csv" not in paths:
-        raise InputError(f"{directory}: the required file nodes.csv is missing")
-    return paths
-
-
-def find_track_files(directory: Path) -> list[Path]:
-    """Warn of every other file that is not read. In `tracks/`, such a file is refused."""
-    track_paths = []
-    for path in list_input_paths(directory):
-        name = path.name.lower()
-        if name == TRACK_DIRECTORY_NAME and path.is_dir():
-            track_paths += list_input_paths(path)
-        elif path.is_dir():
-            if any(child.suffix.lower() in TRACK_SUFFIXES for child in path.glob("*")):
-                logger.warning("warning: %s is ignored; track files belong in tracks/", path)
-        elif name == "tracks.csv" or name.endswith(".gpx"):
-            track_paths.append(path)
-        elif name not in FILE_NAMES:
-            logger.warning(
-                "warning: %s is ignored; a scenario consists of %s and tracks/",
-                *(path, ", ".join(FILE_NAMES)),
-            )
-    for path in track_paths:
-        if path.suffix.lower() not in TRACK_SUFFIXES:
-            raise InputError(
-                f"{path}: a track must be a {' or '.join(TRACK_SUFFIXES)} file; "
-                "convert it, or remove it"
-            )
-    return track_paths
-
-
-def load_tracks(paths: list[Path], lookup: NodeLookup) -> tuple[Node, ...]:
-    gpx_paths = [path for path in paths if path.suffix.lower() == ".gpx"]
-    entries = [
-        entry for path in paths if path not in gpx_paths for entry in read_waypoints(path, lookup)
-    ]
-    table_paths = {entry.node_index: entry.location.path for entry in entries}
-    for entry in read_gpx_waypoints(gpx_paths, lookup):
-        if table_path := table_paths.get(entry.node_index):
-            name = lookup.nodes[entry.node_index].name
-            raise entry.location.create_error(f"{name!r} also has a track in {table_path}")
-        entries.append(entry)
-    return attach_tracks(lookup.nodes, entries)
+def read_files(name: str, files: ScenarioFiles) -> Scenario:
+    """Raise the errors of all files together. The other files need a valid node list."""
+    paths, errors = files.paths, FileErrors()
+    scenario = Scenario(name, Settings(), ())
+    if "scenario" in paths:
+        with errors.capture_error():
+            scenario = replace(scenario, settings=read_settings(paths["scenario"]))
+    with errors.capture_error():
+        lookup = NodeLookup(read_nodes(paths["nodes"]))
+        readers: dict[str, Callable[[Path, NodeLookup], Any]] = {
+            "links": partial(read_links, radio=scenario.settings.radio),
+            "messages": read_messages,
+            "events": read_events,
+        }
+        with errors.capture_error():
+            scenario = replace(scenario, nodes=read_tracks(files.track_paths, lookup))
+        for stem, read_rows in readers.items():
+            if stem in paths:
+                with errors.capture_error():
+                    scenario = replace(scenario, **{stem: read_rows(paths[stem], lookup)})
+    errors.raise_errors()
+    return scenario
 
 
 def load_directory(directory: Path) -> Scenario:
-    paths = find_files(directory)
-    settings = read_settings(paths["scenario.toml"]) if "scenario.toml" in paths else Settings()
-    lookup = NodeLookup(read_nodes(paths["nodes.csv"]))
-    scenario = Scenario(
-        directory.resolve().name,
-        settings,
-        load_tracks(find_track_files(directory), lookup),
-        tuple(read_messages(paths["messages.csv"], lookup)) if "messages.csv" in paths else (),
-        tuple(read_events(paths["events.csv"], lookup)) if "events.csv" in paths else (),
-    )
+    scenario = read_files(directory.resolve().name, find_files(directory))
+    settings = scenario.settings
+    surveyed_nodes = [scenario.nodes[index] for index in sorted(scenario.surveyed_nodes)]
+    if moving_names := [node.name for node in surveyed_nodes if node.track]:
+        logger.warning(
+            "warning: %s: site heights and links apply along the whole track of %s",
+            *(directory, ", ".join(moving_names)),
+        )
     truncated = truncate_scenario(scenario, settings.duration_s)
     message_count = len(scenario.messages) - len(truncated.messages)
     event_count = len(scenario.events) - len(truncated.events)

@@ -3,10 +3,12 @@
 from pathlib import Path
 
 from cellmesh.scenario import limits
+from cellmesh.scenario.formats.selection import read_table
+from cellmesh.scenario.header import Schema
 from cellmesh.scenario.model import Message
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import format_suggestion, quote_value
-from cellmesh.scenario.table import Row, Schema, Table
+from cellmesh.scenario.table import Row
 
 MESSAGE_SCHEMA = Schema(
     columns=("time_s", "sender", "recipient", "text"),
@@ -32,13 +34,16 @@ def parse_recipient(row: Row, sender: int, lookup: NodeLookup, channels: set[str
     return lookup.nodes[index].name
 
 
-def read_messages(path: Path, lookup: NodeLookup) -> list[Message]:
+def read_messages(path: Path, lookup: NodeLookup) -> tuple[Message, ...]:
     channels = {channel for node in lookup.nodes for channel in node.channels}
     messages = []
-    for row in Table(path, MESSAGE_SCHEMA).rows:
-        time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
-        sender = lookup.resolve_name(row, row.get_required_text("sender"))
-        recipient = parse_recipient(row, sender, lookup, channels)
-        text = row.get_required_text("text", limits.MAX_MESSAGE_SIZE_BYTES)
+    table = read_table(path, MESSAGE_SCHEMA)
+    try_call = table.errors.try_call
+    for row in table.rows:
+        time_s = try_call(0, row.parse_number, "time_s", 0, limits.MAX_TIME_S)
+        sender = try_call(-1, lookup.resolve_column, row, "sender")
+        recipient = try_call("", parse_recipient, row, sender, lookup, channels)
+        text = try_call("", row.get_required_text, "text", limits.MAX_MESSAGE_SIZE_BYTES)
         messages.append(Message(time_s, sender, recipient, text))
-    return sorted(messages, key=lambda message: message.time_s)
+    table.errors.raise_errors()
+    return tuple(sorted(messages, key=lambda message: message.time_s))

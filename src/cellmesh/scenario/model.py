@@ -19,6 +19,7 @@ DERIVED = math.nan  # The default of a setting that follows from other settings.
 # An SX1262 at SF11 and 250 kHz. Each spreading factor lowers the required SNR by 2.5 dB, and the
 # noise power is proportional to the bandwidth.
 REFERENCE_SENSITIVITY_DBM = -131.5
+REFERENCE_REQUIRED_SNR_DB = -17.5
 SPREADING_FACTOR_GAIN_DB = 2.5
 EUROPEAN_BAND_MHZ = (863, 870)
 EUROPEAN_MAX_DUTY_CYCLE = 0.1  # That of 869.4 to 869.65 MHz. Other sub-bands allow less.
@@ -31,11 +32,17 @@ def to_microseconds(time_s: float) -> int:
 class NodeKind(StrEnum):
     HANDHELD = "handheld"
     VEHICLE = "vehicle"
+    BASE = "base"  # A radio that does not move. The protocol treats it as a handheld.
     REPEATER = "repeater"
 
 
-DEFAULT_ANTENNA_HEIGHTS_M = {NodeKind.HANDHELD: 1.5, NodeKind.VEHICLE: 2.5, NodeKind.REPEATER: 15.0}
-DEFAULT_TX_POWERS_DBM = {NodeKind.HANDHELD: 22, NodeKind.VEHICLE: 22, NodeKind.REPEATER: 27}
+DEFAULT_ANTENNA_HEIGHTS_M = {
+    NodeKind.HANDHELD: 1.5,
+    NodeKind.VEHICLE: 2.5,
+    NodeKind.BASE: 5.0,
+    NodeKind.REPEATER: 15.0,
+}
+DEFAULT_TX_POWERS_DBM = dict.fromkeys(NodeKind, 22) | {NodeKind.REPEATER: 27}
 
 
 class Action(StrEnum):
@@ -74,11 +81,19 @@ class RadioConfig:
             if math.isnan(getattr(self, name)):
                 object.__setattr__(self, name, value)
 
+    @property
+    def required_snr_db(self) -> float:
+        return REFERENCE_REQUIRED_SNR_DB - SPREADING_FACTOR_GAIN_DB * (self.spreading_factor - 11)
+
+    @property
+    def noise_floor_dbm(self) -> float:
+        return self.sensitivity_dbm - self.required_snr_db
+
     def derive_defaults(self) -> dict[str, float]:
         """Return the default of each `DERIVED` field, by name."""
         sensitivity_dbm = (
             REFERENCE_SENSITIVITY_DBM
-            - SPREADING_FACTOR_GAIN_DB * (self.spreading_factor - 11)
+            + (self.required_snr_db - REFERENCE_REQUIRED_SNR_DB)
             + 10 * math.log10(self.bandwidth_khz / 250)
         )
         is_european = EUROPEAN_BAND_MHZ[0] <= self.frequency_mhz <= EUROPEAN_BAND_MHZ[1]
@@ -138,6 +153,19 @@ class Node:
     channels: tuple[str, ...]
     on_roster: bool = True
     track: tuple[Waypoint, ...] = ()  # Times increase strictly. Empty for a stationary node.
+    site_height_m: float = 0  # Of the ground at the antenna, above the valley floor.
+
+    @property
+    def coordinates(self) -> tuple[float, float]:
+        return self.latitude, self.longitude
+
+
+class Link(NamedTuple):
+    """A known path loss between two nodes, which replaces the formula and the shadowing."""
+
+    first: int
+    second: int  # Greater than `first`.
+    path_loss_db: float  # Infinite for a blocked link.
 
 
 def compute_centre(nodes: Sequence[Node]) -> tuple[float, float]:
@@ -175,6 +203,13 @@ class Scenario:
     nodes: tuple[Node, ...]
     messages: tuple[Message, ...] = ()
     events: tuple[Event, ...] = ()
+    links: tuple[Link, ...] = ()
+
+    @cached_property
+    def surveyed_nodes(self) -> frozenset[int]:
+        """The nodes with a site height or a known link, which describe one position only."""
+        elevated_nodes = [index for index, node in enumerate(self.nodes) if node.site_height_m]
+        return frozenset(elevated_nodes).union(*(link[:2] for link in self.links))
 
     @cached_property
     def node_index_by_name(self) -> dict[str, int]:

@@ -1,10 +1,18 @@
-"""Parsing of `nodes.csv`."""
+"""Parsing of a node list."""
 
+import logging
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
-from cellmesh.scenario.geometry import NO_FIX, Coordinates, compute_distance_m
+from cellmesh.scenario.coordinates import NO_FIX_CAUSE, describe_outlier, parse_coordinates
+from cellmesh.scenario.error_log import FileErrors
+from cellmesh.scenario.formats.selection import read_node_table
+from cellmesh.scenario.geometry import NO_FIX, compute_distance_m
+from cellmesh.scenario.header import Schema
+from cellmesh.scenario.kinds import KIND_COLUMN_SYNONYMS, KINDS
 from cellmesh.scenario.model import (
     BROADCAST_CHANNEL,
     DEFAULT_ANTENNA_HEIGHTS_M,
@@ -14,42 +22,44 @@ from cellmesh.scenario.model import (
     compute_centre,
 )
 from cellmesh.scenario.names import get_lookup_key, normalize_name, validate_name
-from cellmesh.scenario.source import Location, quote_value, warn_of_skipped
-from cellmesh.scenario.table import Row, Schema, Table
+from cellmesh.scenario.source import (
+    LocatedError,
+    Location,
+    format_locations,
+    quote_value,
+    warn_of_skipped,
+)
+from cellmesh.scenario.table import Row
 
 NODE_SCHEMA = Schema(
     columns=(
         *("name", "kind", "latitude", "longitude"),
-        *("antenna_height_m", "tx_power_dbm", "channels", "on_roster"),
+        *("antenna_height_m", "tx_power_dbm", "channels", "on_roster", "site_height_m"),
     ),
     required_column_count=4,
-    numeric_columns=("latitude", "longitude", "antenna_height_m", "tx_power_dbm"),
+    optional_columns=("kind",),  # Its absence is an error unless a kind is assumed.
+    numeric_columns=("latitude", "longitude", "antenna_height_m", "tx_power_dbm", "site_height_m"),
     max_row_count=limits.MAX_NODE_COUNT,
-)
-KINDS = {kind.value: kind for kind in NodeKind}
-BOOLEANS = dict.fromkeys(("yes", "y", "true", "1"), True) | dict.fromkeys(
-    ("no", "n", "false", "0"), False
+    synonyms={
+        "name": (
+            *("long_name", "node_name", "radio_name", "callsign", "call_sign"),
+            *("node", "user", "title", "site_name", "site"),
+        ),
+        "kind": KIND_COLUMN_SYNONYMS,
+        "antenna_height_m": ("mast_height", "height"),
+        "tx_power_dbm": ("power_dbm",),
+    },
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
+SITE_HEIGHT_RANGE_M = (0, 3000)
 TX_POWER_RANGE_DBM = (-9, 36)
-NO_FIX_CAUSE = "without a GPS fix (no position, or 0,0)"
+
+logger = logging.getLogger(__name__)
 
 
-def parse_coordinates(row: Row) -> Coordinates:
-    return (
-        row.parse_number("latitude", -limits.MAX_ABSOLUTE_LATITUDE, limits.MAX_ABSOLUTE_LATITUDE),
-        row.parse_number("longitude", -180, 180),
-    )
-
-
-def validate_distance(location: Location, coordinates: Coordinates, centre: Coordinates) -> None:
-    distance_m = compute_distance_m(coordinates, centre)
-    if not distance_m <= limits.MAX_DISTANCE_FROM_CENTRE_M:
-        raise location.create_error(
-            f"latitude={coordinates[0]}, longitude={coordinates[1]} is {distance_m / 1000:,.0f} km "
-            f"from the centre of the nodes; the limit is "
-            f"{limits.MAX_DISTANCE_FROM_CENTRE_M // 1000} km (check the signs and the column order)"
-        )
+class NodeEntry(NamedTuple):
+    location: Location
+    node: Node
 
 
 def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
@@ -69,51 +79,122 @@ def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
     return channels or (() if kind is NodeKind.REPEATER else (BROADCAST_CHANNEL,))
 
 
-def parse_node(row: Row) -> Node:
+def parse_name(row: Row, on_roster: bool) -> str:
     name = normalize_name(row.get_required_text("name"))
-    validate_name(row, "name", name, limits.MAX_NAME_SIZE_BYTES)
+    validate_name(row, "name", name, limits.MAX_ROSTER_NAME_SIZE_BYTES)
+    if not on_roster:
+        row.validate_size("with on_roster=no, name", name, limits.MAX_NAME_SIZE_BYTES)
     if name.startswith("#"):
         raise row.create_error(f"name={name!r} starts with '#', which denotes a channel")
-    kind = row.parse_choice("kind", KINDS)
-    tx_power_dbm = row.parse_number(
-        "tx_power_dbm", *TX_POWER_RANGE_DBM, default=DEFAULT_TX_POWERS_DBM[kind]
-    )
-    if tx_power_dbm != int(tx_power_dbm):
-        raise row.create_error(f"tx_power_dbm={tx_power_dbm} is not an integer")
+    return name
+
+
+def parse_tx_power_dbm(row: Row, kind: NodeKind) -> int:
+    power_dbm = row.parse_number("tx_power_dbm", *TX_POWER_RANGE_DBM, DEFAULT_TX_POWERS_DBM[kind])
+    if power_dbm != int(power_dbm):
+        raise row.create_error(f"tx_power_dbm={power_dbm} is not an integer")
+    return int(power_dbm)
+
+
+def parse_node(row: Row, default_kind: NodeKind | None) -> Node:
+    """An invalid cell is recorded in the table's errors, and gets a substitute value."""
+    try_call = row.table.errors.try_call
+    kind = default_kind
+    if row.get_text("kind") or kind is None:
+        kind = try_call(NodeKind.HANDHELD, lambda: row.parse_choice("kind", KINDS))
+    on_roster = try_call(True, row.parse_boolean, "on_roster", default=True)
+    height_m = DEFAULT_ANTENNA_HEIGHTS_M[kind]
     return Node(
-        name,
+        try_call("", parse_name, row, on_roster),
         kind,
-        *parse_coordinates(row),
-        antenna_height_m=row.parse_number(
-            "antenna_height_m", *ANTENNA_HEIGHT_RANGE_M, default=DEFAULT_ANTENNA_HEIGHTS_M[kind]
+        *(parse_coordinates(row) or NO_FIX),
+        antenna_height_m=try_call(
+            0, row.parse_length_m, "antenna_height_m", *ANTENNA_HEIGHT_RANGE_M, default=height_m
         ),
-        tx_power_dbm=int(tx_power_dbm),
-        channels=parse_channels(row, kind),
-        on_roster=row.parse_choice("on_roster", BOOLEANS) if row.get_text("on_roster") else True,
+        tx_power_dbm=try_call(0, parse_tx_power_dbm, row, kind),
+        channels=try_call((), parse_channels, row, kind),
+        on_roster=on_roster,
+        site_height_m=try_call(
+            0, row.parse_length_m, "site_height_m", *SITE_HEIGHT_RANGE_M, default=0
+        ),
     )
+
+
+def remove_distant_nodes(entries: list[NodeEntry]) -> list[LocatedError]:
+    """Return an error for each outlier. Each displaces the centre, so they are removed in turn."""
+    errors = []
+    while entries:
+        centre = compute_centre([node for _, node in entries])
+        distances_m = [compute_distance_m(node.coordinates, centre) for _, node in entries]
+        if max(distances_m) <= limits.MAX_DISTANCE_FROM_CENTRE_M:
+            break
+        location, node = entries.pop(distances_m.index(max(distances_m)))
+        errors.append(location.create_error(describe_outlier(node.coordinates, max(distances_m))))
+    return errors
+
+
+def read_node_entries(path: Path, default_kind: NodeKind | None) -> list[NodeEntry]:
+    table, is_spreadsheet = read_node_table(path, NODE_SCHEMA)
+    assumed_kind = default_kind or (None if is_spreadsheet else NodeKind.HANDHELD)
+    entries, without_fix, without_kind = [], [], []
+    first_rows: dict[str, Row] = {}
+    for row in table.rows:
+        node = parse_node(row, assumed_kind)
+        first_row = first_rows.setdefault(get_lookup_key(node.name), row)
+        if node.name and first_row is not row:
+            table.errors.add_error(
+                row.location,
+                f"duplicate name {node.name!r}, "
+                f"first on {row.location.item_noun or 'line'} {first_row.line_number}",
+            )
+        if node.coordinates == NO_FIX:
+            without_fix.append(row.location)
+            continue
+        entries.append(NodeEntry(row.location, node))
+        if not row.get_text("kind") and not default_kind:
+            without_kind.append(row.location)
+    distance_errors = remove_distant_nodes(entries)
+    if not table.schema.is_export:  # A radio also knows distant nodes, through the internet.
+        for error in distance_errors:
+            table.errors.add_error(error.location, error.cause)
+    table.errors.raise_errors()
+    warn_of_skipped(without_fix, "node", NO_FIX_CAUSE)
+    warn_of_skipped(
+        (error.location for error in distance_errors),
+        "node",
+        f"more than {limits.MAX_DISTANCE_FROM_CENTRE_M // 1000} km from the centre of the others",
+    )
+    if without_kind:
+        logger.warning(
+            "warning: %s: no kind is known, so %s is assumed; `cellmesh import --kind` sets it",
+            *(format_locations(without_kind), assumed_kind),
+        )
+    if not entries:
+        raise InputError(f"{path}: the file lists no nodes with a position")
+    return entries
 
 
 def read_nodes(path: Path) -> list[Node]:
-    rows, nodes, without_fix = [], [], []
-    line_number_by_key: dict[str, int] = {}
-    for row in Table(path, NODE_SCHEMA).rows:
-        node = parse_node(row)
-        if (node.latitude, node.longitude) == NO_FIX:
-            without_fix.append(row.location)
-            continue
-        line_number = line_number_by_key.setdefault(get_lookup_key(node.name), row.line_number)
-        if line_number != row.line_number:
-            raise row.create_error(f"duplicate name {node.name!r}, first on line {line_number}")
-        rows.append(row)
-        nodes.append(node)
-    warn_of_skipped(without_fix, "node", NO_FIX_CAUSE)
-    if not nodes:
-        raise InputError(f"{path}: the file lists no nodes with a position")
-    # An outlier displaces the centre, so only the most distant node is reported.
-    centre = compute_centre(nodes)
-    row, coordinates = max(
-        zip(rows, ((node.latitude, node.longitude) for node in nodes), strict=True),
-        key=lambda entry: compute_distance_m(entry[1], centre),
-    )
-    validate_distance(row.location, coordinates, centre)
-    return nodes
+    return [entry.node for entry in read_node_entries(path, None)]
+
+
+def merge_node_lists(paths: Sequence[Path], default_kind: NodeKind | None) -> list[Node]:
+    """Read several node lists. Of the nodes with one name, the first applies."""
+    errors = FileErrors()
+    entries_by_key: dict[str, NodeEntry] = {}
+    repeated = []
+    for path in paths:
+        with errors.capture_error():
+            for entry in read_node_entries(path, default_kind):
+                if entries_by_key.setdefault(get_lookup_key(entry.node.name), entry) is not entry:
+                    repeated.append(entry.location)
+    errors.raise_errors()
+    warn_of_skipped(repeated, "node", "with a name that an earlier file has")
+    entries = list(entries_by_key.values())
+    if len(entries) > limits.MAX_NODE_COUNT:
+        raise InputError(
+            f"the files list {len(entries):,} nodes; the limit is {limits.MAX_NODE_COUNT:,}"
+        )
+    if distance_errors := remove_distant_nodes(entries):
+        raise InputError("\n".join(map(str, distance_errors)))
+    return [entry.node for entry in entries]

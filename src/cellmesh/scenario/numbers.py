@@ -11,6 +11,27 @@ NUMBER_PATTERNS = {
     )
     for mark, group_mark in (".,", ",.")
 }
+LENGTH_UNITS_M = {
+    **dict.fromkeys(("m", "metre", "metres", "meter", "meters"), 1.0),
+    **dict.fromkeys(("ft", "feet", "foot", "'", "\u2019", "\u2032"), 0.3048),
+}
+LENGTH_UNIT_PATTERN = re.compile(rf"({'|'.join(LENGTH_UNITS_M)})\.?$")
+# Degrees, optional minutes and seconds, and a hemisphere letter before or after them.
+COMPASS_ANGLE_PATTERN = re.compile(
+    r"([NSEW]?) ?(\d{1,3}(?:\.\d+)?)"
+    r"(?:[°º ]+([0-5]?\d(?:\.\d+)?)(?:['\u2019\u2032 ]+([0-5]?\d(?:\.\d+)?))?)?"
+    r"[°º'\"\u2019\u201d\u2032\u2033 ]*([NSEW]?)"
+)
+
+
+def parse_compass_angle(text: str, hemispheres: str) -> float | None:
+    """Return the degrees of "121.5 W" or "N 39° 22.3'". `hemispheres` is "NS" or "EW"."""
+    match = COMPASS_ANGLE_PATTERN.fullmatch(" ".join(text.upper().replace(",", ".").split()))
+    if not match or (hemisphere := match[1] + match[5]) not in tuple(hemispheres):
+        return None
+    degrees, minutes, seconds = (float(part or 0) for part in match.group(2, 3, 4))
+    angle = round(degrees + minutes / 60 + seconds / 3600, 8)
+    return angle if hemisphere == hemispheres[0] else -angle
 
 
 def list_readings(text: str) -> dict[str, float]:

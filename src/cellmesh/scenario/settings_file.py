@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from cellmesh.errors import InputError
+from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
@@ -42,6 +43,7 @@ logger = logging.getLogger(__name__)
 class SettingsDocument:
     path: Path
     text: str
+    errors: ErrorLog
 
     def locate_key(self, key: str) -> Location:
         """Return the first line that defines `key`; `tomllib` does not report positions."""
@@ -57,39 +59,43 @@ class SettingsDocument:
             dotted_key = prefix + key
             if key not in field_types:
                 candidates = [*VALUE_RANGES, *(prefix + name for name in field_types)]
-                raise location.create_error(
+                self.errors.add_error(
+                    location,
                     f"unknown key {quote_value(dotted_key)}"
                     + format_suggestion(
                         dotted_key,
                         [name for name in candidates if name.endswith(key)] or candidates,
-                    )
+                    ),
                 )
-            if not is_dataclass(field_types[key]):
-                validate_value(location, dotted_key, value, field_types[key] is int)
-                changes[key] = value
+            elif not is_dataclass(field_types[key]):
+                if cause := find_value_error(dotted_key, value, field_types[key] is int):
+                    self.errors.add_error(location, cause)
+                else:
+                    changes[key] = value
             elif isinstance(value, dict):
                 changes[key] = self.apply_table(field_types[key], value, f"{dotted_key}.")
             else:
-                raise location.create_error(f"{key} must be a table, written as [{key}]")
+                self.errors.add_error(location, f"{key} must be a table, written as [{key}]")
         return table_type(**changes)
 
 
-def validate_value(location: Location, key: str, value: Any, is_integer: bool) -> None:
+def find_value_error(key: str, value: Any, is_integer: bool) -> str | None:
     if type(value) not in ((int,) if is_integer else (int, float)):
-        expected_type = "an integer" if is_integer else "a number"
-        raise location.create_error(f"{key}={quote_value(value)} is not {expected_type}")
+        return f"{key}={quote_value(value)} is not {'an integer' if is_integer else 'a number'}"
     minimum, maximum = VALUE_RANGES[key]
     if not minimum <= value <= maximum:
-        raise location.create_error(f"{key}={value} is outside {minimum} to {maximum}")
+        return f"{key}={value} is outside {minimum} to {maximum}"
+    return None
 
 
 def read_settings(path: Path) -> Settings:
-    document = SettingsDocument(path, read_text(path))
+    document = SettingsDocument(path, read_text(path), ErrorLog())
     try:
         table = tomllib.loads(document.text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
     settings: Settings = document.apply_table(Settings, table, "")
+    document.errors.raise_errors()
     if settings.warmup_s >= settings.duration_s:
         raise document.locate_key(
             "duration_s" if "duration_s" in table else "warmup_s"

@@ -1,6 +1,8 @@
 """Reading an input file, and errors that name a file and line."""
 
 import difflib
+import io
+import itertools
 import logging
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -18,26 +20,40 @@ logger = logging.getLogger(__name__)
 class Location(NamedTuple):
     path: Path
     line_number: int
+    item_noun: str = ""  # What `line_number` counts instead of lines, such as "feature".
 
     def __str__(self) -> str:
-        return f"{self.path}:{self.line_number}"
+        return format_locations([self])
 
-    def create_error(self, cause: str) -> InputError:
-        return InputError(f"{self}: {cause}")
+    def create_error(self, cause: str) -> "LocatedError":
+        return LocatedError(self, cause)
 
 
-def warn_of_skipped(locations: Sequence[Location], noun: str, cause: str) -> None:
-    """Log one warning for all `locations`, which are in one file."""
-    if not locations:
-        return
-    line_numbers = list(dict.fromkeys(str(location.line_number) for location in locations))
-    if len(line_numbers) > MAX_LISTED_LINE_COUNT:
-        line_numbers[MAX_LISTED_LINE_COUNT:] = ["..."]
-    logger.warning(
-        "warning: %s:%s: skipped %d %s %s",
-        *(locations[0].path, ",".join(line_numbers), len(locations)),
-        *(noun if len(locations) == 1 else f"{noun}s", cause),
-    )
+class LocatedError(InputError):
+    def __init__(self, location: Location, cause: str) -> None:
+        super().__init__(f"{location}: {cause}")
+        self.location = location
+        self.cause = cause
+
+
+def format_locations(locations: Sequence[Location]) -> str:
+    """Return "nodes.csv:3,7" or "sites.geojson: feature 3,7" for locations in one file."""
+    path, _, item_noun = locations[0]
+    numbers = list(map(str, sorted({location.line_number for location in locations})))
+    if len(numbers) > MAX_LISTED_LINE_COUNT:
+        numbers[MAX_LISTED_LINE_COUNT:] = ["..."]
+    return f"{path}:{item_noun and f' {item_noun} '}{','.join(numbers)}"
+
+
+def warn_of_skipped(locations: Iterable[Location], noun: str, cause: str) -> None:
+    """Log one warning for each file among `locations`."""
+    for _, group in itertools.groupby(sorted(locations), lambda location: location.path):
+        file_locations = list(group)
+        logger.warning(
+            "warning: %s: skipped %d %s %s",
+            *(format_locations(file_locations), len(file_locations)),
+            *(noun if len(file_locations) == 1 else f"{noun}s", cause),
+        )
 
 
 def quote_value(value: object) -> str:
@@ -66,7 +82,7 @@ def read_bytes(path: Path) -> bytes:
 def read_text(path: Path) -> str:
     content = read_bytes(path)
     try:
-        return content.decode("utf-8-sig")
+        return io.StringIO(content.decode("utf-8-sig"), newline=None).read()
     except UnicodeDecodeError as error:
         location = Location(path, content.count(b"\n", 0, error.start) + 1)
         raise location.create_error(

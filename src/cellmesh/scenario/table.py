@@ -1,34 +1,41 @@
-"""CSV files as spreadsheets save them: any common delimiter, column order and title rows."""
+"""The rows of a table from any file format, and the parsing of their cells."""
 
-import csv
-import difflib
-import io
 import itertools
-import logging
 import re
 import unicodedata
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.numbers import find_decimal_marks, list_readings
-from cellmesh.scenario.source import (
-    Location,
-    format_suggestion,
-    quote_value,
-    read_text,
+from cellmesh.scenario.error_log import ErrorLog
+from cellmesh.scenario.header import (
+    LENGTH_SUFFIX,
+    Schema,
+    describe_missing_column,
+    index_columns,
+    match_columns,
+    normalize_keyword,
 )
+from cellmesh.scenario.numbers import (
+    LENGTH_UNIT_PATTERN,
+    LENGTH_UNITS_M,
+    find_decimal_marks,
+    list_readings,
+)
+from cellmesh.scenario.source import Location, format_suggestion, quote_value
 
-DELIMITERS = ",;\t|"
-MAX_TITLE_LINE_COUNT = 50
-COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "lng": "longitude", "long": "longitude"}
+BOOLEANS = dict.fromkeys(("yes", "y", "true", "1"), True) | dict.fromkeys(
+    ("no", "n", "false", "0"), False
+)
 COLUMN_UNITS = {
     "latitude": "°",
     "longitude": "°",
-    "antenna_height_m": "m",
+    "rssi_dbm": "dbm",
+    "snr_db": "db",
+    "path_loss_db": "db",
     "tx_power_dbm": "dbm",
     "time_s": "s",
 }
@@ -36,7 +43,6 @@ PLAIN_NUMBER_PATTERN = re.compile(r"-?\d+(?:\.(?:\d{1,2}|\d{4,}))?")  # One read
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 
 Choice = TypeVar("Choice")
-logger = logging.getLogger(__name__)
 
 
 def escape_formula(text: str) -> str:
@@ -44,126 +50,78 @@ def escape_formula(text: str) -> str:
     return f"'{text}" if FORMULA_PATTERN.match(text) else text
 
 
-def normalize_keyword(text: str) -> str:
-    """Map "Antenna height (m)" to "antenna_height_m"."""
-    return "_".join(re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold()))
+def format_value(value: object) -> str:
+    """Return the cell text for a value of a format that has typed values."""
+    if isinstance(value, float):
+        return repr(value).removesuffix(".0")
+    return "" if value is None else str(value)
 
 
-def normalize_column(text: str) -> str:
-    keyword = normalize_keyword(text)
-    return COLUMN_ALIASES.get(keyword, keyword)
+@dataclass(frozen=True, slots=True, eq=False)
+class Grid:
+    """One way to read a file: a candidate header, and the numbered rows below it."""
 
-
-@dataclass(frozen=True, slots=True)
-class Schema:
-    columns: tuple[str, ...]
-    required_column_count: int  # The first columns are the required ones.
-    numeric_columns: tuple[str, ...]
-    max_row_count: int
+    header_location: Location
+    header: list[str]
+    iterate_rows: Callable[[], Iterable[tuple[int, list[str]]]]
+    delimiter: str | None = None  # None for a format whose own numbers have a decimal point.
 
 
 class Table:
-    """The data rows of one CSV file. Blank rows and repeated headers are skipped."""
+    """The data rows of one file. Blank rows and repeated headers are skipped.
 
-    def __init__(self, path: Path, schema: Schema) -> None:
-        self.path = path
+    The caller adds its own errors to `errors`, and then raises them all.
+    """
+
+    def __init__(self, grid: Grid, schema: Schema) -> None:
+        self.grid = grid
         self.schema = schema
-        self.delimiter = ","
-        self.column_indexes: dict[str, int] = {}
-        text = read_text(path)
-        if not text.strip():
-            raise InputError(f"{path}: the file is empty; expected {','.join(schema.columns)}")
-        if "\0" in text:
-            raise InputError(f'{path}: the file contains NUL bytes; save it as "CSV UTF-8"')
-        lines = io.StringIO(text, newline=None)
-        header_location, header = self._find_header(lines)
-        self._index_columns(header_location, header)
+        self.errors = ErrorLog()
+        self.columns = index_columns(schema, grid.header_location, grid.header, self.errors)
         # The first pass keeps no rows, so that an oversized file is refused quickly.
-        rows = self._iterate_rows(lines, header_location.line_number, header)
-        for row in itertools.islice(rows, schema.max_row_count, None):
+        for row in itertools.islice(self._iterate_rows(), schema.max_row_count, None):
             raise row.create_error(f"the file exceeds the limit of {schema.max_row_count:,} rows")
-        self.rows = list(self._iterate_rows(lines, header_location.line_number, header))
+        column_count = max(
+            (number for number, cell in enumerate(grid.header, 1) if cell.strip()), default=0
+        )
+        self.rows: list[Row] = []
+        for row in self._iterate_rows():
+            if grid.delimiter and "".join(row.cells[column_count:]).strip():
+                self.errors.add_error(
+                    row.location,
+                    f"the row has {len(row.cells)} fields, but the header has {column_count}; "
+                    f"enclose a value that contains {grid.delimiter!r} in double quotes",
+                )
+            else:
+                self.rows.append(row)
 
     @cached_property
     def decimal_mark(self) -> str | None:
         """The decimal mark that the file's numbers establish, or None if they establish none."""
-        columns = self.schema.numeric_columns
-        texts = {row.get_number_text(column) for row in self.rows for column in columns}
+        columns, delimiter = self.schema.numeric_columns, self.grid.delimiter
+        texts = {row.split_unit(column)[0] for row in self.rows for column in columns}
         marks = find_decimal_marks(texts)
-        if not marks and self.delimiter == "," and not any("," in text for text in texts):
-            return "."
+        if delimiter is None or (delimiter == "," and not any("," in text for text in texts)):
+            marks.add(".")
         return marks.pop() if len(marks) == 1 else None
 
-    def _find_header(self, lines: Iterator[str]) -> tuple[Location, list[str]]:
-        """Select the line and delimiter that yield the most known column names."""
-        best_count, best_line_number, header = 0, 1, []
-        for line_number, line in enumerate(itertools.islice(lines, MAX_TITLE_LINE_COUNT + 1), 1):
-            for delimiter in DELIMITERS:
-                reader = csv.reader(
-                    [line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True
-                )
-                cells = next(reader)
-                count = len(set(map(normalize_column, cells)).intersection(self.schema.columns))
-                if count > best_count:
-                    best_count, best_line_number, header = count, line_number, cells
-                    self.delimiter = delimiter
-        location = Location(self.path, best_line_number)
-        if not header:
-            raise location.create_error(f"no header row; expected {','.join(self.schema.columns)}")
-        return location, header
+    def _iterate_rows(self) -> Iterator["Row"]:
+        for line_number, cells in self.grid.iterate_rows():
+            if cells != self.grid.header and "".join(cells).strip():
+                yield Row(self, line_number, cells)
 
-    def _index_columns(self, location: Location, header: list[str]) -> None:
-        unknown_columns = []
-        for index, cell in enumerate(header):
-            column = normalize_column(cell)
-            if column in self.column_indexes:
-                raise location.create_error(f"column {column!r} appears twice")
-            if column in self.schema.columns:
-                self.column_indexes[column] = index
-            elif column:
-                unknown_columns.append(column)
-        absent_columns = [name for name in self.schema.columns if name not in self.column_indexes]
-        for column in unknown_columns:
-            matches = difflib.get_close_matches(column, absent_columns, cutoff=0.7) or [
-                name for name in absent_columns if len(column) > 3 and column in name
-            ]
-            if matches:
-                raise location.create_error(
-                    f"unknown column {quote_value(column)}; did you mean {matches[0]!r}?"
-                )
-        for column in self.schema.columns[: self.schema.required_column_count]:
-            if column in absent_columns:
-                raise location.create_error(f"the required column {column!r} is missing")
-        for column in unknown_columns:
-            logger.warning("warning: %s: column %s is ignored", location, quote_value(column))
 
-    def _iterate_rows(
-        self, lines: io.StringIO, header_line_number: int, header: list[str]
-    ) -> Iterator["Row"]:
-        lines.seek(0)
-        reader = csv.reader(
-            itertools.islice(lines, header_line_number, None),
-            delimiter=self.delimiter,
-            skipinitialspace=True,
-            strict=True,
+def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -> Table:
+    """Use the grid and the schema that have the most columns in common; the first, of equals."""
+    best_count, best_pair = 0, None
+    for schema, grid in itertools.product(schemas, grids):
+        if (count := len(match_columns(schema, grid.header))) > best_count:
+            best_count, best_pair = count, (grid, schema)
+    if best_pair is None:
+        raise Location(path, 1).create_error(
+            f"no header row; expected {','.join(schemas[0].columns)}"
         )
-        column_count = max(index for index, cell in enumerate(header) if cell.strip()) + 1
-        line_number = header_line_number + 1
-        try:
-            for cells in reader:
-                row = Row(self, line_number, cells)
-                line_number = header_line_number + reader.line_num + 1
-                if cells == header or not "".join(cells).strip():
-                    continue
-                if "".join(cells[column_count:]).strip():
-                    raise row.create_error(
-                        f"the row has {len(cells)} fields, but the header has {column_count}; "
-                        f"enclose a value that contains {self.delimiter!r} in double quotes"
-                    )
-                yield row
-        except csv.Error as error:
-            location = Location(self.path, line_number)
-            raise location.create_error(f"invalid CSV quoting: {error}") from error
+    return Table(*best_pair)
 
 
 @dataclass(slots=True)
@@ -174,27 +132,31 @@ class Row:
 
     @property
     def location(self) -> Location:
-        return Location(self.table.path, self.line_number)
+        path, _, item_noun = self.table.grid.header_location
+        return Location(path, self.line_number, item_noun)
 
     def create_error(self, cause: str) -> InputError:
         return self.location.create_error(cause)
 
     def get_text(self, column: str) -> str:
         """Return the trimmed cell, or "" if the column or the cell is absent."""
-        index = self.table.column_indexes.get(column)
-        if index is None or index >= len(self.cells):
+        entry = self.table.columns.get(column)
+        if entry is None or entry.cell_index >= len(self.cells):
             return ""
-        text = self.cells[index].strip()
+        text = self.cells[entry.cell_index].strip()
         return text[1:] if text.startswith("'") and FORMULA_PATTERN.match(text) else text
 
-    def get_number_text(self, column: str) -> str:
-        """Return the cell without the column's own unit, as in "8 m" or "39.4°"."""
-        unit = COLUMN_UNITS.get(column, "")
+    def split_unit(self, column: str) -> tuple[str, str]:
+        """Return the cell without a unit that suits the column, and its length unit or ""."""
         text = unicodedata.normalize("NFKC", self.get_text(column)).lower()
-        return text.removesuffix(unit).rstrip()
+        if column.endswith(LENGTH_SUFFIX) and (match := LENGTH_UNIT_PATTERN.search(text)):
+            return text[: match.start()].rstrip(), match[1]
+        return text.removesuffix(COLUMN_UNITS.get(column, "")).rstrip(), ""
 
     def get_required_text(self, column: str, max_size_bytes: int | None = None) -> str:
         text = self.get_text(column)
+        if column not in self.table.columns:
+            raise self.table.grid.header_location.create_error(describe_missing_column(column))
         if not text:
             raise self.create_error(f"{column} is empty")
         if max_size_bytes is not None:
@@ -202,7 +164,7 @@ class Row:
         return text
 
     def validate_size(self, parameter: str, text: str, max_size_bytes: int) -> None:
-        if (size_bytes := len(text.encode())) > max_size_bytes:
+        if (size_bytes := len(text.encode(errors="replace"))) > max_size_bytes:
             raise self.create_error(
                 f"{parameter}={quote_value(text)} has {size_bytes} bytes of UTF-8; "
                 f"the limit is {max_size_bytes}"
@@ -212,11 +174,32 @@ class Row:
         text = self.get_required_text(column)
         keyword = normalize_keyword(text)
         if keyword not in choices:
+            first_keywords = {choice: word for word, choice in reversed(list(choices.items()))}
+            listed_keywords = [word for word in choices if word in first_keywords.values()]
             raise self.create_error(
-                f"{column}={quote_value(text)} is not one of {', '.join(choices)}"
+                f"{column}={quote_value(text)} is not one of {', '.join(listed_keywords)}"
                 + format_suggestion(keyword, choices)
             )
         return choices[keyword]
+
+    def parse_boolean(self, column: str, default: bool) -> bool:
+        return self.parse_choice(column, BOOLEANS) if self.get_text(column) else default
+
+    def parse_length_m(self, column: str, minimum: float, maximum: float, default: float) -> float:
+        """The cell's own unit takes precedence over that of the header."""
+        if not self.get_text(column):
+            return default
+        unit = self.split_unit(column)[1] or self.table.columns[column].length_unit
+        if not unit:
+            raise self.create_error(
+                f"{column.removesuffix(LENGTH_SUFFIX)} has no unit; "
+                "add m or ft to the header or to each value"
+            )
+        unit_m = LENGTH_UNITS_M[unit]
+        if unit_m == 1:
+            return self.parse_number(column, minimum, maximum)
+        length = self.parse_number(column, round(minimum / unit_m, 2), int(maximum / unit_m))
+        return round(length * unit_m, 2)
 
     def parse_number(
         self, column: str, minimum: float, maximum: float, default: float | None = None
@@ -226,7 +209,7 @@ class Row:
         text = self.get_required_text(column)
         if PLAIN_NUMBER_PATTERN.fullmatch(text) and minimum <= (value := float(text)) <= maximum:
             return value
-        readings = list_readings(self.get_number_text(column))
+        readings = list_readings(self.split_unit(column)[0])
         if not readings:
             raise self.create_error(f"{column}={quote_value(text)} is not a decimal number")
         values = {value for value in readings.values() if minimum <= value <= maximum}

@@ -1,70 +1,143 @@
 """Parsing of `tracks.csv`, and the assembly of waypoints from any source into tracks."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
 
+from cellmesh.errors import InputError
 from cellmesh.scenario import limits
-from cellmesh.scenario.geometry import NO_FIX
-from cellmesh.scenario.model import Node, Waypoint, compute_centre
+from cellmesh.scenario.coordinates import NO_FIX_CAUSE, describe_outlier, parse_fix
+from cellmesh.scenario.error_log import FileErrors
+from cellmesh.scenario.formats.selection import read_table
+from cellmesh.scenario.geometry import NO_FIX, compute_distance_m
+from cellmesh.scenario.gpx_file import read_gpx_file
+from cellmesh.scenario.header import Schema
+from cellmesh.scenario.model import Node, NodeKind, Waypoint, compute_centre
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.node_file import NO_FIX_CAUSE, parse_coordinates, validate_distance
-from cellmesh.scenario.source import Location, warn_of_skipped
-from cellmesh.scenario.table import Schema, Table
+from cellmesh.scenario.recordings import TrackFile, WaypointEntry, align_recordings, parse_timestamp
+from cellmesh.scenario.source import warn_of_skipped
+from cellmesh.scenario.table import Row
 
 TRACK_SCHEMA = Schema(
     columns=("name", "time_s", "latitude", "longitude"),
     required_column_count=4,
+    optional_columns=("name",),  # In a file that is named after a node.
     numeric_columns=("time_s", "latitude", "longitude"),
     max_row_count=limits.MAX_WAYPOINT_COUNT,
 )
-# A file that is named after a node needs no `name` column.
-NODE_TRACK_SCHEMA = replace(
-    TRACK_SCHEMA, columns=("time_s", "latitude", "longitude", "name"), required_column_count=3
+# The position log of Meshtastic's Android app, and of other GPS loggers.
+POSITION_LOG_SCHEMA = replace(
+    TRACK_SCHEMA,
+    columns=("latitude", "longitude", "date", "time", "name"),
+    required_column_count=4,
+    is_export=True,
 )
+# A radio whose clock is not set reports Unix time 0, which a log shows in the local time zone.
+MAX_UNSET_CLOCK_S = 24 * 3600
 
 
-class WaypointEntry(NamedTuple):
-    location: Location
-    node_index: int
-    waypoint: Waypoint
+def parse_time_s(row: Row) -> float:
+    if row.table.schema is POSITION_LOG_SCHEMA:
+        text = f"{row.get_required_text('date')} {row.get_required_text('time')}"
+        return parse_timestamp(row.location, text)
+    return row.parse_number("time_s", 0, limits.MAX_TIME_S)
 
 
-def read_waypoints(path: Path, lookup: NodeLookup) -> Iterator[WaypointEntry]:
-    default_name = path.stem if lookup.find_index(path.stem) is not None else ""
-    without_fix = []
-    for row in Table(path, NODE_TRACK_SCHEMA if default_name else TRACK_SCHEMA).rows:
-        name = row.get_text("name") or default_name or row.get_required_text("name")
-        node_index = lookup.resolve_name(row, name)
-        time_s = row.parse_number("time_s", 0, limits.MAX_TIME_S)
-        has_position = row.get_text("latitude") or row.get_text("longitude")
-        coordinates = parse_coordinates(row) if has_position else NO_FIX
-        if coordinates == NO_FIX:
-            without_fix.append(row.location)
+def read_track_table(path: Path, lookup: NodeLookup) -> TrackFile:
+    table = read_table(path, TRACK_SCHEMA, POSITION_LOG_SCHEMA)
+    errors = table.errors
+    file_node_index = lookup.find_index(path.stem)
+    if file_node_index is None and "name" not in table.columns:
+        errors.add_error(
+            table.grid.header_location,
+            "add the column 'name', or name the file after a node: "
+            + lookup.describe_unknown_name(path.stem),
+        )
+    has_unix_times = table.schema is POSITION_LOG_SCHEMA
+    entries, without_clock = [], []
+    for row in table.rows:
+        node_index = file_node_index
+        if row.get_text("name") or (node_index is None and "name" in table.columns):
+            node_index = errors.try_call(None, lookup.resolve_column, row, "name")
+        time_s = errors.try_call(None, parse_time_s, row)
+        coordinates = parse_fix(row)
+        if node_index is None or time_s is None or coordinates is None:
+            continue
+        if has_unix_times and time_s < MAX_UNSET_CLOCK_S:
+            without_clock.append(row.location)
         else:
-            yield WaypointEntry(row.location, node_index, Waypoint(time_s, *coordinates))
-    warn_of_skipped(without_fix, "row", NO_FIX_CAUSE)
+            entries.append(WaypointEntry(row.location, node_index, Waypoint(time_s, *coordinates)))
+    warn_of_skipped(without_clock, "point", "from a clock that was not set")
+    return TrackFile(entries, errors, has_unix_times)
 
 
-def attach_tracks(nodes: Sequence[Node], entries: Iterable[WaypointEntry]) -> tuple[Node, ...]:
-    centre = compute_centre(nodes)
-    tracks: defaultdict[int, dict[float, WaypointEntry]] = defaultdict(dict)
-    for count, entry in enumerate(entries, 1):
+class TrackBuilder:
+    """Validates the waypoints of each file, and joins them into one track for each node."""
+
+    def __init__(self, nodes: Sequence[Node]) -> None:
+        self._nodes = nodes
+        self._centre = compute_centre(nodes)
+        self._tracks: defaultdict[int, dict[float, WaypointEntry]] = defaultdict(dict)  # By node.
+        self._recorded_entries: list[WaypointEntry] = []  # With Unix times.
+        self.waypoint_count = 0
+
+    def add_file(self, file: TrackFile) -> None:
+        without_fix = []
+        for entry in file.entries:
+            if entry.waypoint[1:] == NO_FIX:
+                without_fix.append(entry.location)
+            else:
+                file.errors.try_call(None, self._add_entry, entry, file.has_unix_times)
+        file.errors.raise_errors()
+        warn_of_skipped(without_fix, "point", NO_FIX_CAUSE)
+
+    def attach_tracks(self) -> tuple[Node, ...]:
+        tracks = {index: list(entries.values()) for index, entries in self._tracks.items()}
+        for entry in align_recordings(self._recorded_entries):
+            track = tracks.setdefault(entry.node_index, [])
+            if entry.node_index in self._tracks:
+                raise entry.location.create_error(
+                    f"{self._nodes[entry.node_index].name!r} also has a track in "
+                    f"{track[0].location.path}"
+                )
+            track.append(entry)
+        return tuple(
+            replace(node, track=tuple(sorted(entry.waypoint for entry in tracks.get(index, ()))))
+            for index, node in enumerate(self._nodes)
+        )
+
+    def _add_entry(self, entry: WaypointEntry, has_unix_time: bool) -> None:
         location, node_index, waypoint = entry
-        if count > limits.MAX_WAYPOINT_COUNT:
-            raise location.create_error(
-                f"the tracks exceed the limit of {limits.MAX_WAYPOINT_COUNT:,} waypoints"
-            )
-        validate_distance(location, (waypoint.latitude, waypoint.longitude), centre)
-        previous = tracks[node_index].setdefault(waypoint.time_s, entry)
+        node = self._nodes[node_index]
+        self.waypoint_count += 1
+        if node.kind is NodeKind.BASE:
+            raise location.create_error(f"{node.name!r} has kind=base, so it cannot have a track")
+        distance_m = compute_distance_m(waypoint[1:], self._centre)
+        if distance_m > limits.MAX_DISTANCE_FROM_CENTRE_M:
+            raise location.create_error(describe_outlier(waypoint[1:], distance_m))
+        if has_unix_time:
+            self._recorded_entries.append(entry)
+            return
+        previous = self._tracks[node_index].setdefault(waypoint.time_s, entry)
         if previous.waypoint != waypoint:
             raise location.create_error(
-                f"{nodes[node_index].name!r} has another position for "
+                f"{node.name!r} has another position for "
                 f"time_s={waypoint.time_s:g} at {previous.location}"
             )
-    return tuple(
-        replace(node, track=tuple(sorted(entry.waypoint for entry in tracks[index].values())))
-        for index, node in enumerate(nodes)
-    )
+
+
+def read_tracks(paths: Iterable[Path], lookup: NodeLookup) -> tuple[Node, ...]:
+    """Return the nodes of `lookup` with their tracks."""
+    builder = TrackBuilder(lookup.nodes)
+    errors = FileErrors()
+    for path in paths:
+        read_file = read_gpx_file if path.suffix.lower() == ".gpx" else read_track_table
+        with errors.capture_error():
+            builder.add_file(read_file(path, lookup))
+        if builder.waypoint_count > limits.MAX_WAYPOINT_COUNT:
+            raise InputError(
+                f"{path}: the tracks exceed the limit of {limits.MAX_WAYPOINT_COUNT:,} waypoints"
+            )
+    errors.raise_errors()
+    return builder.attach_tracks()

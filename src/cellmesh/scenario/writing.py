@@ -1,25 +1,26 @@
 """Writing a scenario as the files that `load_scenario` reads back to an equal value."""
 
 import csv
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import asdict
 from pathlib import Path
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.event_file import EVENT_SCHEMA
+from cellmesh.scenario.header import Schema
+from cellmesh.scenario.link_file import LINK_SCHEMA
 from cellmesh.scenario.message_file import MESSAGE_SCHEMA
 from cellmesh.scenario.model import Scenario, Settings
 from cellmesh.scenario.node_file import NODE_SCHEMA
-from cellmesh.scenario.table import Schema, escape_formula
+from cellmesh.scenario.table import escape_formula, format_value
 from cellmesh.scenario.track_file import TRACK_SCHEMA
 
 Cell = str | float | None
 
 
 def format_cell(value: Cell) -> str:
-    if value is None:
-        return ""
-    return escape_formula(value) if isinstance(value, str) else repr(value).removesuffix(".0")
+    return escape_formula(value) if isinstance(value, str) else format_value(value)
 
 
 def format_settings(settings: Settings) -> str:
@@ -68,8 +69,19 @@ def write_files(scenario: Scenario, directory: Path) -> None:
                 *(node.name, node.kind, node.latitude, node.longitude),
                 *(node.antenna_height_m, node.tx_power_dbm, " ".join(node.channels)),
                 "yes" if node.on_roster else "no",
+                node.site_height_m,
             )
             for node in scenario.nodes
+        ),
+    )
+    write_table(
+        directory / "links.csv",
+        LINK_SCHEMA,
+        (
+            (names[first], names[second], None, None, None, "yes")
+            if math.isinf(loss_db)
+            else (names[first], names[second], loss_db, None, None, None)
+            for first, second, loss_db in scenario.links
         ),
     )
     write_table(

@@ -15,6 +15,8 @@ from cellmesh.scenario.model import RadioConfig, Scenario
 
 SIMULATED_START_UNIX_S = 1_785_585_600  # 2026-08-01 12:00 UTC.
 MAX_WALL_CLOCK_ERROR_S = 2
+# By a scenario's kind. That a base does not move makes no difference to the protocol.
+PROTOCOL_KINDS = {kind.value: kind for kind in NodeKind} | {"base": NodeKind.HANDHELD}
 
 
 def create_rng(seed: int, *component: object) -> random.Random:
@@ -39,7 +41,9 @@ def provision_scenario(scenario: Scenario, rng: random.Random) -> list[Provision
     settings = scenario.settings
     radio = create_radio_settings(settings.radio)
     enrolments = [
-        Enrolment(node.name, NodeKind(node.kind), node.channels, node.on_roster, node.tx_power_dbm)
+        Enrolment(
+            node.name, PROTOCOL_KINDS[node.kind], node.channels, node.on_roster, node.tx_power_dbm
+        )
         for node in scenario.nodes
     ]
     return provision_network(

@@ -14,7 +14,7 @@ from cellmesh.scenario.generation.plane import (
     project_coordinates,
     unproject_points,
 )
-from cellmesh.scenario.model import Node, NodeKind, Waypoint, compute_centre
+from cellmesh.scenario.model import Node, NodeKind, Scenario, Waypoint, compute_centre
 
 LEG_DURATION_RANGE_S = (120, 480)
 CREW_SPREAD_M = 60  # The standard deviation of a member's offset from the crew's centre.
@@ -93,8 +93,9 @@ def add_tracks(
     return tuple(result)
 
 
-def infer_groups(nodes: Sequence[Node]) -> tuple[list[Group], Projection]:
-    """Group the radios that have no track. A crew is nearby handhelds with one smallest channel."""
+def infer_groups(scenario: Scenario) -> tuple[list[Group], Projection]:
+    """Group the radios that need a track. A crew is nearby handhelds with one smallest channel."""
+    nodes = scenario.nodes
     projection = Projection(*compute_centre(nodes))
     points = project_coordinates(projection, [(node.latitude, node.longitude) for node in nodes])
     margin = complex(MIN_ROAMING_DISTANCE_M, MIN_ROAMING_DISTANCE_M)
@@ -107,7 +108,8 @@ def infer_groups(nodes: Sequence[Node]) -> tuple[list[Group], Projection]:
     groups = []
     crews_by_channel: dict[str, list[list[int]]] = {}
     for index, node in enumerate(nodes):
-        if node.track or node.kind is NodeKind.REPEATER:
+        is_stationary = node.kind in (NodeKind.BASE, NodeKind.REPEATER)
+        if node.track or is_stationary or index in scenario.surveyed_nodes:
             continue
         if node.kind is NodeKind.VEHICLE:
             groups.append(Group([index], DRIVING, area))

@@ -1,0 +1,76 @@
+"""Which reader a file gets: by its suffix, and for Meshtastic's exports by their content."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import NamedTuple
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.formats import geojson, kml, meshtastic_exports
+from cellmesh.scenario.formats.csv_table import parse_csv_table
+from cellmesh.scenario.formats.records import Record, create_grid
+from cellmesh.scenario.header import Schema
+from cellmesh.scenario.source import read_text
+from cellmesh.scenario.table import Table
+
+TABLE_SUFFIXES = (".csv", ".xlsx")
+JSON_SUFFIXES = (".geojson", ".json")
+KML_SUFFIXES = (".kml", ".kmz")
+NODE_LIST_SUFFIXES = (*TABLE_SUFFIXES, *JSON_SUFFIXES, *KML_SUFFIXES, ".txt")
+UNSUPPORTED_SHEET_SUFFIXES = (".xls", ".ods", ".numbers")
+
+
+class NodeTable(NamedTuple):
+    table: Table
+    is_spreadsheet: bool
+
+
+def read_table(path: Path, *schemas: Schema) -> Table:
+    """Read a spreadsheet with the one of `schemas` that its header matches best."""
+    if path.suffix.lower() == ".xlsx":
+        from cellmesh.scenario.formats.xlsx_table import read_xlsx_table  # openpyxl loads slowly.
+
+        return read_xlsx_table(path, *schemas)
+    return parse_csv_table(path, read_text(path), *schemas)
+
+
+def read_node_table(path: Path, schema: Schema) -> NodeTable:
+    """Read a node list of any format. That of a Meshtastic export gets `schema.is_export`."""
+    suffix = path.suffix.lower()
+    export_schema = replace(schema, is_export=True)
+    if suffix in UNSUPPORTED_SHEET_SUFFIXES:
+        raise InputError(f'{path}: {suffix} is not read; save the sheet as .xlsx or "CSV UTF-8"')
+    if suffix in KML_SUFFIXES:
+        return convert_records(path, kml.read_placemark_records(path), schema)
+    if suffix != ".xlsx":
+        text = read_text(path)
+        if match := meshtastic_exports.INFO_PATTERN.search(text):
+            records = meshtastic_exports.parse_info(path, text, match.end())
+            return convert_records(path, records, export_schema)
+        if meshtastic_exports.NODE_TABLE_PATTERN.search(text):
+            records = meshtastic_exports.parse_node_table(path, text)
+            return convert_records(path, records, export_schema)
+        if suffix in JSON_SUFFIXES:
+            document = parse_json(path, text)
+            if isinstance(document, dict) and "nodes" in document:
+                records = meshtastic_exports.list_database_records(path, document)
+                return convert_records(path, records, export_schema)
+            return convert_records(path, geojson.list_point_records(path, document), schema)
+    table = read_table(path, schema, meshtastic_exports.PACKET_LOG_SCHEMA)
+    if table.schema is schema:
+        return NodeTable(table, is_spreadsheet=True)
+    return convert_records(path, meshtastic_exports.list_packet_log_records(table), export_schema)
+
+
+def parse_json(path: Path, text: str) -> object:
+    try:
+        return json.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: invalid JSON: {error}") from error
+
+
+def convert_records(path: Path, records: Sequence[Record], schema: Schema) -> NodeTable:
+    if not records:
+        raise InputError(f"{path}: the file lists no nodes with a position")
+    return NodeTable(Table(create_grid(records), schema), is_spreadsheet=False)

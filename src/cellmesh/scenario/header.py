@@ -1,0 +1,101 @@
+"""Matching the header row of a table with the columns that a file should have."""
+
+import difflib
+import logging
+import re
+import unicodedata
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from cellmesh.scenario.error_log import ErrorLog
+from cellmesh.scenario.numbers import LENGTH_UNITS_M
+from cellmesh.scenario.source import Location, quote_value
+
+MAX_TITLE_LINE_COUNT = 50
+ABBREVIATIONS = {"lat": "latitude", "lon": "longitude", "lng": "longitude", "long": "longitude"}
+LENGTH_SUFFIX = "_m"
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Schema:
+    columns: tuple[str, ...]
+    required_column_count: int  # The first columns are the required ones.
+    numeric_columns: tuple[str, ...]
+    max_row_count: int
+    optional_columns: tuple[str, ...] = ()  # Exceptions among the first columns.
+    # Column -> other names, in order of preference. They apply only if the column is absent.
+    synonyms: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    is_export: bool = False  # A program wrote the header, so other columns are not misspellings.
+
+
+class Column(NamedTuple):
+    cell_index: int
+    length_unit: str  # A key of `LENGTH_UNITS_M`, or "" if the header states none.
+
+
+def normalize_keyword(text: str) -> str:
+    """Map "Antenna height (m)" to "antenna_height_m"."""
+    return "_".join(re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold()))
+
+
+def split_heading(text: str) -> tuple[str, str]:
+    """Map "Antenna height (ft)" to ("antenna_height", "ft"), and "Lat" to ("latitude", "")."""
+    keyword = normalize_keyword(text)
+    stem, _, unit = keyword.rpartition("_")
+    if stem and unit in LENGTH_UNITS_M:
+        return stem.removesuffix("_in"), unit
+    return ABBREVIATIONS.get(keyword, keyword), ""
+
+
+def describe_missing_column(column: str) -> str:
+    return f"the required column {column!r} is missing"
+
+
+def match_columns(schema: Schema, header: Sequence[str]) -> dict[str, Column]:
+    """Return the columns that `header` names exactly, or by a synonym."""
+    candidates: dict[str, Column] = {}
+    for index, (stem, unit) in enumerate(map(split_heading, header)):
+        candidates.setdefault(stem, Column(index, unit))
+    columns: dict[str, Column] = {}
+    for name in schema.columns:
+        for stem in (name.removesuffix(LENGTH_SUFFIX), *schema.synonyms.get(name, ())):
+            if stem in candidates:
+                columns.setdefault(name, candidates[stem])
+    return columns
+
+
+def index_columns(
+    schema: Schema, location: Location, header: Sequence[str], errors: ErrorLog
+) -> dict[str, Column]:
+    """A misspelt column is an error, but is indexed, so that its values are validated too."""
+    columns = match_columns(schema, header)
+    used_indexes = {column.cell_index for column in columns.values()}
+    used_stems = {split_heading(header[index])[0] for index in used_indexes}
+    synonyms = {stem for stems in schema.synonyms.values() for stem in stems}
+    ignored_keywords = []
+    for index, heading in enumerate(header):
+        keyword, (stem, unit) = normalize_keyword(heading), split_heading(heading)
+        if index in used_indexes or not keyword or schema.is_export:
+            continue
+        absent_names = [name for name in schema.columns if name not in columns]
+        matches = difflib.get_close_matches(keyword, absent_names, cutoff=0.7) or [
+            name for name in absent_names if len(stem) > 3 and stem in name
+        ]
+        if stem in used_stems:
+            errors.add_error(location, f"column {stem!r} appears twice")
+        elif matches and stem not in synonyms:
+            errors.add_error(
+                location, f"unknown column {quote_value(keyword)}; did you mean {matches[0]!r}?"
+            )
+            columns[matches[0]] = Column(index, unit)
+        else:
+            ignored_keywords.append(quote_value(keyword))
+    for name in schema.columns[: schema.required_column_count]:
+        if name not in columns and name not in schema.optional_columns:
+            errors.add_error(location, describe_missing_column(name))
+    if ignored_keywords:
+        logger.warning("warning: %s: ignored columns: %s", location, ", ".join(ignored_keywords))
+    return columns

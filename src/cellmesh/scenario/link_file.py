@@ -1,0 +1,74 @@
+"""Parsing of `links.csv`: measured and blocked links, which override the path loss formula."""
+
+import math
+import statistics
+from collections import defaultdict
+from pathlib import Path
+
+from cellmesh.scenario import limits
+from cellmesh.scenario.formats.selection import read_table
+from cellmesh.scenario.header import Schema
+from cellmesh.scenario.model import Link, RadioConfig
+from cellmesh.scenario.names import NodeLookup
+from cellmesh.scenario.table import Row
+
+MEASUREMENT_RANGES = {"path_loss_db": (0, 250), "rssi_dbm": (-160, -10), "snr_db": (-32, 32)}
+LINK_SCHEMA = Schema(
+    columns=("from", "to", *MEASUREMENT_RANGES, "blocked"),
+    required_column_count=2,
+    numeric_columns=tuple(MEASUREMENT_RANGES),
+    max_row_count=limits.MAX_LINK_COUNT,
+    synonyms={
+        "from": ("sender",),
+        "to": ("receiver",),
+        "path_loss_db": ("path_loss",),
+        "rssi_dbm": ("rssi",),
+        "snr_db": ("snr",),
+    },
+)
+# A LoRa modem's SNR estimate saturates above this. Below it, the RSSI is largely noise.
+SNR_SATURATION_DB = 5
+
+
+def parse_path_loss_db(row: Row, tx_power_dbm: int, radio: RadioConfig) -> float:
+    """Return infinity for a blocked link."""
+    values = {
+        column: row.table.errors.try_call(0.0, row.parse_number, column, *value_range)
+        for column, value_range in MEASUREMENT_RANGES.items()
+        if row.get_text(column)
+    }
+    is_blocked = row.parse_boolean("blocked", default=False)
+    has_reception = "rssi_dbm" in values or "snr_db" in values
+    if is_blocked + has_reception + ("path_loss_db" in values) != 1:
+        raise row.create_error(
+            "a link needs exactly one of: rssi_dbm or snr_db (or both), path_loss_db, blocked=yes"
+        )
+    if not has_reception:
+        return values.get("path_loss_db", math.inf)
+    if "rssi_dbm" in values and values.get("snr_db", math.inf) >= SNR_SATURATION_DB:
+        return tx_power_dbm - values["rssi_dbm"]
+    return tx_power_dbm - (radio.noise_floor_dbm + values["snr_db"])
+
+
+def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link, ...]:
+    """Path loss is reciprocal, so a pair gets the mean of its rows in both directions."""
+    table = read_table(path, LINK_SCHEMA)
+    errors = table.errors
+    losses_db: defaultdict[tuple[int, int], list[float]] = defaultdict(list)
+    for row in table.rows:
+        sender = errors.try_call(None, lookup.resolve_column, row, "from")
+        receiver = errors.try_call(None, lookup.resolve_column, row, "to")
+        tx_power_dbm = 0 if sender is None else lookup.nodes[sender].tx_power_dbm
+        loss_db = errors.try_call(None, parse_path_loss_db, row, tx_power_dbm, radio)
+        if sender is None or receiver is None or loss_db is None:
+            continue
+        if sender == receiver:
+            errors.add_error(row.location, "from and to are the same node")
+        pair_losses_db = losses_db[min(sender, receiver), max(sender, receiver)]
+        pair_losses_db.append(loss_db)
+        if math.isinf(loss_db) != math.isinf(pair_losses_db[0]):
+            errors.add_error(row.location, "the pair of nodes is both measured and blocked")
+    errors.raise_errors()
+    return tuple(
+        Link(*pair, round(statistics.fmean(losses_db[pair]), 2)) for pair in sorted(losses_db)
+    )
