@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
 from cellmesh.cli.run_output import exit_on_run_failure, select_output_directory
 from cellmesh.cli.terminal import escape_text
 from cellmesh.node.protocols import PROTOCOLS
@@ -21,10 +22,11 @@ RESULTS_FILE_NAME = "results.json"
 protocol_option = click.option(
     "--protocol",
     "protocols",
-    type=click.Choice(list(PROTOCOLS)),
+    type=parse_protocol,
+    metavar="NAME",
     multiple=True,
     default=list(PROTOCOLS),
-    help="Run only this protocol; repeatable.  [default: all]",
+    help=f"Run only this protocol: {PROTOCOL_HELP}. Repeatable.  [default: all]",
 )
 jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
 from cellmesh.cli.run_output import exit_on_run_failure, output_option, select_output_directory
 from cellmesh.cli.scenario_options import (
     assignments_option,
@@ -17,7 +18,7 @@ from cellmesh.cli.scenario_options import (
     without_option,
 )
 from cellmesh.errors import InputError
-from cellmesh.node.protocols import DEFAULT_PROTOCOL, PROTOCOLS, parse_options
+from cellmesh.node.protocols import DEFAULT_PROTOCOL, parse_options
 
 if TYPE_CHECKING:
     from cellmesh.scenario.model import Scenario
@@ -33,7 +34,12 @@ MAX_LISTED_NODE_COUNT = 5
 @click.option("--in-process", is_flag=True, help="Run the nodes as objects, on one core.")
 @seed_option
 @click.option(
-    "--protocol", type=click.Choice(list(PROTOCOLS)), default=DEFAULT_PROTOCOL, show_default=True
+    "--protocol",
+    type=parse_protocol,
+    default=DEFAULT_PROTOCOL,
+    show_default=True,
+    metavar="NAME",
+    help=f"{PROTOCOL_HELP}.",
 )
 @assignments_option
 @without_option

@@ -107,12 +107,12 @@ def soak_command(
 
     The exit status is 1 if a seed fails.
     """
-    from cellmesh.node.protocols import get_protocol_entry
+    from cellmesh.node.protocols import get_node_factory
     from cellmesh.simulation.runner import count_usable_cores
     from cellmesh.soak.search import CaseKey, evaluate_case, search_cases
 
     if protocol is not None:
-        get_protocol_entry(protocol)
+        get_node_factory(protocol)
     seed_count = seed_count or (DEFAULT_SEED_COUNT if seed is None else 1)
     first_seed = 1 if seed is None else seed
     if seed_count > 1 and (faults is not None or output_directory is not None):

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from cellmesh.cli.live_options import data_directory_option
+from cellmesh.cli.protocol_type import PROTOCOL_HELP
 from cellmesh.cli.scenario_options import assignments_option
 from cellmesh.client.model import MeshStatus
 from cellmesh.errors import InputError
@@ -24,7 +25,9 @@ MAX_SPEED = 1000
     show_default=True,
     help="Mesh seconds per real second.",
 )
-@click.option("--protocol", help="The protocol of a new mesh.  [default: cells]")
+@click.option(
+    "--protocol", metavar="NAME", help=f"For a new mesh: {PROTOCOL_HELP}.  [default: cells]"
+)
 @assignments_option
 @click.option(
     "--machines",

@@ -15,8 +15,7 @@ import msgspec
 from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
-from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory
-from cellmesh.protocol.interface import BootContext
+from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Scenario
 from cellmesh.scenario.writing import write_scenario
@@ -176,11 +175,6 @@ def _read_keys(path: Path) -> MeshKeys:
 
 
 def _validate_options(mesh: StoredMesh) -> StoredMesh:
-    """Construct one node. This also fills the protocol's caches before the nodes are forked."""
-    create_node = get_node_factory(mesh.manifest.protocol)
-    provisioning = mesh.keys.get_provisioning(0)
-    try:
-        create_node(BootContext(provisioning, {}, random.Random(), 0, mesh.manifest.options))
-    except ValueError as error:
-        raise InputError(f"--option: {error}") from error
+    protocol, options = mesh.manifest.protocol, mesh.manifest.options
+    run_trial_boot(protocol, get_node_factory(protocol), mesh.keys.get_provisioning(0), options)
     return mesh

@@ -380,9 +380,19 @@ class NodeHost:
         if is_shutdown_complete:
             self._complete_shutdown(time_us)
         elif effects.transmission is not None:
+            self._validate_transmission(effects.transmission)
             self._driver.transmit(time_us, effects.transmission)
         elif effects.sense_carrier:
             self._driver.sense_carrier(time_us)
+
+    def _validate_transmission(self, transmission: Transmission) -> None:
+        size_bytes, tx_power_dbm = len(transmission.payload), transmission.tx_power_dbm
+        max_size_bytes = len(self.provisioning.network.radio.airtime_us) - 1
+        max_tx_power_dbm = self.provisioning.max_tx_power_dbm
+        if not 1 <= size_bytes <= max_size_bytes:
+            raise ContractViolationError(f"{size_bytes=} is outside 1 to {max_size_bytes}")
+        if tx_power_dbm > max_tx_power_dbm:
+            raise ContractViolationError(f"{tx_power_dbm=} exceeds {max_tx_power_dbm=}")
 
     def _get_timer_us(self, node: MeshNode) -> int:
         return min(self.clock.to_true_us(node.next_deadline_us), NEVER_US)

@@ -15,6 +15,7 @@ from cellmesh.planning.tables import format_ratio, format_seconds
 
 # From Okabe and Ito's palette for colour-blind readers.
 COLORS = dict(zip(PROTOCOLS, ("#0072b2", "#56b4e9", "#d55e00", "#e69f00"), strict=True))
+USER_PROTOCOL_COLOR = "#009e73"
 WIDTH_INCHES = 11
 DOTS_PER_INCH = 110
 ON_TIME_TITLE = "Messages delivered within 60 s"
@@ -42,7 +43,9 @@ def draw_comparison(path: Path, title: str, rows: Sequence[Row]) -> None:
         bars = axes.barh(
             [row.label for row in rows],
             [0 if math.isnan(value) else min(value, longest) for value in values],
-            color=[COLORS[result.case.variant.protocol] for result in results],
+            color=[
+                COLORS.get(result.case.variant.protocol, USER_PROTOCOL_COLOR) for result in results
+            ],
             hatch=["//" if math.isinf(value) else "" for value in values],
             edgecolor="white",
         )
@@ -60,7 +63,7 @@ def draw_capacity(path: Path, title: str, curves: Sequence[Curve]) -> None:
     for index, curve in enumerate(curves):
         zorder = 2 + len(curves) - index  # Where curves coincide, the first is visible.
         radio_counts = [point.radio_count for point in curve.points]
-        color = COLORS[curve.protocol]
+        color = COLORS.get(curve.protocol, USER_PROTOCOL_COLOR)
         face_colors = [color if point.is_within_limits() else "white" for point in curve.points]
         label = f"{curve.protocol}: {curve.capacity or 'none'}"
         for axes, values in (

@@ -2,6 +2,8 @@
 
 import contextlib
 import hashlib
+import importlib
+import re
 import shutil
 import socket
 import tempfile
@@ -11,10 +13,10 @@ from pathlib import Path
 
 import msgspec
 
-import cellmesh
 from cellmesh.analysis.history.recorder import create_part_sink
 from cellmesh.analysis.history.schema import HISTORY_DIRECTORY_NAME, PARTS_DIRECTORY_NAME
 from cellmesh.errors import InputError
+from cellmesh.node.protocols import get_protocol_entry
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.process_pool import ProcessPool
 from cellmesh.simulation.scheduler import SimulationError
@@ -33,6 +35,7 @@ class _Assignment(msgspec.Struct):
     setup: RunSetup
     nodes: list[int]
     node_timeout_s: float
+    protocol_digest: bytes
 
 
 class _Round(msgspec.Struct, array_like=True):
@@ -48,13 +51,22 @@ class _Reply(msgspec.Struct, array_like=True):
     error: str | None = None
 
 
-def compute_source_digest() -> bytes:
+def compute_source_digest(module_name: str) -> bytes:
     """Machines with different code would produce a wrong history without any error."""
-    package_directory = Path(cellmesh.__file__).parent
+    module = importlib.import_module(module_name)
+    if hasattr(module, "__path__"):
+        paths = sorted(path for root in module.__path__ for path in Path(root).rglob("*.py"))
+    else:
+        paths = [Path(module.__file__)] if module.__file__ else []
     digest = hashlib.sha256()
-    for path in sorted(package_directory.rglob("*.py")):
+    for path in paths:
         digest.update(hashlib.sha256(path.read_bytes()).digest())
     return digest.digest()
+
+
+def _compute_protocol_digest(protocol: str) -> bytes:
+    """Cover the top-level module or package that defines the factory."""
+    return compute_source_digest(re.split("[.:]", get_protocol_entry(protocol).factory_name)[0])
 
 
 class RemoteHost:
@@ -77,9 +89,13 @@ class RemoteHost:
         with self._translate_errors():
             connection.socket.settimeout(self._timeout_s)
             connection.send_message(VIRTUAL_TIME_MODE)
-            connection.send_message(compute_source_digest())
+            connection.send_message(compute_source_digest("cellmesh"))
             connection.send_message(
-                msgspec.msgpack.encode(_Assignment(setup, nodes, node_timeout_s))
+                msgspec.msgpack.encode(
+                    _Assignment(
+                        setup, nodes, node_timeout_s, _compute_protocol_digest(setup.protocol)
+                    )
+                )
             )
 
     def send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
@@ -165,10 +181,13 @@ def serve_virtual_time_run(connection: Connection) -> int:
 
 def _serve_rounds(connection: Connection, directory: Path) -> int:
     source_digest, assignment_message = connection.receive_message(), connection.receive_message()
-    if source_digest != compute_source_digest():
+    if source_digest != compute_source_digest("cellmesh"):
         raise InputError("the machines run different cellmesh code; install one version on all")
     assignment = msgspec.msgpack.decode(assignment_message, type=_Assignment)
     settings, provisionings = prepare_nodes(assignment.setup)
+    protocol = assignment.setup.protocol
+    if assignment.protocol_digest != _compute_protocol_digest(protocol):
+        raise InputError(f"the machines have different code for {protocol=}")
     hosted = [provisionings[node] for node in assignment.nodes]
     decoder = msgspec.msgpack.Decoder(_Round)
     transfer_us = HISTORY_TRANSFER_INTERVAL_US

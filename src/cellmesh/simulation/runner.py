@@ -21,7 +21,7 @@ from cellmesh.simulation.output import prepare_output_directory
 from cellmesh.simulation.process_pool import DEFAULT_NODE_TIMEOUT_S, ProcessPool
 from cellmesh.simulation.remote import DistributedPool, RemoteHost
 from cellmesh.simulation.scheduler import NodePool, Scheduler, SimulationError
-from cellmesh.simulation.setup import RunSetup, prepare_nodes
+from cellmesh.simulation.setup import RunSetup, label_setup, prepare_nodes
 from cellmesh.simulation.transport import Connection
 from cellmesh.simulation.worker import NodeWorker, WorkerSettings
 from cellmesh.storage.simulated import SimulatedStore
@@ -61,6 +61,7 @@ def run_scenario(
     `SimulationError` or `KeyboardInterrupt`, the history is readable and marked incomplete.
     """
     started_at = time.monotonic() if started_at is None else started_at
+    setup = label_setup(setup, node_factory)
     settings, provisionings = prepare_nodes(setup, node_factory)
     if process_mode is not None:
         raise_open_file_limit(len(provisionings))

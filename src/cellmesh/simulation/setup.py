@@ -1,12 +1,15 @@
 """The description of a run, from which every machine derives the same nodes."""
 
-import random
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from cellmesh.errors import InputError
-from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory
-from cellmesh.protocol.interface import BootContext, NodeFactory
+from cellmesh.node.protocols import (
+    DEFAULT_PROTOCOL,
+    get_node_factory,
+    get_protocol_entry,
+    run_trial_boot,
+)
+from cellmesh.protocol.interface import NodeFactory
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.scenario.model import Scenario
 from cellmesh.simulation.provisioning import create_rng, provision_scenario
@@ -20,18 +23,20 @@ class RunSetup:
     options: Mapping[str, str] = field(default_factory=dict)
 
 
+def label_setup(setup: RunSetup, node_factory: NodeFactory | None) -> RunSetup:
+    """Name the run after a caller's own `node_factory`, unless that replaces a baseline's."""
+    if node_factory is None or not get_protocol_entry(setup.protocol).makes_promises:
+        return setup
+    definition = node_factory if hasattr(node_factory, "__qualname__") else type(node_factory)
+    return replace(setup, protocol=f"{definition.__module__}:{definition.__qualname__}")
+
+
 def prepare_nodes(
     setup: RunSetup, node_factory: NodeFactory | None = None
 ) -> tuple[WorkerSettings, list[Provisioning]]:
-    """Provision all nodes. `node_factory` replaces the factory of `setup.protocol`.
-
-    One trial boot validates the options and fills the protocol's caches before any fork.
-    """
+    """Provision all nodes. `node_factory` replaces the factory of `setup.protocol`."""
     seed = setup.scenario.settings.seed
     settings = WorkerSettings(seed, node_factory or get_node_factory(setup.protocol), setup.options)
     provisionings = provision_scenario(setup.scenario, create_rng(seed, "keys"))
-    try:
-        settings.node_factory(BootContext(provisionings[0], {}, random.Random(0), 0, setup.options))
-    except ValueError as error:
-        raise InputError(f"protocol {setup.protocol}: {error}") from error
+    run_trial_boot(setup.protocol, settings.node_factory, provisionings[0], setup.options)
     return settings, provisionings

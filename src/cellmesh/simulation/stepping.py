@@ -29,7 +29,7 @@ from cellmesh.simulation.object_pool import ObjectPool
 from cellmesh.simulation.output import prepare_output_directory
 from cellmesh.simulation.runner import play_to_end, write_history
 from cellmesh.simulation.scheduler import EndedFrame, Scheduler
-from cellmesh.simulation.setup import RunSetup, prepare_nodes
+from cellmesh.simulation.setup import RunSetup, label_setup, prepare_nodes
 from cellmesh.simulation.worker import NodeWorker
 from cellmesh.storage.store import InboxEntry
 
@@ -54,7 +54,7 @@ class Simulation:
         output_directory: Path | None = None,
         node_factory: NodeFactory | None = None,
     ) -> None:
-        self.setup = setup
+        self.setup = setup = label_setup(setup, node_factory)
         self._output_directory = output_directory
         settings, self.provisionings = prepare_nodes(setup, node_factory)
         if output_directory is not None:

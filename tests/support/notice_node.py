@@ -1,0 +1,51 @@
+"""A protocol that emits the rarer events of the node contract when a message's text asks for it."""
+
+from cellmesh.protocol.effects import (
+    GapNoticed,
+    HistoryReset,
+    MessageDelivered,
+    MessageExpired,
+    ReceiptReceived,
+    StoreRecord,
+)
+from cellmesh.protocol.values import MessageId
+from docs.examples.one_hop import OneHopNode
+
+PROTOCOL = f"{__name__}:NoticeNode"
+EPOCH_OFFSET = 1 << 48
+AGE_S = 240
+
+
+class NoticeNode(OneHopNode):
+    def __init__(self, context):
+        super().__init__(context)
+        self._epoch += EPOCH_OFFSET
+        self._stored_records = context.stored_records
+        self._previous_id = None
+
+    def send_message(self, now_us, recipient, text):
+        message_id = super().send_message(now_us, recipient, text)
+        events = self._effects.events
+        if text == "emit inbox entries":
+            events.append(GapNoticed(2, "ben", 7, 3, 170))
+            events.append(
+                MessageDelivered(MessageId(2, 7, 5), "ben", "#all", "old", AGE_S * 10**6, True)
+            )
+            events.append(MessageDelivered(MessageId(2, 7, 900), "ben", "#all", "undated"))
+        elif text == "emit reset":
+            events.append(HistoryReset(2, "ben", 8))
+        elif text == "expire":
+            events.append(MessageExpired(message_id))
+        elif text == "expire previous":
+            events.append(MessageExpired(self._previous_id))
+        elif text == "confirm previous":
+            events.append(ReceiptReceived(self._previous_id))
+        elif text == "evict at next boot":
+            self._effects.records.append(StoreRecord(f"evicted/{message_id}", b""))
+        self._previous_id = message_id
+        return message_id
+
+    def get_message_state(self, message_id):
+        if f"evicted/{message_id}" in self._stored_records:
+            return None
+        return super().get_message_state(message_id)
