@@ -5,6 +5,7 @@ import pytest
 from cellmesh.analysis.history.schema import POSITION, STATUS, TELEMETRY
 from cellmesh.protocol.values import pack_position
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
+from tests.support.history_builder import UNSET_CLOCK_STEP_S
 
 
 def count_violations(history):
@@ -60,17 +61,15 @@ def test_second_session_of_one_boot_is_the_later_one(history):
     assert count_violations(history) == {"old_session_preferred": 1}
 
 
-@pytest.mark.parametrize(
-    ("has_reader_restarted", "expected"), [(False, {"epoch_decreased": 1}), (True, {})]
-)
-def test_shown_epoch_must_not_decrease_within_a_boot(history, has_reader_restarted, expected):
+@pytest.mark.parametrize("interruption", [None, "crash", "wipe"])
+def test_shown_epoch_must_not_decrease_on_one_disk(history, interruption):
     history.restart(0, 5, epoch=7)
     history.show(1, 11, history.write(0, 10, "older"))
     history.restart(0, 20, "wipe", epoch=1)
-    if has_reader_restarted:
-        history.restart(1, 20)
+    if interruption:
+        history.restart(1, 20, "wipe" if interruption == "wipe" else None)
     history.show(1, 40, history.write(0, 30, "newer"))
-    assert count_violations(history) == expected
+    assert count_violations(history) == ({} if interruption == "wipe" else {"epoch_decreased": 1})
 
 
 def test_owner_must_raise_its_epoch_on_the_same_disk(history):
@@ -78,38 +77,56 @@ def test_owner_must_raise_its_epoch_on_the_same_disk(history):
     assert count_violations(history) == {"epoch_not_raised": 1}
 
 
-@pytest.mark.parametrize(
-    ("has_reader_restarted", "expected"), [(False, {"later_write_displaced": 1}), (True, {})]
-)
-def test_republished_value_must_not_displace_a_later_write(history, has_reader_restarted, expected):
+@pytest.mark.parametrize("interruption", [None, "crash", "wipe"])
+def test_republished_value_must_not_displace_a_later_write(history, interruption):
     older = history.write(0, 10, "older")
     history.apply(0, 11, "snapshot")
     history.show(1, 13, history.write(0, 12, "newer"))
     history.restart(0, 20, "restore")
     republished = history.republish(older, 21)
     history.restart(0, 25)
-    if has_reader_restarted:
-        history.restart(1, 20)
+    if interruption:
+        history.restart(1, 20, "wipe" if interruption == "wipe" else None)
     history.show(1, 30, history.republish(republished, 26))
-    assert count_violations(history) == expected
+    assert count_violations(history) == {"later_write_displaced": 1}
 
 
-@pytest.mark.parametrize("means", [None, "epoch", "same boot"])
-def test_displacement_is_unavoidable_only_without_any_means_of_ordering(history, means):
+@pytest.mark.parametrize(
+    ("clock_step_s", "case", "is_exempt"),
+    [
+        (0, None, False),
+        (-18, None, False),
+        (-21, None, True),
+        (-21, "same boot", False),
+        (-21, "raised epoch", False),
+        (-21, "inherited", False),
+        (0, "present disk has the older write", False),
+        (UNSET_CLOCK_STEP_S, None, False),
+        (UNSET_CLOCK_STEP_S, "present disk has the older write", True),
+    ],
+)
+def test_older_write_wins_across_a_lost_disk_only_by_the_rule(
+    history, clock_step_s, case, is_exempt
+):
     history.restart(0, 5, epoch=7)
     older = history.write(0, 10, "older")
-    history.restart(0, 20, "wipe", epoch=8 if means == "epoch" else 1)
+    history.apply(0, 11, "snapshot")
+    history.restart(0, 20, "restore" if case == "inherited" else "wipe", 1, clock_step_s)
+    if case == "raised epoch":
+        history.start_session(0, 25, epoch=8)
     newer = history.write(0, 30, "newer")
     history.show(1, 31, newer)
     history.record(0, 32, "cell_acknowledgement", newer)
-    if means != "same boot":
-        history.restart(0, 40)
+    if case != "same boot":
+        history.restart(0, 40, "restore" if case == "present disk has the older write" else None)
     history.start_session(0, 50, epoch=10)
     history.show(1, 60, history.republish(older, 50))
     summary = history.check().summary
-    expected = {"acknowledged_write_lost": 1, "later_write_displaced": 1} if means else {}
-    assert summary["safety_violation_counts"] == expected
-    assert summary["unordered_after_disk_loss_count"] == (0 if means else 2)
+    kinds = ["later_write_displaced"]
+    if case != "present disk has the older write":
+        kinds.append("acknowledged_write_lost")
+    assert summary["safety_violation_counts"] == ({} if is_exempt else dict.fromkeys(kinds, 1))
+    assert summary["unordered_after_disk_loss_count"] == (len(kinds) if is_exempt else 0)
 
 
 @pytest.mark.parametrize(

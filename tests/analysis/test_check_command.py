@@ -19,7 +19,7 @@ def test_repeated_check_writes_the_same_summary(history):
     result = run_check(history.output_directory)
     assert result.exit_code == 0
     assert "p50 3.0  p99 3.0" in result.output
-    assert "No promise is broken." in result.output
+    assert "Promises: 3 not tested, 2 kept." in result.output
     assert json.loads((history.output_directory / "summary.json").read_text()) == expected
 
 
@@ -44,7 +44,7 @@ def flip_byte(content):
     [
         ("history/manifest.json", None, "output directory of a finished run"),
         ("history/manifest.json", lambda content: content[:-5], "manifest.json"),
-        ("history/manifest.json", lambda _: b'{"format_version": 2}', "format_version=2"),
+        ("history/manifest.json", lambda _: b'{"format_version": 3}', "format_version=3"),
         ("history/frames.parquet", None, "frames.parquet"),
         ("history/events.parquet", lambda content: content[:-100], "events.parquet"),
         ("history/copies/00.parquet", flip_byte, "00.parquet"),

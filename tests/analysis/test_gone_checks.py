@@ -113,3 +113,33 @@ def test_shutdown_notice_must_arrive_within_120_s(history, gone_s, case, expecte
         history.add_action(501, "heal", 1)
     history.record(1, gone_s, "owner_gone", 0)
     assert list_kinds(history) == expected
+
+
+def test_gone_from_catching_up_is_false_while_connected(history):
+    history.record(2, 900, "owner_gone", 0)
+    assert list_kinds(history) == ["false_gone"]
+
+
+@pytest.mark.parametrize(
+    ("case", "snapshot_s", "disk_action", "expected"),
+    [
+        ("reported", 50, None, []),
+        ("never reported", 50, None, ["false_gone"]),
+        ("shown since", 50, None, ["false_gone"]),
+        ("reported", 150, "wipe", ["false_gone"]),
+        ("reported", 50, "restore", ["false_gone"]),
+        ("shown since", 150, "restore", []),
+        ("shown since", 250, "restore", ["false_gone"]),
+    ],
+)
+def test_restored_report_must_be_on_the_readers_disk(
+    history, case, snapshot_s, disk_action, expected
+):
+    if case != "never reported":
+        history.record(1, 100, "owner_gone", 0)
+    if case == "shown since":
+        history.show(1, 200, history.write(0, 199, "back"))
+    history.apply(1, snapshot_s, "snapshot")
+    history.restart(1, 600, disk_action)
+    history.record(1, 601, "owner_gone", 0, True)
+    assert list_kinds(history) == expected

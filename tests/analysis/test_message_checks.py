@@ -63,12 +63,14 @@ def test_order_spans_sessions(history, has_sender_restarted):
         ("older snapshot", "late_after_disk_loss"),
         ("snapshot has it", "message_reordered"),
         ("sender recovered it", "message_reordered"),
-        ("reader held it", "unordered_after_disk_loss"),
+        ("reader held it", "late_after_disk_loss"),
         ("reader lost it too", "late_after_disk_loss"),
         ("overtaken within its session", "message_reordered"),
     ],
 )
-def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind):
+@pytest.mark.parametrize("is_late", [True, False])
+def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind, is_late):
+    expected_kind = expected_kind if is_late else "message_reordered"
     first = history.send(0, 10)
     history.hold(2, 11, first)
     history.acknowledge(12, first)
@@ -82,7 +84,7 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind
         history.deliver(1, 24, first)
         history.restart(1, 25, "wipe")
     history.deliver(1, 31, history.send(0, 30))
-    history.deliver(1, 40, first)
+    history.deliver(1, 40, first, is_late=is_late)
     assert history.check().exit_status == (expected_kind == "message_reordered")
     assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
 

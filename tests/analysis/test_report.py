@@ -1,7 +1,9 @@
 import json
 import math
+import re
 import shutil
 from dataclasses import replace
+from itertools import pairwise
 
 import lxml.html
 import msgspec
@@ -11,10 +13,9 @@ from click.testing import CliRunner
 from cellmesh.analysis.report.formatting import format_duration, format_share
 from cellmesh.analysis.report.node_map import build_node_map
 from cellmesh.analysis.report.page import render_report
-from cellmesh.analysis.report.results import Distribution, load_results
+from cellmesh.analysis.report.results import Distribution, PromiseVerdict, load_results
 from cellmesh.analysis.report.timeline import BOTTOM, TOP, Timeline
-from cellmesh.analysis.report.verdicts import Outcome, judge_promises
-from cellmesh.analysis.violations import SEPARATELY_COUNTED_KINDS, ViolationKind
+from cellmesh.analysis.verdicts import PROMISE_TEXTS, Outcome
 from cellmesh.cli.main import main
 from cellmesh.scenario.model import Action, Event, Message
 from cellmesh.simulation.runner import run_scenario
@@ -37,7 +38,7 @@ def simulate(output_directory, nodes, **fields):
 @pytest.fixture(scope="module")
 def finished_run(tmp_path_factory):
     nodes = [
-        create_node(REPEATER_NAME, 0, height_m=15, kind="repeater"),
+        create_node(REPEATER_NAME, 0, 100, height_m=15, kind="repeater"),
         create_node(MARKUP_NAME, 3_000, track=[(0, 3_000, 0), (900, 3_000, 1_000)]),
         create_node(FORMULA_NAME, -3_000),
         create_node("isolated", 40_000),
@@ -57,16 +58,13 @@ def output_directory(finished_run, tmp_path):
 
 @pytest.fixture
 def clean_results(finished_run):
-    results = load_results(finished_run)
-    at_limit = Distribution(sample_count=1, p50=1, p95=2, max=60)
-    summary = msgspec.structs.replace(
-        results.summary,
-        position_staleness_s=at_limit,
-        telemetry_staleness_s=at_limit,
-        status_staleness_s=at_limit,
-        convergence_s=120,
+    return replace_summary(
+        load_results(finished_run),
+        promises=dict.fromkeys(PROMISE_TEXTS, PromiseVerdict(Outcome.KEPT, "")),
+        intended_delivery_ratio=1,
+        intended_delay_s=Distribution(3, 1, p99=60),
+        cut_off_s={},
     )
-    return replace(results, summary=summary)
 
 
 def replace_summary(results, **fields):
@@ -93,9 +91,9 @@ def test_page_works_offline_and_shows_names_as_text(output_directory):
         page.goto(url)
         assert page.locator("img, script").count() == 0
         names = page.locator("#radios td:first-child").all_inner_texts()
-        assert sorted(names) == [MARKUP_NAME, FORMULA_NAME]
+        assert (names[0], sorted(names[1:])) == ("isolated", [MARKUP_NAME, FORMULA_NAME])
         assert FORMULA_NAME in page.locator("#messages td").all_inner_texts()
-        assert page.locator("#radios bdi").all_inner_texts() == ["isolated"]
+        assert page.locator("#topology td").first.inner_text() == "isolated for 8.4 min"
         assert page.locator("#repeaters td").first.inner_text() == REPEATER_NAME
         assert page.locator("#map .node").count() == 8
         assert page.locator("#map .node.staleness-5").count() == 2
@@ -111,7 +109,7 @@ def test_page_shows_the_checkers_figures(finished_run):
     summary = json.loads((finished_run / "summary.json").read_text())
     page = lxml.html.fromstring(render_report(load_results(finished_run)))
     assert page.xpath("//div[@class='figures']//strong/text()") == [
-        "100%",
+        "75%",  # "isolated" misses the message to #all.
         format_duration(summary["message_delay_s"]["p99"]),
         format_duration(summary["ack_delay_s"]["p99"]),
         format_duration(summary["position_staleness_s"]["p95"]),
@@ -127,35 +125,63 @@ def test_radios_with_missed_messages_then_stale_positions_come_first(clean_resul
         nodes[1] = msgspec.structs.replace(nodes[1], **first_fields)
         nodes[2] = msgspec.structs.replace(nodes[2], **second_fields)
         page = lxml.html.fromstring(render_report(replace(clean_results, nodes=nodes)))
-        return page.xpath("//*[@id='radios']//td[1]/text()")
+        return page.xpath("//*[@id='radios']//td[1]/text()")[1:]  # After "isolated".
 
     stale = {"position_staleness_as_reader_p95_s": 5_000}
     assert list_worst_radios({}, stale) == [FORMULA_NAME, MARKUP_NAME]
-    assert list_worst_radios({"undelivered_as_recipient_count": 1}, stale)[0] == MARKUP_NAME
+    for fields in ({"intended_undelivered_as_recipient_count": 1}, {"cut_off_s": 1}):
+        assert list_worst_radios(fields, stale)[0] == MARKUP_NAME
 
 
-def test_figures_at_their_limits_keep_every_promise(clean_results):
-    assert get_headline(clean_results) == "Every promise was kept."
+def test_report_opens_with_one_sentence(clean_results):
+    page = lxml.html.fromstring(render_report(clean_results))
+    assert page.xpath("//p")[0].text == (
+        "This valley works: 100% of messages reached the people they were meant for, "
+        "nearly all within 60 s."
+    )
+    assert page.find_class("conclusion")[0].text == "Every promise was kept."
 
 
-@pytest.mark.parametrize("kind", sorted(set(ViolationKind) - set(SEPARATELY_COUNTED_KINDS)))
-def test_each_safety_violation_breaks_one_promise(clean_results, kind):
-    summary = replace_summary(clean_results, safety_violation_counts={kind.value: 3}).summary
-    [verdict] = [v for v in judge_promises(summary) if v.outcome is not Outcome.KEPT]
-    assert verdict.outcome is Outcome.BROKEN
-    assert f"{kind.replace('_', ' ')}: 3" in verdict.evidence
+def test_printed_charts_keep_their_titles_and_are_legible_in_greyscale(finished_run):
+    with launch_browser() as browser:
+        page = browser.new_page(viewport={"width": 718, "height": 1000})  # A4 within 1 cm margins.
+        page.set_content(render_report(load_results(finished_run)))
+        page.emulate_media(media="print")
+
+        def list_styles(selector, name):
+            script = f"nodes => nodes.map(node => getComputedStyle(node).{name})"
+            return page.locator(selector).evaluate_all(script)
+
+        def compute_luma(selector):
+            red, green, blue = map(
+                int, re.findall(r"\d+", list_styles(selector, "backgroundColor")[0])
+            )
+            return 0.299 * red + 0.587 * green + 0.114 * blue
+
+        expected = ["avoid"] * page.locator("svg").count()
+        assert list_styles(":has(> h3):has(> figure)", "breakInside") == expected
+        sizes_px = page.locator("svg text").evaluate_all(
+            "nodes => nodes.map(n => parseFloat(getComputedStyle(n).fontSize) * n.getCTM().a)"
+        )
+        assert min(sizes_px) >= 10
+        assert set(list_styles("svg text", "fill")) == {"rgb(0, 0, 0)"}
+        for name, count in (("staleness", 5), ("series", 2)):
+            lumas = sorted(compute_luma(f".swatch.{name}-{index}") for index in range(count))
+            assert min(lighter - darker for darker, lighter in pairwise(lumas)) > 40
 
 
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({"false_gone_count": 1}, "1 promise broken."),
-        ({"late_gone_count": 1}, "1 promise broken."),
-        ({"convergence_s": 120.1}, "Too slow for 1 promise."),
-        ({"convergence_s": None}, "Too slow for 1 promise."),
-        ({"status_staleness_s": Distribution(1, 1, max=60.1)}, "Too slow for 1 promise."),
-        ({"message_delivery_ratio": 0.9999}, "Too slow for 1 promise. Some messages did not"),
-        ({"sent_message_count": 0}, "1 promise not tested."),
+        ({"promises": {"versions": PromiseVerdict(Outcome.BROKEN, "")}}, "does not work: some"),
+        ({"promises": {"staleness": PromiseVerdict(Outcome.MISSED, "")}}, "at times out of date"),
+        ({"cut_off_s": {"isolated": 1}}, "works, but part of it was out of contact"),
+        ({"intended_delay_s": Distribution(3, 1, p99=60.1)}, "works, but slowly"),
+        ({"intended_delivery_ratio": 0.9999}, "works, but not for everyone: 99.9%"),
+        (
+            {"intended_delivery_ratio": 0.2, "intended_delay_s": Distribution(5, None, p99=None)},
+            "does not work: only 20% of messages",
+        ),
     ],
 )
 def test_headline_reports_each_miss(clean_results, fields, expected):
@@ -164,8 +190,8 @@ def test_headline_reports_each_miss(clean_results, fields, expected):
 
 @pytest.mark.parametrize("kind", ["handheld", "repeater"])
 def test_single_node_has_a_report_without_figures(tmp_path, kind):
-    results = load_results(simulate(tmp_path / "run", [create_node("alone", 0, kind=kind)]))
-    assert "2 promises not tested" in get_headline(results)
+    results = load_results(simulate(tmp_path / "run", [create_node("alone", 100, kind=kind)]))
+    assert "cannot say whether the valley works" in get_headline(results)
 
 
 def test_chart_keeps_the_worst_sample_and_marks_infinity():

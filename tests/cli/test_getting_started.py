@@ -35,7 +35,9 @@ def test_commands_of_the_page_succeed(tmp_path):
     (tmp_path / "nodes.csv").write_text(list_code_blocks("csv")[0])
     blocks = list_code_blocks("sh")
     up_index = next(index for index, text in enumerate(blocks) if text.startswith("cellmesh up"))
-    assert run_script(blocks[:up_index], tmp_path).count("No promise is broken.") == 3
+    output = run_script(blocks[:up_index], tmp_path)
+    assert len(re.findall(r"^Safety violations +0$", output, re.M)) == 3
+    assert "broken" not in output
     assert (tmp_path / "out" / "first" / "report.html").is_file()
 
     arguments = [*shlex.split(blocks[up_index])[1:], "--speed", SPEED]

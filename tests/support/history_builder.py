@@ -9,8 +9,10 @@ from cellmesh.analysis.history.recorder import ChannelRecorder, NodeRecorder, cr
 from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME, STATUS
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings, to_microseconds
 from cellmesh.scenario.writing import write_scenario
+from cellmesh.simulation.provisioning import SIMULATED_START_UNIX_S
 
 FRAME_DURATION_US = 250_000
+UNSET_CLOCK_STEP_S = -SIMULATED_START_UNIX_S
 
 
 def create_close_scenario(node_count=3, warmup_s=400, duration_s=2000):
@@ -40,8 +42,9 @@ class HistoryBuilder:
         for action in actions:
             self.record(node, time_s, "lifecycle", action)
 
-    def boot(self, node, time_s, epoch=None):
+    def boot(self, node, time_s, epoch=None, clock_step_s=0):
         self.apply(node, time_s, "boot")
+        self.record(node, time_s, "wall_clock", SIMULATED_START_UNIX_S + time_s + clock_step_s)
         self.start_session(node, time_s, epoch)
 
     def start_session(self, node, time_s, epoch=None):
@@ -51,9 +54,9 @@ class HistoryBuilder:
         self.sessions[node] = (epoch, 2**32 - self._counter)
         self.record(node, time_s, "session_start", *self.sessions[node])
 
-    def restart(self, node, time_s, disk_action=None, epoch=None):
+    def restart(self, node, time_s, disk_action=None, epoch=None, clock_step_s=0):
         self.apply(node, time_s, "crash", *([disk_action] if disk_action else []))
-        self.boot(node, time_s + 1, epoch)
+        self.boot(node, time_s + 1, epoch, clock_step_s)
 
     def store(self, node, time_s, value, kind=STATUS, origin=None, is_synced=True):
         self._counter += 1
@@ -89,9 +92,16 @@ class HistoryBuilder:
     def evict(self, node, time_s, message):
         self.record(node, time_s, "sync", str(message), message, True)
 
-    def deliver(self, reader, time_s, *messages):
+    def deliver(self, reader, time_s, *messages, age_s=None, is_late=False):
+        age_us = None if age_s is None else to_microseconds(age_s)
         for message in messages:
-            self.record(reader, time_s, "delivery", message, *self._contents[message])
+            self.record(
+                reader, time_s, "delivery", message, *self._contents[message], age_us, is_late
+            )
+
+    def notice_reset(self, reader, time_s, message):
+        """Name the session of `message`."""
+        self.record(reader, time_s, "history_reset", *message[:2])
 
     def acknowledge(self, time_s, message):
         self.record(message[0], time_s, "message_acknowledgement", message)

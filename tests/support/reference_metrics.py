@@ -117,7 +117,7 @@ class ReferenceMetrics:
             case "sync", _, message, is_deleted if len(message) == 3:
                 held = self._held[node]
                 (held.discard if is_deleted else held.add)(("store", message))
-            case "delivery", message, _, _:
+            case "delivery", message, *_:
                 self._held[node].add(("inbox", message))
                 self.first_times.setdefault((name, node, message), time_s)
             case "message_acknowledgement", message:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
+from cellmesh.analysis.checks.stuck import check_stuck_copies
 from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
@@ -14,13 +15,20 @@ from cellmesh.analysis.intervals import SECOND_US
 from cellmesh.analysis.metrics.airtime import measure_airtime
 from cellmesh.analysis.metrics.convergence import PeriodResult
 from cellmesh.analysis.metrics.delays import measure_messages, summarize_messages
+from cellmesh.analysis.metrics.isolation import measure_isolation
 from cellmesh.analysis.metrics.percentiles import Figures, encode_figure
 from cellmesh.analysis.reader_pass import ReaderPass
 from cellmesh.analysis.truth.run import Run
-from cellmesh.analysis.violations import SEPARATELY_COUNTED_KINDS, UNAVOIDABLE_KINDS, ViolationLog
+from cellmesh.analysis.verdicts import judge_promises
+from cellmesh.analysis.violations import (
+    SEPARATELY_COUNTED_KINDS,
+    UNAVOIDABLE_KINDS,
+    ViolationKind,
+    ViolationLog,
+)
 
 SUMMARY_FILE_NAME = "summary.json"
-SUMMARY_FORMAT_VERSION = 1
+SUMMARY_FORMAT_VERSION = 2
 PROMISE_KEYS = ("safety_violation_count", "false_gone_count", "late_gone_count")
 BROKEN_PROMISE_EXIT_STATUS = 1
 
@@ -29,6 +37,7 @@ BROKEN_PROMISE_EXIT_STATUS = 1
 class CheckResult:
     summary: Figures
     violations: list[NamedViolation]  # In time order, with false and late gone reports.
+    stuck_copies: list[NamedViolation]
     lags: list[NamedLag]  # What converged last in each quiet period, latest first.
 
     @property
@@ -38,13 +47,17 @@ class CheckResult:
 
 
 def check_run(
-    output_directory: Path, job_count: int = 1, started_at: float | None = None
+    output_directory: Path,
+    job_count: int = 1,
+    started_at: float | None = None,
+    results_directory: Path | None = None,
 ) -> CheckResult:
-    """Write summary.json and details/ into `output_directory`.
+    """Write summary.json and details/ into `results_directory`, by default `output_directory`.
 
     `started_at` is `time.monotonic()` at the start of the command that ran the simulation. Without
     it, `wall_time_s` keeps its value from an earlier summary of the same history.
     """
+    results_directory = results_directory or output_directory
     history = History(output_directory)
     run = Run(history)
     readers = ReaderPass(run)
@@ -52,6 +65,8 @@ def check_run(
     log = totals.log
     check_owners(run, totals.first_held_us, log)
     check_messages(run, log)
+    check_stuck_copies(run, totals.outdated_periods, totals.first_held_us, log)
+    isolation = measure_isolation(run)
     outcomes = measure_messages(run, readers.periods)
     message_figures, excluded_shares = summarize_messages(outcomes)
     staleness = readers.sampler.summarize(totals.samples)
@@ -62,10 +77,13 @@ def check_run(
     violations = _name_violations(run, log)
     lags = name_lags(run, periods)
 
-    details = DetailWriter(run, output_directory)
+    details = DetailWriter(run, results_directory)
     details.write_violations(violations)
     details.write_messages(outcomes)
-    details.write_nodes({"duty_cycle": airtime.duty_cycles, **staleness.node_columns}, outcomes)
+    details.write_nodes(
+        {"duty_cycle": airtime.duty_cycles, **isolation.node_columns, **staleness.node_columns},
+        outcomes,
+    )
     details.write_columns("timeline", staleness.timeline_columns)
     details.write_unconverged(lags)
 
@@ -76,25 +94,33 @@ def check_run(
         "promises_enforced": history.manifest.promises_enforced,
         "seed": history.scenario.settings.seed,
         **message_figures,
+        **isolation.figures,
         **staleness.figures,
         **_summarize_convergence(periods),
         **_count_violations(log),
         **airtime.figures,
         "excluded_share": {**excluded_shares, "staleness": staleness.excluded_share},
-        **_count_requests(history),
+        **_summarize_events(history),
+        "shown_version_count": int(totals.new_version_counts.sum()),
         "node_count": history.node_count,
         "node_process_count": history.manifest.node_process_count,
         "history_sha256": history.compute_sha256(totals.copy_digests),
         "simulated_time_s": history.end_us / SECOND_US,
     }
-    summary_path = output_directory / SUMMARY_FILE_NAME
+    summary["promises"] = {key: each._asdict() for key, each in judge_promises(summary).items()}
+    summary_path = results_directory / SUMMARY_FILE_NAME
     if started_at is None:
         summary["wall_time_s"] = _read_wall_time_s(summary_path, summary["history_sha256"])
     else:
         summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
     summary_path.write_text(json.dumps(summary, indent=2, allow_nan=False) + "\n")
-    broken_promises = [v for v in violations if v.kind not in UNAVOIDABLE_KINDS]
-    return CheckResult(summary, broken_promises, lags)
+    findings = [each for each in violations if each.kind not in UNAVOIDABLE_KINDS]
+    return CheckResult(
+        summary,
+        [each for each in findings if each.kind != ViolationKind.STUCK_COPY],
+        [each for each in findings if each.kind == ViolationKind.STUCK_COPY],
+        lags,
+    )
 
 
 def _read_wall_time_s(summary_path: Path, history_sha256: str) -> float | None:
@@ -141,14 +167,22 @@ def _count_violations(log: ViolationLog) -> Figures:
     }
 
 
-def _count_requests(history: History) -> Figures:
+def _summarize_events(history: History) -> Figures:
+    def count_events(*event_types: EventType) -> int:
+        return len(history.find_events(*event_types))
+
     return {
-        key: len(history.find_events(event_type))
-        for key, event_type in (
-            ("sent_message_count", EventType.MESSAGE_SENT),
-            ("refused_message_count", EventType.MESSAGE_REFUSED),
-            ("skipped_message_count", EventType.MESSAGE_SKIPPED),
-            ("refused_cell_write_count", EventType.CELL_WRITE_REFUSED),
-            ("skipped_status_count", EventType.CELL_WRITE_SKIPPED),
-        )
+        "sent_message_count": count_events(EventType.MESSAGE_SENT),
+        "refused_message_count": count_events(EventType.MESSAGE_REFUSED),
+        "skipped_message_count": count_events(EventType.MESSAGE_SKIPPED),
+        "expired_message_count": count_events(EventType.MESSAGE_EXPIRED),
+        "inbox_message_count": count_events(EventType.MESSAGE_DELIVERED),
+        "late_delivery_count": int(history.events["is_late"].sum()),
+        "history_reset_count": count_events(EventType.HISTORY_RESET),
+        "acknowledgement_count": count_events(
+            EventType.CELL_ACKNOWLEDGED, EventType.MESSAGE_ACKNOWLEDGED, EventType.RECEIPT_RECEIVED
+        ),
+        "gone_report_count": count_events(EventType.OWNER_GONE),
+        "refused_cell_write_count": count_events(EventType.CELL_WRITE_REFUSED),
+        "skipped_status_count": count_events(EventType.CELL_WRITE_SKIPPED),
     }

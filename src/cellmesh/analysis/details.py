@@ -119,6 +119,13 @@ class DetailWriter:
             columns[f"undelivered_as_{role}_count"] = np.bincount(
                 undelivered_nodes, None, node_count
             )
+        as_sender, as_recipient = np.zeros((2, node_count), np.int64)
+        for outcome in outcomes:
+            if outcome.is_timed:
+                as_sender[outcome.message.sender] += (~outcome.is_delivered).sum()
+                as_recipient[outcome.message.readers] += ~outcome.is_delivered
+        columns["intended_undelivered_as_sender_count"] = as_sender
+        columns["intended_undelivered_as_recipient_count"] = as_recipient
         kinds = [node.kind for node in self._run.history.scenario.nodes]
         self.write_columns("nodes", {"name": self._run.node_names, "kind": kinds, **columns})
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from cellmesh.analysis.checks.gone import GoneChecker
 from cellmesh.analysis.checks.readers import ShownCopyChecker
+from cellmesh.analysis.checks.stuck import list_outdated_periods
 from cellmesh.analysis.history.reading import hash_columns
 from cellmesh.analysis.intervals import NEVER_US, Integers
 from cellmesh.analysis.metrics.convergence import ReaderLags, list_quiet_periods
@@ -28,6 +29,7 @@ class ReaderTotals:
     new_version_counts: Integers = field(default_factory=lambda: np.zeros(KIND_COUNT, np.int64))
     log: ViolationLog = field(default_factory=ViolationLog)
     samples: SampleCounts = field(default_factory=SampleCounts)
+    outdated_periods: list[Integers] = field(default_factory=list)
     copy_digests: list[bytes] = field(default_factory=list)
     lags: list[list[ReaderLags]] = field(default_factory=list)  # Then by quiet period.
 
@@ -37,6 +39,7 @@ class ReaderTotals:
         self.log.merge(later.log)
         self.samples.merge(later.samples)
         self.copy_digests += later.copy_digests
+        self.outdated_periods += later.outdated_periods
         self.lags += later.lags
 
 
@@ -79,6 +82,7 @@ class ReaderPass:
         pairs = run.connectivity.compute_pair_intervals(reader)
         self._copy_checker.check_reader(view, copies, totals.log)
         self._gone_checker.check_reader(view, pairs, totals.log)
+        totals.outdated_periods.append(list_outdated_periods(run, view, pairs.connected))
         self.sampler.sample_reader(view, pairs.settled, totals.samples)
         totals.lags.append([p.find_reader_lags(view, pairs.established) for p in self.periods])
         np.minimum.at(totals.first_held_us, view.held_ranks, view.held_times_us)

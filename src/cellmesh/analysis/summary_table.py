@@ -2,8 +2,10 @@
 
 from collections import Counter
 
-from cellmesh.analysis.checker import PROMISE_KEYS, CheckResult
+from cellmesh.analysis.checker import CheckResult
+from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
 from cellmesh.analysis.metrics.percentiles import Figures
+from cellmesh.analysis.report.formatting import format_share
 from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
 
 MAX_PRINTED_COUNT_PER_KIND = 3
@@ -24,22 +26,37 @@ def _format_shares(shares: Figures) -> str:
     return "  ".join(f"{name} {share:.1%}" for name, share in shares.items() if share) or "none"
 
 
+def _format_deliveries(summary: Figures) -> str:
+    if not summary["intended_delivery_count"]:
+        return "no samples"
+    return (
+        f"{format_share(summary['intended_delivery_ratio'])}  "
+        f"({summary['completed_delivery_count']:,} of {summary['intended_delivery_count']:,} "
+        "pairs of a message and a recipient)"
+    )
+
+
 def _list_rows(summary: Figures) -> list[tuple[str, str]]:
     delay_names, staleness_names = ("p50", "p99", "max"), ("p50", "p95", "p999", "max")
     completions, positions = summary["message_completion_s"], summary["position_staleness_s"]
-    delivered = f"{summary['message_delivery_ratio']:.3%}"
+    settled_share = format_share(summary["message_delivery_ratio"])
     return [
+        ("Delivered", _format_deliveries(summary)),
+        (
+            "  in steady contact",
+            settled_share if summary["message_delay_s"]["sample_count"] else "no samples",
+        ),
+        *list_topology_rows(summary),
         ("Message delay (s)", _format_percentiles(summary["message_delay_s"], *delay_names)),
         ("  direct, complete", _format_percentiles(completions["direct"], *delay_names)),
         ("  channel, complete", _format_percentiles(completions["channel"], *delay_names)),
         ("  catch-up", _format_percentiles(summary["catch_up_delay_s"], *delay_names)),
         ("  acknowledgement", _format_percentiles(summary["ack_delay_s"], "p50", "p99")),
-        ("Delivered", delivered if summary["message_delay_s"]["sample_count"] else "no samples"),
         (
             "Messages",
             f"sent {summary['sent_message_count']}  refused {summary['refused_message_count']}  "
             f"skipped {summary['skipped_message_count']}  "
-            f"gap notices {summary['gap_notice_count']}",
+            f"gap notices {summary['gap_notice_count']}  late {summary['late_delivery_count']}",
         ),
         ("Position staleness (s)", _format_percentiles(positions, *staleness_names)),
         ("", _format_percentiles(positions, "moving_p95", "worst_owner_p95", "worst_reader_p95")),
@@ -58,11 +75,19 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
         ("Pairs excluded", _format_shares(summary["excluded_share"])),
         ("Safety violations", str(summary["safety_violation_count"])),
         ("Gone reports", f"false {summary['false_gone_count']}  late {summary['late_gone_count']}"),
+        ("Stuck copies", str(summary["stuck_copy_count"])),
         (
             "Unavoidable cases",
             "  ".join(f"{kind} {summary[f'{kind}_count']}" for kind in UNAVOIDABLE_KINDS),
         ),
         ("History SHA-256", summary["history_sha256"]),
+        *(
+            (
+                f"{number} {key.replace('_', ' ').capitalize()}",
+                "{outcome:<12}{evidence}".format(**verdict),
+            )
+            for number, (key, verdict) in enumerate(summary["promises"].items(), start=1)
+        ),
     ]
 
 
@@ -76,16 +101,17 @@ def format_result(result: CheckResult) -> str:
         title += f" in {summary['wall_time_s']:.1f} s"
     lines = [title, *(f"{label:<{LABEL_WIDTH}}{text}" for label, text in _list_rows(summary))]
     printed_counts: Counter[str] = Counter()
-    for violation in result.violations:
+    findings = result.violations + result.stuck_copies
+    for violation in findings:
         printed_counts[violation.kind] += 1
         if printed_counts[violation.kind] <= MAX_PRINTED_COUNT_PER_KIND:
             lines.append(f"  {violation}")
-    if not any(summary[key] for key in PROMISE_KEYS):
-        lines.append("No promise is broken.")
-    elif summary["promises_enforced"]:
-        lines.append("Promises are broken. See details/violations.csv.")
-    else:
-        lines.append("This baseline makes none of the promises. See details/violations.csv.")
+    conclusion = describe_outcomes(each["outcome"] for each in summary["promises"].values())
+    if (ratio := summary["intended_delivery_ratio"]) < 1:
+        conclusion = f"Only {format_share(ratio)} of the deliveries were made. {conclusion}"
+    if not summary["promises_enforced"]:
+        conclusion += " This baseline makes none of the promises."
+    lines.append(conclusion + (" See details/violations.csv." if findings else ""))
     return "\n".join(lines)
 
 

@@ -26,6 +26,7 @@ class ViolationKind(StrEnum):
     ACKNOWLEDGED_WRITE_LOST = "acknowledged_write_lost"
     UNACKNOWLEDGED_MESSAGE_EVICTED = "unacknowledged_message_evicted"
     RECEIPT_WITHOUT_DELIVERY = "receipt_without_delivery"
+    MESSAGE_EXPIRED_EARLY = "message_expired_early"
     # Inboxes.
     MESSAGE_NOT_SENT = "message_not_sent"
     MESSAGE_MISDELIVERED = "message_misdelivered"
@@ -33,11 +34,15 @@ class ViolationKind(StrEnum):
     MESSAGE_REORDERED = "message_reordered"
     LOSS_WITHOUT_GAP_NOTICE = "loss_without_gap_notice"
     AVOIDABLE_GAP_NOTICE = "avoidable_gap_notice"
+    LATE_MARK_MISSING = "late_mark_missing"
+    AGE_UNDERSTATED = "age_understated"
+    FALSE_HISTORY_RESET = "false_history_reset"
     # Frames.
     PURPOSE_SIZES_MISMATCH = "purpose_sizes_mismatch"
     # These have their own keys in summary.json.
     FALSE_GONE = "false_gone"
     LATE_GONE = "late_gone"
+    STUCK_COPY = "stuck_copy"
     LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
     SHOWN_THROUGH_CARRIER = "shown_through_carrier"
     UNORDERED_AFTER_DISK_LOSS = "unordered_after_disk_loss"
@@ -49,7 +54,12 @@ UNAVOIDABLE_KINDS = (
     ViolationKind.SHOWN_THROUGH_CARRIER,
     ViolationKind.UNORDERED_AFTER_DISK_LOSS,
 )
-SEPARATELY_COUNTED_KINDS = (ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE, *UNAVOIDABLE_KINDS)
+SEPARATELY_COUNTED_KINDS = (
+    ViolationKind.FALSE_GONE,
+    ViolationKind.LATE_GONE,
+    ViolationKind.STUCK_COPY,
+    *UNAVOIDABLE_KINDS,
+)
 
 
 class Violation(NamedTuple):

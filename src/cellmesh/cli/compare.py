@@ -51,7 +51,7 @@ def compare_command(
     from cellmesh.planning.cases import write_results
     from cellmesh.planning.charts import draw_comparison
     from cellmesh.planning.comparison import measure_variants, select_rows
-    from cellmesh.planning.tables import list_comparison_rows
+    from cellmesh.planning.tables import list_comparison_conclusions, list_comparison_rows
     from cellmesh.planning.variants import select_comparison_variants
     from cellmesh.simulation.runner import count_usable_cores
 
@@ -68,5 +68,6 @@ def compare_command(
             f"{scenario.settings.duration_s:g} s, seed {scenario.settings.seed}"
         )
         draw_comparison(directory / experiment.CHART_FILE_NAME, title, rows)
-        text = f"{title}\n{format_table(list_comparison_rows(rows))}"
+        conclusions = map(escape_text, list_comparison_conclusions(rows))
+        text = "\n".join([title, format_table(list_comparison_rows(rows)), *conclusions])
         experiment.finish_experiment(directory, text, results)

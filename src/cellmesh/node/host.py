@@ -160,6 +160,7 @@ class NodeHost:
             self._fail(time_us, error)
             return
         wall_clock_s = self.clock.read_wall_clock_s(time_us)
+        self.recorder.record_wall_clock(time_us, wall_clock_s)
         self.node = self._node_factory(
             BootContext(self.provisioning, records, rng, wall_clock_s, self._options)
         )

@@ -26,7 +26,9 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
         case CellAcknowledged():
             recorder.record_cell_acknowledgement(time_us, event.copy)
         case MessageDelivered():
-            recorder.record_delivery(time_us, event.message_id, event.recipient, event.text)
+            recorder.record_delivery(
+                time_us, event.message_id, event.recipient, event.text, event.age_us, event.is_late
+            )
         case MessageAcknowledged():
             recorder.record_message_acknowledgement(time_us, event.message_id)
         case ReceiptReceived():
@@ -36,11 +38,13 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
                 time_us, event.sender, event.session_id, event.first_number, event.last_number
             )
         case OwnerGone():
-            recorder.record_owner_gone(time_us, event.owner)
+            recorder.record_owner_gone(time_us, event.owner, event.is_restored)
         case SessionStarted():
             recorder.record_session_start(time_us, event.epoch, event.session_id)
-        case HistoryReset() | MessageExpired():
-            pass  # History format 1 has no such events.
+        case HistoryReset():
+            recorder.record_history_reset(time_us, event.sender, event.session_id)
+        case MessageExpired():
+            recorder.record_expiry(time_us, event.message_id)
         case ShutdownCompleted():
             pass  # The host records the stop.
         case _:

@@ -71,6 +71,12 @@ class CaseResult(NamedTuple):
         return float(self.summary[key]) if has_samples else math.nan
 
     @property
+    def intended_delivery_ratio(self) -> float:
+        """The share of all pairs of a message and a recipient that is delivered."""
+        has_samples = self.summary["intended_delivery_count"]
+        return float(self.summary["intended_delivery_ratio"]) if has_samples else math.nan
+
+    @property
     def on_time_ratio(self) -> float:
         """The share of messages that arrive within 60 s."""
         return self.get_message_ratio("message_on_time_ratio")

@@ -23,16 +23,29 @@ STALENESS_TITLE = "Position staleness, 95th percentile"
 
 
 def draw_comparison(path: Path, title: str, rows: Sequence[Row]) -> None:
-    figure = _create_figure(title, 1.2 + 0.45 * len(rows))
+    figure = _create_figure(title, 1.4 + 0.45 * len(rows))
     results = [row.result for row in rows]
     panels = (
-        (ON_TIME_TITLE, [result.on_time_ratio for result in results], format_ratio),
         (
-            "Message delay, 99th percentile",
+            "Messages delivered,\nto all recipients",
+            [result.intended_delivery_ratio for result in results],
+            format_ratio,
+        ),
+        (
+            "Delivered within 60 s,\nto recipients in contact",
+            [result.on_time_ratio for result in results],
+            format_ratio,
+        ),
+        (
+            "Message delay,\n99th percentile",
             [result.get_percentile("message_delay_s", "p99") for result in results],
             format_seconds,
         ),
-        (STALENESS_TITLE, [result.position_staleness_p95_s for result in results], format_seconds),
+        (
+            STALENESS_TITLE.replace(", ", ",\n"),
+            [result.position_staleness_p95_s for result in results],
+            format_seconds,
+        ),
     )
     for axes, (panel_title, values, format_value) in zip(
         figure.subplots(1, len(panels), sharey=True), panels, strict=True

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 
+from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
 from cellmesh.node.protocols import get_protocol_entry
 from cellmesh.planning.capacity import Curve, Point
 from cellmesh.planning.comparison import Row
@@ -23,7 +24,7 @@ def format_ratio(ratio: float) -> str:
 
 def list_comparison_rows(rows: Sequence[Row]) -> list[Sequence[str]]:
     table: list[Sequence[str]] = [
-        ("", "", "MESSAGES", "", "DELAY", "", "POSITION", "STALENESS", "SAFETY"),
+        ("", "", "MESSAGES", "IN CONTACT,", "DELAY", "", "POSITION", "STALENESS", "SAFETY"),
         ("PROTOCOL", "VARIANT", "DELIVERED", "IN 60 S", "P50", "P99", "P50", "P95", "VIOLATIONS"),
     ]
     for label, result in rows:
@@ -37,13 +38,23 @@ def list_comparison_rows(rows: Sequence[Row]) -> list[Sequence[str]]:
             (
                 label,
                 result.case.variant.name,
-                format_ratio(result.get_message_ratio("message_delivery_ratio")),
+                format_ratio(result.intended_delivery_ratio),
                 format_ratio(result.on_time_ratio),
                 *(format_seconds(result.get_percentile(*each)) for each in percentiles),
                 str(result.summary["safety_violation_count"]),
             )
         )
     return table
+
+
+def list_comparison_conclusions(rows: Sequence[Row]) -> list[str]:
+    """The topology is that of the scenario, so it is the same for all rows."""
+    lines = [f"{label}: {text}" for label, text in list_topology_rows(rows[0].result.summary)]
+    for label, result in rows:
+        if result.summary["promises_enforced"]:
+            outcomes = (each["outcome"] for each in result.summary["promises"].values())
+            lines.append(f"{label}: {describe_outcomes(outcomes)}")
+    return lines
 
 
 def list_capacity_rows(curves: Sequence[Curve]) -> list[Sequence[str]]:

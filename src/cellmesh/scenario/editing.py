@@ -41,7 +41,15 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
         for first, second, path_loss_db in scenario.links
         if first in new_indexes and second in new_indexes
     )
-    return replace(scenario, nodes=nodes, messages=messages, events=tuple(events), links=links)
+    return replace(
+        scenario,
+        nodes=nodes,
+        messages=messages,
+        events=tuple(events),
+        links=links,
+        removed_nodes=tuple(scenario.nodes[index].name for index in sorted(removed_indexes)),
+        removed_message_count=len(scenario.messages) - len(messages),
+    )
 
 
 def truncate_scenario(scenario: Scenario, duration_s: float) -> Scenario:

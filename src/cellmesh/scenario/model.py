@@ -5,7 +5,7 @@ Times are seconds, as in the files. `to_microseconds` converts them to simulated
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from functools import cached_property
 from typing import NamedTuple
@@ -204,6 +204,9 @@ class Scenario:
     messages: tuple[Message, ...] = ()
     events: tuple[Event, ...] = ()
     links: tuple[Link, ...] = ()
+    # What `remove_nodes` removed. A run reports it; the scenario's files do not hold it.
+    removed_nodes: tuple[str, ...] = field(default=(), compare=False, kw_only=True)
+    removed_message_count: int = field(default=0, compare=False, kw_only=True)
 
     @cached_property
     def surveyed_nodes(self) -> frozenset[int]:

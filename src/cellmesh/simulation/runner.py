@@ -137,6 +137,8 @@ def write_history(
         promises_enforced=get_protocol_entry(setup.protocol).makes_promises,
         is_complete=is_complete,
         job_count=job_count,
+        removed_nodes=setup.scenario.removed_nodes,
+        removed_message_count=setup.scenario.removed_message_count,
     )
 
 

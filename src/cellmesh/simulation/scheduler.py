@@ -206,7 +206,14 @@ class Scheduler:
             purpose.value: size for purpose, size in transmission.purpose_sizes_bytes.items()
         }
         self._recorder.record_frame(
-            *header, transmission.tx_power_dbm, payload, sizes_bytes, receivers, rssi_dbm
+            *header,
+            transmission.tx_power_dbm,
+            payload,
+            sizes_bytes,
+            receivers,
+            rssi_dbm,
+            transmission.message_ids,
+            transmission.row_owners,
         )
         if self.frame_observer is not None:
             self.frame_observer(EndedFrame(*header, payload, receivers))

@@ -94,6 +94,7 @@ def run_case(
             for violation in result.violations
             if not injections.is_replay_effect(violation)
         )
+        findings += (Finding(each.kind, str(each)) for each in result.stuck_copies)
         findings += check_convergence(result)
     except Exception as error:
         findings.append(describe_exception(error))

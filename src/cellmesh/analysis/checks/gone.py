@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import (
     NEVER_US,
     SECOND_US,
@@ -15,6 +14,8 @@ from cellmesh.analysis.intervals import (
     combine_keys,
 )
 from cellmesh.analysis.truth.connectivity import PairIntervals
+from cellmesh.analysis.truth.gone_reports import GoneReports
+from cellmesh.analysis.truth.lifecycle import MAX_REPORT_DELAY_US
 from cellmesh.analysis.truth.partitions import Separations
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.views import ReaderView
@@ -24,7 +25,6 @@ EARLIEST_GONE_US = 870 * SECOND_US
 LATEST_GONE_US = 930 * SECOND_US
 SUFFICIENT_CONNECTION_US = 480 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US
-RESUME_GRACE_US = 50_000  # A resumed node first completes the disk syncs that it has queued.
 
 _CAUSES = (
     "no node has received a frame from it for 15.5 minutes",
@@ -47,11 +47,7 @@ class GoneChecker:
         self._run = run
         history = run.history
         frames, receptions = history.frames, history.receptions
-        rows = history.find_events(EventType.OWNER_GONE)
-        rows = rows[history.events["owner"][rows] < history.node_count]
-        self._gone_readers, self._gone_owners, self._gone_times_us = (
-            history.events[name][rows].astype(np.int64) for name in ("node", "owner", "time_us")
-        )
+        self._reports = GoneReports(history)
         frame_rows = frames["frame_id"].searchsorted(receptions["frame_id"])
         is_genuine = frames["sender"] >= 0
         is_received = is_genuine & (np.bincount(frame_rows, minlength=len(is_genuine)) > 0)
@@ -59,7 +55,7 @@ class GoneChecker:
             frames["sender"][is_received], frames["end_us"][is_received]
         )
         # Only acceptances from an owner that some reader reports gone can matter.
-        is_relevant = is_genuine & np.isin(frames["sender"], self._gone_owners)
+        is_relevant = is_genuine & np.isin(frames["sender"], self._reports.owners)
         accepted = np.flatnonzero(receptions["is_accepted"] & is_relevant[frame_rows])
         self._recently_accepted = self._build_sorted_set(
             self._get_pairs(
@@ -106,11 +102,8 @@ class GoneChecker:
         is_candidate = (
             is_accepted & (frames["sender"] == owner) & (frames["start_us"] >= shutdown_us)
         )
-        is_notice = (
-            self._gone_times_us >= frames["end_us"][is_candidate].min(initial=NEVER_US)
-        ) & (self._gone_times_us <= shutdown_us + SHUTDOWN_NOTICE_US)
-        holders: Integers = self._gone_readers[is_notice & (self._gone_owners == owner)]
-        return holders
+        first_notice_us = frames["end_us"][is_candidate].min(initial=NEVER_US)
+        return self._reports.find_readers(owner, first_notice_us, shutdown_us + SHUTDOWN_NOTICE_US)
 
     def check_reader(self, view: ReaderView, pairs: PairIntervals, log: ViolationLog) -> None:
         self._check_false_reports(view, pairs.connected, log)
@@ -119,8 +112,7 @@ class GoneChecker:
     def _check_false_reports(
         self, view: ReaderView, connected: IntervalSet, log: ViolationLog
     ) -> None:
-        rows = slice(*self._gone_readers.searchsorted([view.reader, view.reader + 1]))
-        owners, times_us = self._gone_owners[rows], self._gone_times_us[rows]
+        owners, times_us = self._reports.list_transitions(view)
         if not len(owners):
             return
         sufficient = connected.replace_bounds(
@@ -189,7 +181,7 @@ class GoneChecker:
         for row in np.flatnonzero(active.keys == view.reader)[::-1]:
             runs = view.find_runs(
                 owners,
-                np.maximum(starts_us, active.starts_us[row] + RESUME_GRACE_US),
+                np.maximum(starts_us, active.starts_us[row] + MAX_REPORT_DELAY_US),
                 np.minimum(ends_us, active.ends_us[row]),
             )
             shown = np.flatnonzero(~versions.is_missing[runs.ranks])

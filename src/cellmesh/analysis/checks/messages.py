@@ -5,28 +5,36 @@ from operator import attrgetter
 
 import numpy as np
 
-from cellmesh.analysis.history.reading import Event
+from cellmesh.analysis.checks.lost_disk import InboxExemptions
+from cellmesh.analysis.history.reading import NULL, Event
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US
 from cellmesh.analysis.truth.components import INACTIVE
 from cellmesh.analysis.truth.connectivity import SETTLED_CONNECTION_US
-from cellmesh.analysis.truth.messages import Message
+from cellmesh.analysis.truth.messages import LateDelivery, Message
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
 
 MAX_SEND_DURATION_US = 10_000  # One disk sync.
+MIN_CLOCK_RATE = 1 - 20e-6  # Holders measure an age with their monotonic clocks, which drift.
 
 
 def check_messages(run: Run, log: ViolationLog) -> None:
     _check_reports(run, log)
-    _check_inbox_order(run, log)
+    _check_resets(run, log)
+    exemptions = InboxExemptions(run)
+    for event, message in run.ledger.duplicates:
+        kind = ViolationKind.MESSAGE_DUPLICATED
+        log.add(event.time_us, kind, event.node, message.sender, message.describe())
+    for delivery in run.ledger.late_deliveries:
+        _check_late_delivery(run, delivery, exemptions, log)
     for message in run.ledger.reused_keys:
         _report_at_sender(log, message.sent_us, ViolationKind.VERSION_REUSED, message)
     for message in run.ledger.messages:
         _check_holders(message, log)
         _check_gap_notices(run, message, log)
     for _, messages in groupby(run.ledger.messages, attrgetter("sender")):
-        _check_skipped_messages(run, list(messages), log)
+        _check_skipped_messages(run, list(messages), exemptions, log)
 
 
 def _report_at_sender(
@@ -36,9 +44,12 @@ def _report_at_sender(
 
 
 def _check_reports(run: Run, log: ViolationLog) -> None:
-    """Each delivery, acknowledgement and receipt concerns a message that was sent."""
+    """Each delivery, acknowledgement, receipt and expiry concerns a message that was sent."""
     for event in run.history.iterate_events(
-        EventType.MESSAGE_DELIVERED, EventType.MESSAGE_ACKNOWLEDGED, EventType.RECEIPT_RECEIVED
+        EventType.MESSAGE_DELIVERED,
+        EventType.MESSAGE_ACKNOWLEDGED,
+        EventType.RECEIPT_RECEIVED,
+        EventType.MESSAGE_EXPIRED,
     ):
         message = run.ledger.find_message(event)
         if message is None or event.time_us < message.sent_us:
@@ -46,6 +57,16 @@ def _check_reports(run: Run, log: ViolationLog) -> None:
             log.add(event.time_us, ViolationKind.MESSAGE_NOT_SENT, event.node, event.owner, detail)
         elif kind := _find_report_violation(event, message):
             log.add(event.time_us, kind, event.node, message.sender, message.describe())
+        elif event.age_us != NULL and _is_age_understated(run, event, message):
+            detail = f"{message.describe()} is delivered with an age of {format_time(event.age_us)}"
+            log.add(event.time_us, ViolationKind.AGE_UNDERSTATED, event.node, event.owner, detail)
+
+
+def _is_age_understated(run: Run, delivery: Event, message: Message) -> bool:
+    valid_until_us = message.sent_us + delivery.age_us / MIN_CLOCK_RATE
+    return valid_until_us < delivery.time_us and (
+        valid_until_us < run.lifecycle.find_earliest_input_us(delivery.node, delivery.time_us)
+    )
 
 
 def _find_report_violation(event: Event, message: Message) -> ViolationKind | None:
@@ -59,30 +80,41 @@ def _find_report_violation(event: Event, message: Message) -> ViolationKind | No
         for reader in message.readers.tolist()
     ):
         return ViolationKind.RECEIPT_WITHOUT_DELIVERY
+    elif event.type is EventType.MESSAGE_EXPIRED and event.time_us < message.ring_exit_us:
+        return ViolationKind.MESSAGE_EXPIRED_EARLY
     return None
 
 
-def _is_unknown_to_sender(run: Run, message: Message, later_messages: list[Message]) -> bool:
-    """Return whether a lost disk hid `message` from its sender at each of the later sends."""
-    first_later_us = min(later.sent_us for later in later_messages)
-    return run.lifecycle.has_lost_disk(message.sender, message.sent_us, first_later_us) and not any(
-        later.known_predecessors >> message.order & 1 for later in later_messages
-    )
-
-
-def _check_inbox_order(run: Run, log: ViolationLog) -> None:
-    for event, message in run.ledger.duplicates:
-        kind = ViolationKind.MESSAGE_DUPLICATED
-        log.add(event.time_us, kind, event.node, message.sender, message.describe())
-    for event, message, later_messages, overtaken_us in run.ledger.overtakings:
-        if not _is_unknown_to_sender(run, message, later_messages):
-            kind = ViolationKind.MESSAGE_REORDERED
-        elif message.is_held(event.node, overtaken_us):
-            kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS  # See branches.py.
+def _check_resets(run: Run, log: ViolationLog) -> None:
+    for event in run.history.iterate_events(EventType.HISTORY_RESET):
+        if event.session_id not in run.sessions[event.owner]:
+            detail = f"the sender has no session_id={event.session_id}"
+        elif not run.disks.has_lost_disk(event.owner, 0, event.time_us):
+            detail = f"names session_id={event.session_id}, but the sender has lost no disk"
         else:
-            kind = ViolationKind.LATE_AFTER_DISK_LOSS
-        detail = f"{message.describe()} is delivered after {later_messages[0].describe()}"
-        log.add(event.time_us, kind, event.node, message.sender, detail)
+            continue
+        log.add(event.time_us, ViolationKind.FALSE_HISTORY_RESET, event.node, event.owner, detail)
+
+
+def _check_late_delivery(
+    run: Run, delivery: LateDelivery, exemptions: InboxExemptions, log: ViolationLog
+) -> None:
+    event, message, later_messages, _, noticed_us, resets = delivery
+    is_noticed = noticed_us < NEVER_US
+    if event.is_late and (
+        not later_messages
+        or (is_noticed and _find_available_holder(run, message, event.node, noticed_us) is None)
+    ):
+        return
+    if later_messages:
+        kind, predecessor = exemptions.classify_overtaking(delivery), later_messages[0].describe()
+    else:
+        kind, predecessor = ViolationKind.LATE_MARK_MISSING, "its gap notice"
+    detail = (
+        f"{message.describe()} is delivered after {predecessor}; is_late={event.is_late} "
+        f"has_gap_notice={is_noticed} history_reset_count={len(resets)}"
+    )
+    log.add(event.time_us, kind, event.node, message.sender, detail)
 
 
 def _check_holders(message: Message, log: ViolationLog) -> None:
@@ -108,24 +140,26 @@ def _check_holders(message: Message, log: ViolationLog) -> None:
 
 
 def _check_gap_notices(run: Run, message: Message, log: ViolationLog) -> None:
-    if not message.gap_noticed_us:
-        return
-    holdings = message.list_holdings()
     for reader, noticed_us in message.gap_noticed_us.items():
-        if min(message.ring_exit_us, message.delivered_us.get(reader, NEVER_US)) <= noticed_us:
-            continue
-        labels = run.connectivity.get_labels(noticed_us)
-        holders = holdings.keys[
-            (holdings.starts_us <= noticed_us)
-            & (noticed_us < holdings.ends_us)
-            & (labels[holdings.keys] == labels[reader])
-        ]
-        if len(holders) and labels[reader] != INACTIVE:
-            detail = f"{message.describe()} is held by {run.node_names[holders[0]]}"
+        if (holder := _find_available_holder(run, message, reader, noticed_us)) is not None:
+            detail = f"{message.describe()} is held by {run.node_names[holder]}"
             log.add(noticed_us, ViolationKind.AVOIDABLE_GAP_NOTICE, reader, message.sender, detail)
 
 
-def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog) -> None:
+def _find_available_holder(run: Run, message: Message, reader: int, noticed_us: int) -> int | None:
+    """Return a holder that makes a gap notice avoidable, or None if the notice is justified."""
+    if min(message.ring_exit_us, message.delivered_us.get(reader, NEVER_US)) <= noticed_us:
+        return None
+    labels = run.connectivity.get_labels(noticed_us)
+    connected: list[int] = np.flatnonzero(
+        (labels == labels[reader]) & (labels != INACTIVE)
+    ).tolist()
+    return next((node for node in connected if message.is_held(node, noticed_us)), None)
+
+
+def _check_skipped_messages(
+    run: Run, messages: list[Message], exemptions: InboxExemptions, log: ViolationLog
+) -> None:
     """`messages` are those of one sender, in send order."""
     later_by_reader: dict[int, list[Message]] = {}
     for message in reversed(messages):
@@ -139,11 +173,18 @@ def _check_skipped_messages(run: Run, messages: list[Message], log: ViolationLog
             if not later_messages or is_destroyed:
                 continue
             skipped_us = later_messages[-1].get_resolved_us(reader)
-            may_arrive_late = not message.is_held(reader, run.history.end_us) and (
-                _is_unknown_to_sender(run, message, later_messages)
-            )
-            if _is_noticed_without_id(run, message, reader) or (
-                may_arrive_late and not _is_finally_connected_to_holder(run, message, reader)
+            overtaken_us = min(each.delivered_us.get(reader, NEVER_US) for each in later_messages)
+            resets = run.ledger.resets.get((reader, sender), ())
+            if (
+                exemptions.is_announced(
+                    message, (each for each in resets if each.event.time_us <= overtaken_us)
+                )
+                or _is_noticed_without_id(run, message, reader)
+                or (
+                    exemptions.is_undetectable(message, later_messages, reader, overtaken_us)
+                    and not message.is_held(reader, run.history.end_us)
+                    and not _is_finally_connected_to_holder(run, message, reader)
+                )
             ):
                 continue
             detail = (

@@ -6,7 +6,7 @@ from operator import attrgetter
 
 import numpy as np
 
-from cellmesh.analysis.checks.branches import classify_displacement
+from cellmesh.analysis.checks.lost_disk import classify_displacement
 from cellmesh.analysis.history.reading import NULL, Event
 from cellmesh.analysis.history.schema import IDENTITY, POSITION, EventType
 from cellmesh.analysis.intervals import Integers
@@ -33,7 +33,7 @@ def _check_sessions(run: Run, log: ViolationLog) -> None:
         if (
             previous.node == event.node
             and event.epoch <= previous.epoch
-            and not run.lifecycle.has_lost_disk(event.node, previous.time_us, event.time_us)
+            and not run.disks.has_lost_disk(event.node, previous.time_us, event.time_us)
         ):
             detail = f"opens epoch={event.epoch} after epoch={previous.epoch} on the same disk"
             log.add(event.time_us, ViolationKind.EPOCH_NOT_RAISED, event.node, event.node, detail)

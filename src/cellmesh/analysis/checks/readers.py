@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellmesh.analysis.checks.branches import classify_displacement
+from cellmesh.analysis.checks.lost_disk import classify_displacement
 from cellmesh.analysis.history.reading import Columns
 from cellmesh.analysis.intervals import Integers
 from cellmesh.analysis.truth.run import Run
@@ -30,14 +30,20 @@ class ShownCopyChecker:
             )
         rows = np.flatnonzero(~versions.is_missing[view.ranks])
         ranks = view.ranks[rows]
-        # Ranks increase with the cell, and `boots` with the cell and with each restart, so one
-        # running maximum over all cells finds each decrease.
-        boots = view.is_restart.cumsum()[rows] * len(versions.cells)
+        # Each order increases with the cell, so one running maximum finds each decrease. Epochs
+        # compare on one disk of the reader: after a lost disk, a later session may have a lower
+        # epoch.
+        loss_times_us = self._run.disks.loss_times_us[view.reader]
+        disks = versions.cells[ranks] * (len(loss_times_us) + 1)
+        disks += np.searchsorted(loss_times_us, view.times_us[rows])
         is_reported = np.zeros(len(rows), bool)
         for kind, orders in (
             (ViolationKind.VERSION_REGRESSION, ranks),
-            (ViolationKind.EPOCH_DECREASED, boots + self._epoch_orders[ranks]),
-            (ViolationKind.LATER_WRITE_DISPLACED, boots + versions.write_ranks[ranks]),
+            (
+                ViolationKind.EPOCH_DECREASED,
+                disks * len(versions.cells) + self._epoch_orders[ranks],
+            ),
+            (ViolationKind.LATER_WRITE_DISPLACED, versions.write_ranks[ranks]),
         ):
             maximums = np.maximum.accumulate(orders)
             indexes = np.flatnonzero((orders < maximums) & ~is_reported)

@@ -258,22 +258,46 @@ def _write_table(output_directory: Path, table_name: str, table: pa.Table) -> No
     pq.write_table(table, path, compression="zstd", write_page_checksum=True)
 
 
+def _flatten_nodes(
+    frame_ids: Sequence[int], nodes_by_frame: Sequence[Sequence[int]]
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the columns (frame_id, node)."""
+    return (
+        np.array(frame_ids, np.int64).repeat(list(map(len, nodes_by_frame))),
+        np.fromiter(chain(*nodes_by_frame), np.int64),
+    )
+
+
 def _write_channel_tables(output_directory: Path, accepted_keys: NDArray[np.int64]) -> None:
     """`accepted_keys` is sorted."""
     actions = []
     frame_tables = [TABLE_SCHEMAS["frames"].empty_table()]
+    message_rows = []
+    row_tables = [TABLE_SCHEMAS["frame_rows"].empty_table()]
     key_chunks, rssi_chunks = [np.empty(0, np.int64)], [np.empty(0, np.int16)]
     for frames, chunk_actions in _read_chunks(get_part_path(output_directory, None), Any):
         actions += chunk_actions
         if frames:
-            *headers, sizes_bytes, receivers, rssi_dbm = zip(*frames, strict=True)
+            *headers, sizes_bytes, receivers, rssi_dbm, messages, owners = zip(*frames, strict=True)
             columns = [*headers, *zip(*sizes_bytes, strict=True)]
             frame_tables.append(pa.table(columns, schema=TABLE_SCHEMAS["frames"]))
-            frame_ids = np.array(headers[0], np.int64).repeat(list(map(len, receivers)))
-            key_chunks.append(frame_ids << NODE_BITS | np.fromiter(chain(*receivers), np.int64))
+            frame_ids, flat_receivers = _flatten_nodes(headers[0], receivers)
+            key_chunks.append(frame_ids << NODE_BITS | flat_receivers)
             rssi_chunks.append(np.fromiter(chain(*rssi_dbm), np.int16))
+            row_columns = list(_flatten_nodes(headers[0], owners))
+            row_tables.append(pa.table(row_columns, schema=TABLE_SCHEMAS["frame_rows"]))
+            message_rows += [
+                (frame_id, *message)
+                for frame_id, frame_messages in zip(headers[0], messages, strict=True)
+                for message in frame_messages
+            ]
     _write_table(output_directory, "actions", _build_table("actions", actions))
-    _write_table(output_directory, "frames", pa.concat_tables(frame_tables).sort_by("frame_id"))
+    for table_name, table in (
+        ("frames", pa.concat_tables(frame_tables)),
+        ("frame_messages", _build_table("frame_messages", message_rows)),
+        ("frame_rows", pa.concat_tables(row_tables)),
+    ):
+        _write_table(output_directory, table_name, table.sort_by("frame_id"))
     keys = np.concatenate(key_chunks)
     order = keys.argsort(kind="stable")
     keys = keys[order]
@@ -297,6 +321,8 @@ def finalize_history(
     scenario_name: str,
     is_complete: bool = True,
     job_count: int = 1,
+    removed_nodes: tuple[str, ...] = (),
+    removed_message_count: int = 0,
 ) -> None:
     """Replace the parts in `output_directory` with Parquet files. The manifest is written last."""
     history_directory = output_directory / HISTORY_DIRECTORY_NAME
@@ -321,6 +347,8 @@ def finalize_history(
         promises_enforced,
         is_complete,
         copy_writer.file_count,
+        removed_nodes,
+        removed_message_count,
     )
     (history_directory / MANIFEST_FILE_NAME).write_bytes(
         msgspec.json.format(msgspec.json.encode(manifest))

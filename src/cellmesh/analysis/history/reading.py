@@ -21,6 +21,7 @@ from cellmesh.analysis.history.schema import (
     EventType,
 )
 from cellmesh.analysis.history.tables import (
+    SCHEMAS_BY_FORMAT_VERSION,
     TABLE_SCHEMAS,
     Manifest,
     get_copy_table_name,
@@ -35,6 +36,7 @@ Columns = dict[str, NDArray[Any]]
 NULL = -1  # Stands for null in an integer column.
 EVENT_TYPES = tuple(EventType)
 EVENT_BATCH_ROW_COUNT = 16_384
+_HASHED_TABLE_NAMES = ("versions", "events", "frames", "receptions", "frame_messages", "frame_rows")
 _EVENT_TYPE_CODES = {event_type: code for code, event_type in enumerate(EVENT_TYPES)}
 
 
@@ -57,6 +59,10 @@ class Event(NamedTuple):
     text: str
     recipient: str
     key: str
+    age_us: int
+    is_late: bool
+    is_restored: bool
+    wall_clock_s: float
 
 
 class Action(NamedTuple):
@@ -71,6 +77,8 @@ def _convert_column(name: str, column: pa.ChunkedArray) -> NDArray[Any]:
         column = pc.index_in(column, pa.array(EVENT_TYPES, pa.string()))
     if column.null_count and pa.types.is_integer(column.type):
         column = column.fill_null(NULL)
+    elif column.null_count and pa.types.is_boolean(column.type):
+        column = column.fill_null(False)
     array: NDArray[Any] = column.to_numpy()
     return array
 
@@ -92,10 +100,10 @@ def load_manifest(output_directory: Path) -> Manifest:
     path = output_directory / HISTORY_DIRECTORY_NAME / MANIFEST_FILE_NAME
     try:
         fields = msgspec.json.decode(path.read_bytes(), type=dict)
-        if fields.get("format_version") != FORMAT_VERSION:
+        if fields.get("format_version") not in tuple(SCHEMAS_BY_FORMAT_VERSION):
             raise InputError(
                 f"{path}: format_version={fields.get('format_version')!r} is not supported; "
-                f"this program reads version {FORMAT_VERSION}"
+                f"this program reads versions 1 to {FORMAT_VERSION}"
             )
         return msgspec.convert(fields, Manifest)
     except OSError as error:
@@ -107,7 +115,10 @@ def load_manifest(output_directory: Path) -> Manifest:
 
 
 class History:
-    """Tables are NumPy columns. The `type` column of `events` indexes `EVENT_TYPES`."""
+    """Tables are NumPy columns. The `type` column of `events` indexes `EVENT_TYPES`.
+
+    A table that the history's format lacks is empty, and such a column is null.
+    """
 
     def __init__(self, output_directory: Path) -> None:
         self._output_directory = output_directory
@@ -117,6 +128,7 @@ class History:
                 f"{output_directory}: the run was interrupted at "
                 f"{self.manifest.end_us / 1e6:g} s, so its history has no valid metrics"
             )
+        self._schemas = SCHEMAS_BY_FORMAT_VERSION[self.manifest.format_version]
         self.scenario = load_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
         self.node_count = len(self.scenario.nodes)
         self.end_us = self.manifest.end_us
@@ -126,6 +138,8 @@ class History:
         self.events = _convert_table(self._read_table("events"))
         self.frames = _convert_table(self._read_table("frames"))
         self.receptions = _convert_table(self._read_table("receptions"))
+        self.frame_messages = _convert_table(self._read_table("frame_messages"))
+        self.frame_rows = _convert_table(self._read_table("frame_rows"))
         self.actions = [Action(**row) for row in self._read_table("actions").to_pylist()]
         self._validate_indexes()
         self._row_groups_by_reader: dict[int, tuple[str, int]] = {}
@@ -153,17 +167,21 @@ class History:
         path = get_table_path(self._output_directory, table_name)
         try:
             with pq.ParquetFile(path, page_checksum_verification=True, pre_buffer=False) as file:
-                if not file.schema_arrow.equals(TABLE_SCHEMAS[table_name.partition("/")[0]]):
+                if not file.schema_arrow.equals(self._schemas[table_name.partition("/")[0]]):
+                    version = self.manifest.format_version
                     raise self._create_error(
-                        table_name, f"the columns are not those of format version {FORMAT_VERSION}"
+                        table_name, f"the columns are not those of format version {version}"
                     )
                 yield file
         except (OSError, pa.ArrowException) as error:
             raise self._create_error(table_name, error) from error
 
     def _read_table(self, table_name: str) -> pa.Table:
-        with self._open_table(table_name) as file:
-            return file.read(use_threads=False)
+        tables = [TABLE_SCHEMAS[table_name].empty_table()]
+        if table_name in self._schemas:
+            with self._open_table(table_name) as file:
+                tables.append(file.read(use_threads=False))
+        return pa.concat_tables(tables, promote_options="default")
 
     def _validate_indexes(self) -> None:
         for table_name, nodes in (
@@ -201,6 +219,10 @@ class History:
 
     def compute_sha256(self, copy_digests: Iterable[bytes]) -> str:
         """`copy_digests` holds `hash_columns(read_copies(reader))` for each reader in order."""
-        tables = (self.versions, self.events, self.frames, self.receptions)
+        tables = [
+            {column: getattr(self, name)[column] for column in self._schemas[name].names}
+            for name in _HASHED_TABLE_NAMES
+            if name in self._schemas
+        ]
         parts = [*map(hash_columns, tables), *copy_digests, msgspec.msgpack.encode(self.actions)]
         return hashlib.sha256(b"".join(parts)).hexdigest()

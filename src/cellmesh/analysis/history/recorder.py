@@ -129,6 +129,10 @@ class NodeRecorder:
         """
         self._record_event(EventType(action), time_us)
 
+    def record_wall_clock(self, time_us: int, wall_clock_s: float) -> None:
+        """Record the reading that the node gets at boot."""
+        self._record_event(EventType.WALL_CLOCK_READ, time_us, wall_clock_s)
+
     def record_session_start(self, time_us: int, epoch: int, session_id: int) -> None:
         self._record_event(EventType.SESSION_STARTED, time_us, epoch, session_id)
 
@@ -178,8 +182,24 @@ class NodeRecorder:
     def record_receipt(self, time_us: int, message: MessageKey) -> None:
         self._record_event(EventType.RECEIPT_RECEIVED, time_us, *message)
 
-    def record_delivery(self, time_us: int, message: MessageKey, recipient: str, text: str) -> None:
-        self._record_event(EventType.MESSAGE_DELIVERED, time_us, *message, recipient, text)
+    def record_expiry(self, time_us: int, message: MessageKey) -> None:
+        self._record_event(EventType.MESSAGE_EXPIRED, time_us, *message)
+
+    def record_delivery(
+        self,
+        time_us: int,
+        message: MessageKey,
+        recipient: str,
+        text: str,
+        age_us: int | None = None,
+        is_late: bool = False,
+    ) -> None:
+        self._record_event(
+            EventType.MESSAGE_DELIVERED, time_us, *message, recipient, text, age_us, is_late
+        )
+
+    def record_history_reset(self, time_us: int, sender: int, session_id: int) -> None:
+        self._record_event(EventType.HISTORY_RESET, time_us, sender, session_id)
 
     def record_gap_notice(
         self, time_us: int, sender: int, session_id: int, first_number: int, last_number: int
@@ -188,8 +208,8 @@ class NodeRecorder:
             EventType.GAP_NOTICED, time_us, sender, session_id, first_number, last_number
         )
 
-    def record_owner_gone(self, time_us: int, owner: int) -> None:
-        self._record_event(EventType.OWNER_GONE, time_us, owner)
+    def record_owner_gone(self, time_us: int, owner: int, is_restored: bool = False) -> None:
+        self._record_event(EventType.OWNER_GONE, time_us, owner, is_restored)
 
 
 class ChannelRecorder:
@@ -216,11 +236,15 @@ class ChannelRecorder:
         purpose_sizes_bytes: Mapping[str, int],
         receivers: list[int],
         rssi_dbm: list[int],
+        messages: Sequence[MessageKey] = (),
+        row_owners: Sequence[int] = (),
     ) -> None:
         """Record a frame and its receptions. `frame_id` is unique and equal for equal runs."""
         sizes_bytes = [purpose_sizes_bytes.get(purpose, 0) for purpose in PURPOSES]
         header = (frame_id, sender, start_us, end_us, tx_power_dbm)
-        self._frames.append((*header, payload, sizes_bytes, receivers, rssi_dbm))
+        self._frames.append(
+            (*header, payload, sizes_bytes, receivers, rssi_dbm, messages, row_owners)
+        )
         if len(self._frames) >= MAX_BUFFERED_RECORD_COUNT:
             self.flush()
 

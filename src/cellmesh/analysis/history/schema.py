@@ -3,7 +3,7 @@
 import struct
 from enum import StrEnum
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 HISTORY_DIRECTORY_NAME = "history"
 SCENARIO_DIRECTORY_NAME = "scenario"
@@ -39,6 +39,8 @@ CHUNK_HEADER_STRUCT = struct.Struct("<I")  # The size in bytes of the MessagePac
 
 
 class EventType(StrEnum):
+    """`history_sha256` covers the index of each type, so new types are appended."""
+
     BOOT = "boot"
     CRASH = "crash"
     SHUTDOWN = "shutdown"
@@ -66,6 +68,9 @@ class EventType(StrEnum):
     MESSAGE_DELIVERED = "message_delivered"
     GAP_NOTICED = "gap_noticed"
     OWNER_GONE = "owner_gone"
+    HISTORY_RESET = "history_reset"
+    MESSAGE_EXPIRED = "message_expired"
+    WALL_CLOCK_READ = "wall_clock_read"
 
 
 # The columns of events.parquet that each event type fills, in the order of the recorded tuple.
@@ -88,7 +93,10 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.MESSAGE_EVICTED: ("key", *_MESSAGE_COLUMNS),
     EventType.MESSAGE_ACKNOWLEDGED: _MESSAGE_COLUMNS,
     EventType.RECEIPT_RECEIVED: _MESSAGE_COLUMNS,
-    EventType.MESSAGE_DELIVERED: (*_MESSAGE_COLUMNS, "recipient", "text"),
+    EventType.MESSAGE_DELIVERED: (*_MESSAGE_COLUMNS, "recipient", "text", "age_us", "is_late"),
     EventType.GAP_NOTICED: (*_MESSAGE_COLUMNS, "last_number"),
-    EventType.OWNER_GONE: ("owner",),
+    EventType.OWNER_GONE: ("owner", "is_restored"),
+    EventType.HISTORY_RESET: ("owner", "session_id"),
+    EventType.MESSAGE_EXPIRED: _MESSAGE_COLUMNS,
+    EventType.WALL_CLOCK_READ: ("wall_clock_s",),
 }

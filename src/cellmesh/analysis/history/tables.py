@@ -17,6 +17,8 @@ class Manifest(msgspec.Struct, frozen=True):
     promises_enforced: bool  # False for a baseline, which makes no promise.
     is_complete: bool  # False if the run was interrupted.
     copy_file_count: int
+    removed_nodes: tuple[str, ...] = ()
+    removed_message_count: int = 0
 
 
 TABLE_SCHEMAS: dict[str, pa.Schema] = {
@@ -50,6 +52,10 @@ TABLE_SCHEMAS: dict[str, pa.Schema] = {
             "text": pa.string(),
             "recipient": pa.string(),
             "key": pa.string(),
+            "age_us": pa.int64(),
+            "is_late": pa.bool_(),
+            "is_restored": pa.bool_(),
+            "wall_clock_s": pa.float64(),
         }
     ),
     "copies": pa.schema(
@@ -87,7 +93,27 @@ TABLE_SCHEMAS: dict[str, pa.Schema] = {
             "value": pa.string(),
         }
     ),
+    "frame_messages": pa.schema(
+        {
+            "frame_id": pa.int64(),
+            "owner": pa.int16(),
+            "session_id": pa.int64(),
+            "number": pa.int64(),
+        }
+    ),
+    "frame_rows": pa.schema({"frame_id": pa.int64(), "owner": pa.int16()}),
 }
+
+_FORMAT_1_SCHEMAS = {
+    **{
+        name: TABLE_SCHEMAS[name]
+        for name in ("versions", "copies", "frames", "receptions", "actions")
+    },
+    "events": pa.schema(
+        list(TABLE_SCHEMAS["events"])[: TABLE_SCHEMAS["events"].get_field_index("age_us")]
+    ),
+}
+SCHEMAS_BY_FORMAT_VERSION = {1: _FORMAT_1_SCHEMAS, 2: TABLE_SCHEMAS}
 
 
 def get_copy_table_name(file_index: int) -> str:

@@ -83,7 +83,7 @@ class QuietPeriod:
         last_loss_us = np.array(
             [
                 max((t for t in times_us if t <= start_us), default=-1)
-                for times_us in run.lifecycle.disk_loss_times_us
+                for times_us in run.disks.loss_times_us
             ]
         )
         stored_us = versions.stored_us[self._expected_ranks]

@@ -44,6 +44,7 @@ class MessageOutcome:
     is_ack_eligible: bool
     is_eligible: Booleans
     is_delivered: Booleans
+    delivery_delays_s: Floats  # Infinite if undelivered.
     delays_s: Floats  # Infinite if undelivered or gap-noticed.
     catch_up_delays_s: Floats  # NaN where it is not measured.
 
@@ -107,6 +108,7 @@ def _measure_message(
         is_ack_eligible,
         is_eligible,
         delivered_us < NEVER_US,
+        compute_delays_s(sent_us, delivered_us),
         delays_s,
         catch_up_delays_s,
     )
@@ -152,7 +154,13 @@ def summarize_messages(outcomes: Sequence[MessageOutcome]) -> tuple[Figures, Fig
     pair_count = len(catch_up_delays_s)
     catch_up_delays_s = catch_up_delays_s[~np.isnan(catch_up_delays_s)]
     ack_delays_s = [outcome.ack_delay_s for outcome in timed if outcome.is_ack_eligible]
+    delivered_count = sum(int(outcome.is_delivered.sum()) for outcome in timed)
+    intended_delays_s = np.concatenate([[], *(outcome.delivery_delays_s for outcome in timed)])
     figures = {
+        "intended_delivery_ratio": delivered_count / pair_count if pair_count else 1.0,
+        "intended_delivery_count": pair_count,
+        "completed_delivery_count": delivered_count,
+        "intended_delay_s": Samples(intended_delays_s).summarize(DELAY_PERCENTILES),
         "message_delay_s": pairs.delays.summarize(DELAY_PERCENTILES),
         "message_completion_s": {
             audience: Samples(np.array(delays_s)).summarize(DELAY_PERCENTILES)

@@ -4,11 +4,14 @@ import math
 from dataclasses import dataclass
 
 import jinja2
+import msgspec
 
+from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
 from cellmesh.analysis.coverage import compute_coverage
 from cellmesh.analysis.report import formatting, node_map, timeline
+from cellmesh.analysis.report.opening import compose_opening
 from cellmesh.analysis.report.results import MessageRow, RunResults
-from cellmesh.analysis.report.verdicts import Outcome, judge_promises
+from cellmesh.analysis.verdicts import PROMISE_TEXTS
 from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
 from cellmesh.scenario.model import NodeKind
 
@@ -34,12 +37,22 @@ class NodeFigures:
     reader_staleness_s: float  # Of the others' positions, at this node.
     max_delay_s: float  # Of the messages to this node.
     undelivered_count: int
+    cut_off_s: float
     point: tuple[float, float]
 
     @property
     def worst_staleness_s(self) -> float:
         values = (self.owner_staleness_s, self.reader_staleness_s)
         return max((value for value in values if not math.isnan(value)), default=math.nan)
+
+    @property
+    def is_measured(self) -> bool:
+        return any(self.service_cost) or not math.isnan(self.worst_staleness_s)
+
+    @property
+    def service_cost(self) -> tuple[float, ...]:
+        staleness_s = self.worst_staleness_s
+        return self.undelivered_count, self.cut_off_s, 0 if math.isnan(staleness_s) else staleness_s
 
 
 def _list_slowest_messages(results: RunResults) -> list[MessageRow]:
@@ -89,7 +102,7 @@ def _create_environment() -> jinja2.Environment:
         purpose_labels=PURPOSE_LABELS,
         staleness_labels=node_map.STALENESS_LABELS,
         geometry=timeline,
-        Outcome=Outcome,
+        promise_texts=PROMISE_TEXTS,
     )
     return environment
 
@@ -105,7 +118,8 @@ def render_report(results: RunResults) -> str:
             row.position_staleness_as_owner_p95_s,
             row.position_staleness_as_reader_p95_s,
             row.message_delay_as_recipient_max_s,
-            row.undelivered_as_recipient_count,
+            row.intended_undelivered_as_recipient_count,
+            row.cut_off_s,
             point,
         )
         for node, row, point in zip(scenario.nodes, results.nodes, layout.points, strict=True)
@@ -118,17 +132,20 @@ def render_report(results: RunResults) -> str:
         name=results.name,
         settings=scenario.settings,
         summary=results.summary,
-        verdicts=judge_promises(results.summary),
+        opening=compose_opening(results.summary),
+        conclusion=describe_outcomes(each.outcome for each in results.summary.promises.values()),
+        topology_rows=list_topology_rows(msgspec.structs.asdict(results.summary)),
         violations=[v for v in results.violations if v.kind not in UNAVOIDABLE_KINDS],
         layout=layout,
         nodes=nodes,
         radios=radios,
         repeaters=[node for node in nodes if node.is_repeater],
         worst_radios=sorted(
-            (radio for radio in radios if not math.isnan(radio.worst_staleness_s)),
-            key=lambda radio: (-radio.undelivered_count, -radio.worst_staleness_s),
+            (radio for radio in radios if radio.is_measured),
+            key=lambda radio: radio.service_cost,
+            reverse=True,
         ),
-        unmeasured_radios=[radio for radio in radios if math.isnan(radio.worst_staleness_s)],
+        unmeasured_radios=[radio for radio in radios if not radio.is_measured],
         radio_coverage={radio.name: radio for radio in coverage.radios},
         repeater_coverage={repeater.name: repeater for repeater in coverage.repeaters},
         slowest_messages=_list_slowest_messages(results),

@@ -2,18 +2,20 @@
 
 import csv
 import math
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
 
-from cellmesh.analysis.checker import SUMMARY_FILE_NAME, SUMMARY_FORMAT_VERSION
+from cellmesh.analysis.checker import SUMMARY_FILE_NAME, SUMMARY_FORMAT_VERSION, check_run
 from cellmesh.analysis.details import DETAILS_DIRECTORY_NAME
 from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME
+from cellmesh.analysis.verdicts import Outcome
 from cellmesh.errors import InputError
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Scenario
@@ -36,20 +38,26 @@ class Distribution(Struct):
         return math.inf if value is None else value
 
 
+class PromiseVerdict(Struct):
+    outcome: Outcome
+    evidence: str
+
+
 class Summary(Struct):
     protocol: str
     promises_enforced: bool
+    promises: dict[str, PromiseVerdict]
+    intended_delivery_ratio: float
+    intended_delivery_count: int
+    completed_delivery_count: int
+    intended_delay_s: Distribution
+    cut_off_s: dict[str, float]
+    removed_nodes: list[str]
+    removed_message_count: int
+    critical_repeater: dict[str, Any] | None
     message_delay_s: Distribution
-    message_delivery_ratio: float
     ack_delay_s: Distribution
     position_staleness_s: Distribution
-    telemetry_staleness_s: Distribution
-    status_staleness_s: Distribution
-    convergence_s: float | None
-    safety_violation_counts: dict[str, int]
-    false_gone_count: int
-    late_gone_count: int
-    gap_notice_count: int
     sent_message_count: int
     refused_message_count: int
     excluded_share: dict[str, float]
@@ -62,7 +70,8 @@ class Summary(Struct):
 class NodeRow(Struct):
     name: str
     duty_cycle: float
-    undelivered_as_recipient_count: int
+    cut_off_s: float
+    intended_undelivered_as_recipient_count: int
     message_delay_as_recipient_max_s: float = math.nan
     position_staleness_as_owner_p95_s: float = math.nan
     position_staleness_as_reader_p95_s: float = math.nan
@@ -123,22 +132,25 @@ def _convert_errors(path: Path) -> Iterator[None]:
         ) from error
 
 
-def _load_summary(path: Path) -> Summary:
-    with _convert_errors(path):
-        fields = msgspec.json.decode(path.read_bytes(), type=dict)
-        if (version := fields.get("format_version")) != SUMMARY_FORMAT_VERSION:
-            raise ValueError(f"format_version={version!r} is not {SUMMARY_FORMAT_VERSION}")
-        return msgspec.convert(fields, Summary)
-
-
-def load_results(output_directory: Path) -> RunResults:
-    summary = _load_summary(output_directory / SUMMARY_FILE_NAME)
+def load_results(output_directory: Path, results_directory: Path | None = None) -> RunResults:
+    """Results of an earlier format are recomputed from the history, and are left unchanged."""
+    results_directory = results_directory or output_directory
+    summary_path = results_directory / SUMMARY_FILE_NAME
+    with _convert_errors(summary_path):
+        fields = msgspec.json.decode(summary_path.read_bytes(), type=dict)
+        if (version := fields.get("format_version")) not in range(1, SUMMARY_FORMAT_VERSION + 1):
+            raise ValueError(f"format_version={version!r} is not 1 to {SUMMARY_FORMAT_VERSION}")
+        if version != SUMMARY_FORMAT_VERSION:
+            with tempfile.TemporaryDirectory(prefix="cellmesh-") as directory:
+                check_run(output_directory, results_directory=Path(directory))
+                return load_results(output_directory, Path(directory))
+        summary = msgspec.convert(fields, Summary)
     scenario = load_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
     names = {escape_formula(node.name): node.name for node in scenario.nodes}
     names = {escaped: name for escaped, name in names.items() if escaped != name}
 
     def load_rows(table_name: str, row_type: type[Row]) -> list[Row]:
-        path = output_directory / DETAILS_DIRECTORY_NAME / f"{table_name}.csv"
+        path = results_directory / DETAILS_DIRECTORY_NAME / f"{table_name}.csv"
         with _convert_errors(path), path.open(encoding="utf-8-sig", newline="") as file:
             return [
                 msgspec.convert(
@@ -150,7 +162,7 @@ def load_results(output_directory: Path) -> RunResults:
             ]
 
     nodes = {row.name: row for row in load_rows("nodes", NodeRow)}
-    with _convert_errors(output_directory / DETAILS_DIRECTORY_NAME / "nodes.csv"):
+    with _convert_errors(results_directory / DETAILS_DIRECTORY_NAME / "nodes.csv"):
         if nodes.keys() != scenario.node_index_by_name.keys():
             raise ValueError("the names differ from those of the run's scenario")
     return RunResults(

@@ -1,9 +1,13 @@
-"""When each node was running, paused, shut down, or without its disk."""
+"""When each node was running, paused or shut down."""
+
+import numpy as np
 
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US, IntervalSet
 
+# Unpaused time from an input to the report of its effects: five queued disk syncs.
+MAX_REPORT_DELAY_US = 50_000
 _END_TYPES = (EventType.CRASH, EventType.SHUTDOWN, EventType.STOP)
 
 
@@ -29,22 +33,23 @@ class _IntervalBuilder:
 
 
 class Lifecycle:
-    """A node runs from its boot to its crash or shutdown request. It is active unless paused."""
+    """A node runs from its boot to its crash or shutdown request. It is active unless paused.
+
+    It listens while it is active, and also from a shutdown request to the stop.
+    """
 
     def __init__(self, history: History) -> None:
-        running, active = _IntervalBuilder(history.end_us), _IntervalBuilder(history.end_us)
+        running, active, listening = (_IntervalBuilder(history.end_us) for _ in range(3))
         self.shutdowns: list[tuple[int, int, int]] = []  # (node, request time, next boot time)
-        self.disk_loss_times_us: list[list[int]] = [[] for _ in range(history.node_count)]
         running_node = -1
         for event in history.iterate_events(
-            EventType.BOOT,
-            EventType.PAUSE,
-            EventType.RESUME,
-            EventType.WIPE,
-            EventType.RESTORE,
-            *_END_TYPES,
+            EventType.BOOT, EventType.PAUSE, EventType.RESUME, *_END_TYPES
         ):
             node, time_us = event.node, event.time_us
+            if event.type in (EventType.BOOT, EventType.RESUME):
+                listening.open_interval(node, time_us)
+            elif event.type is not EventType.SHUTDOWN:
+                listening.close_interval(node, time_us)
             if event.type is EventType.BOOT:
                 running_node = node
                 running.open_interval(node, time_us)
@@ -59,13 +64,20 @@ class Lifecycle:
                     self.shutdowns.append((node, time_us, NEVER_US))
             elif event.type is EventType.PAUSE:
                 active.close_interval(node, time_us)
-            elif event.type is EventType.RESUME:
-                if running_node == node:
-                    active.open_interval(node, time_us)
-            else:
-                self.disk_loss_times_us[node].append(time_us)
+            elif running_node == node:
+                active.open_interval(node, time_us)
         self.running = running.build_set()
         self.active = active.build_set()
+        self.listening = listening.build_set()
 
-    def has_lost_disk(self, node: int, start_us: int, end_us: int) -> bool:
-        return any(start_us <= time_us <= end_us for time_us in self.disk_loss_times_us[node])
+    def find_earliest_input_us(self, node: int, reported_us: int) -> int:
+        """Return the earliest time of an input whose effects the host reported at `reported_us`."""
+        listening = self.listening
+        remaining_us = MAX_REPORT_DELAY_US
+        rows = np.flatnonzero((listening.keys == node) & (listening.starts_us <= reported_us))
+        for row in rows[::-1]:
+            input_us = min(int(listening.ends_us[row]), reported_us) - remaining_us
+            remaining_us = int(listening.starts_us[row]) - input_us
+            if remaining_us <= 0:
+                return input_us
+        return 0

@@ -1,8 +1,9 @@
 """Every message of a run: who sent it, which disks held it, and which inboxes showed it."""
 
+import copy
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -66,13 +67,20 @@ class Message:
         )
 
 
-class Overtaking(NamedTuple):
-    """A delivery to an inbox that already had later messages of the same sender."""
+class ResetNotice(NamedTuple):
+    event: Event
+    newest_order: int  # Of that sender's messages in the inbox before the notice, or -1.
+
+
+class LateDelivery(NamedTuple):
+    """A delivery to an inbox that already had its gap notice, or later messages of its sender."""
 
     event: Event
     message: Message
     later_messages: list[Message]
-    overtaken_us: int  # When the first of them entered that inbox.
+    overtaken_us: int  # When the first of them entered that inbox, or `NEVER_US`.
+    noticed_us: int  # When its gap notice did, or `NEVER_US`.
+    resets: list[ResetNotice]  # For its sender, in that inbox.
 
 
 @dataclass(slots=True)
@@ -80,12 +88,12 @@ class _Disk:
     records: dict[str, Message] = field(default_factory=dict)
     inbox: dict[Message, int] = field(default_factory=dict)  # With the delivery time.
     newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
+    noticed_us: dict[Message, int] = field(default_factory=dict)
+    resets: list[ResetNotice] = field(default_factory=list)
     known_own_messages: int = 0
 
     def copy(self) -> "_Disk":
-        return _Disk(
-            dict(self.records), dict(self.inbox), dict(self.newest_orders), self.known_own_messages
-        )
+        return _Disk(*(copy.copy(getattr(self, each.name)) for each in fields(self)))
 
 
 class MessageLedger:
@@ -96,9 +104,10 @@ class MessageLedger:
         self.by_key: dict[MessageKey, Message] = {}
         self.reused_keys: list[Message] = []
         self.duplicates: list[tuple[Event, Message]] = []
-        self.overtakings: list[Overtaking] = []
+        self.late_deliveries: list[LateDelivery] = []
         # By (reader, sender), in order.
         self.gap_notice_times_us: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+        self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
         self._by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
         disk_events = history.iterate_events(
@@ -107,6 +116,7 @@ class MessageLedger:
             EventType.MESSAGE_EVICTED,
             EventType.MESSAGE_DELIVERED,
             EventType.GAP_NOTICED,
+            EventType.HISTORY_RESET,
             EventType.WIPE,
             EventType.SNAPSHOT,
             EventType.RESTORE,
@@ -204,6 +214,11 @@ class _DiskReplay:
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:
                         missed.gap_noticed_us.setdefault(self._node, event.time_us)
+                        self._disk.noticed_us.setdefault(missed, event.time_us)
+            case EventType.HISTORY_RESET:
+                reset = ResetNotice(event, self._disk.newest_orders.get(event.owner, -1))
+                self._disk.resets.append(reset)
+                self._ledger.resets[self._node, event.owner].append(reset)
             case EventType.SNAPSHOT:
                 self._snapshot = self._disk.copy()
             case EventType.WIPE:
@@ -216,16 +231,25 @@ class _DiskReplay:
         if message in disk.inbox:
             self._ledger.duplicates.append((event, message))
             return
+        later_messages = []
         if message.order < disk.newest_orders.get(message.sender, 0):
             later_messages = [
                 other
                 for other in disk.inbox
                 if other.sender == message.sender and other.order > message.order
             ]
-            overtaking = Overtaking(event, message, later_messages, disk.inbox[later_messages[0]])
-            self._ledger.overtakings.append(overtaking)
         else:
             disk.newest_orders[message.sender] = message.order
+        if later_messages or message in disk.noticed_us:
+            delivery = LateDelivery(
+                event,
+                message,
+                later_messages,
+                disk.inbox[later_messages[0]] if later_messages else NEVER_US,
+                disk.noticed_us.get(message, NEVER_US),
+                [reset for reset in disk.resets if reset.event.owner == message.sender],
+            )
+            self._ledger.late_deliveries.append(delivery)
         disk.inbox[message] = event.time_us
         message.delivered_us.setdefault(self._node, event.time_us)
         self._hold_message(message, event.time_us)

@@ -2,8 +2,10 @@
 
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.truth.connectivity import Connectivity
+from cellmesh.analysis.truth.disks import DiskLineage
 from cellmesh.analysis.truth.lifecycle import Lifecycle
 from cellmesh.analysis.truth.messages import MessageLedger
+from cellmesh.analysis.truth.sessions import index_sessions
 from cellmesh.analysis.truth.versions import VersionIndex
 from cellmesh.channel.propagation import Propagation
 
@@ -14,6 +16,8 @@ class Run:
         self.node_names = [node.name for node in history.scenario.nodes]
         self.propagation = Propagation(history.scenario)
         self.lifecycle = Lifecycle(history)
+        self.disks = DiskLineage(history)
+        self.sessions = index_sessions(history)
         self.connectivity = Connectivity(history, self.lifecycle, self.propagation)
         self.versions = VersionIndex(history)
         self.ledger = MessageLedger(history)

@@ -39,20 +39,18 @@ class ResetIndex:
             np.arange(history.node_count + 1)
         )
 
-    def list_resets(self, reader: int) -> tuple[Integers, Integers, Integers, Booleans]:
-        """Return (cell, time_us, copy_row_count, is_restart) columns. The first rows are at 0."""
+    def list_resets(self, reader: int) -> tuple[Integers, Integers, Integers]:
+        """Return (cell, time_us, copy_row_count) columns. The first rows are at 0."""
         rows = self._rows[self._first_indexes[reader] : self._first_indexes[reader + 1]]
         owners, times_us, copy_row_counts = (
             np.append(first_value, self._events[name][rows])
             for name, first_value in (("owner", NULL), ("time_us", 0), ("copy_row_count", 0))
         )
-        is_restart = owners == NULL
-        counts = np.where(is_restart, self._node_count, 1) * KIND_COUNT
+        counts = np.where(owners == NULL, self._node_count, 1) * KIND_COUNT
         return (
             expand_ranges(get_cells(owners.clip(0), 0), counts),
             times_us.repeat(counts),
             copy_row_counts.repeat(counts),
-            is_restart.repeat(counts),
         )
 
 
@@ -66,6 +64,7 @@ class ReaderView:
         self, reader: int, copies: Columns, versions: VersionIndex, resets: ResetIndex
     ) -> None:
         self.reader = reader
+        self._is_missing = versions.is_missing
         ranks = versions.ranks[copies["version_id"]]
         cells = versions.cells[ranks]
         self.is_stored_copy: Booleans = (ranks != NULL) & (
@@ -75,7 +74,7 @@ class ReaderView:
         self.held_ranks: Integers = ranks[is_foreign]
         self.held_times_us: Integers = copies["time_us"][is_foreign]
         shown_rows = np.flatnonzero(is_foreign & copies["is_shown"])
-        reset_cells, reset_times_us, copy_row_counts, is_restart = resets.list_resets(reader)
+        reset_cells, reset_times_us, copy_row_counts = resets.list_resets(reader)
         # `sources` indexes the concatenation of the shown rows and the resets.
         sources = np.insert(
             np.arange(len(shown_rows)),
@@ -89,7 +88,6 @@ class ReaderView:
             sources
         ]
         self.times_us: Integers = np.append(copies["time_us"][shown_rows], reset_times_us)[sources]
-        self.is_restart: Booleans = np.append(np.zeros(len(shown_rows), bool), is_restart)[sources]
         self._sort_keys = combine_keys(self.cells, self.times_us)
         self._ends_us = np.append(self.times_us[1:], NEVER_US)
         self._ends_us[:-1][self.cells[1:] != self.cells[:-1]] = NEVER_US
@@ -97,6 +95,11 @@ class ReaderView:
     def find_rows(self, cells: Integers, times_us: Integers) -> Integers:
         """Return the row that is in effect for each cell after all changes at each time."""
         return self._sort_keys.searchsorted(combine_keys(cells, times_us), "right") - 1
+
+    def has_shown_owner(self, owner: int, start_us: int, end_us: int) -> bool:
+        return not self._is_missing[
+            self.find_runs(*np.array([[owner], [start_us], [end_us]])).ranks
+        ].all()
 
     def find_runs(
         self, owners: Integers, starts_us: Integers, ends_us: Integers, kinds: Integers = ALL_KINDS

@@ -1,0 +1,51 @@
+"""The sentences about a run that the printed table, the report and the comparison share."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+
+from cellmesh.analysis.metrics.percentiles import Figures
+from cellmesh.analysis.report.formatting import format_count, format_duration
+from cellmesh.analysis.verdicts import Outcome
+
+MAX_NAMED_NODE_COUNT = 5
+
+
+def _join_first(texts: Sequence[str]) -> str:
+    omitted_count = len(texts) - MAX_NAMED_NODE_COUNT
+    suffix = f" and {omitted_count:,} more" if omitted_count > 0 else ""
+    return ", ".join(texts[:MAX_NAMED_NODE_COUNT]) + suffix
+
+
+def _describe_cut_off_nodes(cut_off_s: Mapping[str, float]) -> str:
+    texts = [f"{name} for {format_duration(duration_s)}" for name, duration_s in cut_off_s.items()]
+    return _join_first(texts) or "no node"
+
+
+def _describe_removal(names: Sequence[str], message_count: int) -> str:
+    suffix = f", with {format_count(message_count, 'message')} from or to them"
+    return _join_first(names) + (suffix if message_count else "")
+
+
+def _describe_critical_repeater(repeater: Figures | None) -> str:
+    if repeater is None:
+        return "none (losing one repeater cuts off no radio)"
+    radios = format_count(repeater["max_cut_off_count"], "radio")
+    return f"{repeater['name']} (losing it cuts off up to {radios})"
+
+
+def list_topology_rows(summary: Figures) -> list[tuple[str, str]]:
+    """Return (label, text) for who was cut off, what was removed and the critical repeater."""
+    rows = [
+        ("Cut off", _describe_cut_off_nodes(summary["cut_off_s"])),
+        ("Removed", _describe_removal(summary["removed_nodes"], summary["removed_message_count"])),
+        ("Most needed repeater", _describe_critical_repeater(summary["critical_repeater"])),
+    ]
+    return [(label, text) for label, text in rows if text]
+
+
+def describe_outcomes(outcomes: Iterable[str]) -> str:
+    counts = Counter(outcomes)
+    if counts.keys() == {Outcome.KEPT}:
+        return "Every promise was kept."
+    order = (Outcome.BROKEN, Outcome.MISSED, Outcome.UNTESTED, Outcome.KEPT)
+    return f"Promises: {', '.join(f'{counts[each]} {each}' for each in order if counts[each])}."

@@ -1,0 +1,55 @@
+"""Who was cut off from the mesh, for how long, and which repeater the mesh depends on most."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellmesh.analysis.coverage import compute_coverage
+from cellmesh.analysis.intervals import SECOND_US, Floats
+from cellmesh.analysis.metrics.percentiles import Figures
+from cellmesh.analysis.truth.components import INACTIVE
+from cellmesh.analysis.truth.run import Run
+from cellmesh.scenario.model import NodeKind, Scenario
+
+
+class IsolationResult(NamedTuple):
+    figures: Figures
+    node_columns: dict[str, Floats]
+
+
+def measure_isolation(run: Run) -> IsolationResult:
+    """A node is cut off while it is active outside the component with the most radios.
+
+    Times count from `warmup_s` to `duration_s`. Ties go to the component with the most nodes.
+    """
+    history, connectivity = run.history, run.connectivity
+    is_radio = np.array([node.kind is not NodeKind.REPEATER for node in history.scenario.nodes])
+    weights = 1 + is_radio * history.node_count
+    durations_us = np.diff(connectivity.boundaries_us.clip(history.warmup_us, history.duration_us))
+    cut_off_us, inactive_us = np.zeros((2, history.node_count), np.int64)
+    for index in np.flatnonzero(durations_us):
+        labels = connectivity.labels[:, index]
+        is_active = labels != INACTIVE
+        main_label = np.bincount(labels[is_active], weights[is_active], 1).argmax()
+        cut_off_us[is_active & (labels != main_label)] += durations_us[index]
+        inactive_us[~is_active] += durations_us[index]
+    cut_off_s = cut_off_us / SECOND_US
+    figures = {
+        "cut_off_s": {
+            run.node_names[node]: float(cut_off_s[node])
+            for node in (-cut_off_us).argsort(kind="stable")
+            if cut_off_us[node]
+        },
+        "removed_nodes": list(history.manifest.removed_nodes),
+        "removed_message_count": history.manifest.removed_message_count,
+        "critical_repeater": _find_critical_repeater(history.scenario),
+    }
+    return IsolationResult(figures, {"cut_off_s": cut_off_s, "inactive_s": inactive_us / SECOND_US})
+
+
+def _find_critical_repeater(scenario: Scenario) -> Figures | None:
+    """Return the repeater whose loss cuts off the most radios on average, if any does."""
+    repeaters = compute_coverage(scenario).repeaters
+    if not repeaters or not repeaters[0].max_cut_off_count:
+        return None
+    return {"name": repeaters[0].name, "max_cut_off_count": repeaters[0].max_cut_off_count}

@@ -1,0 +1,164 @@
+"""Late marks, history resets, stated ages and expiries. Node 0 sends, 1 reads and 2 holds."""
+
+import pytest
+
+from tests.support.history_builder import UNSET_CLOCK_STEP_S
+
+
+def count_violations(history):
+    return history.check().summary["safety_violation_counts"]
+
+
+def send_acknowledged_message(history):
+    message = history.send(0, 10, "node-1")
+    history.hold(2, 11, message)
+    history.acknowledge(12, message)
+    return message
+
+
+@pytest.mark.parametrize(
+    ("is_justified", "is_overtaken", "is_late", "expected"),
+    [
+        (True, True, True, {}),
+        (True, False, True, {}),
+        (True, True, False, {"message_reordered": 1}),
+        (True, False, False, {"late_mark_missing": 1}),
+        (False, True, True, {"avoidable_gap_notice": 1, "message_reordered": 1}),
+    ],
+)
+def test_delivery_after_its_gap_notice(history, is_justified, is_overtaken, is_late, expected):
+    first, second = history.send(0, 10), history.send(0, 11)
+    if is_justified:
+        history.add_action(15, "partition", 1)
+    history.notice_gap(1, 20, first)
+    if is_overtaken:
+        history.deliver(1, 20, second)
+    history.deliver(1, 30, first, is_late=is_late)
+    assert count_violations(history) == expected
+
+
+def test_gap_notice_on_a_lost_disk_of_the_reader_excuses_nothing(history):
+    first, second = history.send(0, 10), history.send(0, 11)
+    history.add_action(15, "partition", 1)
+    history.notice_gap(1, 20, first)
+    history.restart(1, 21, "wipe")
+    history.deliver(1, 30, second, first, is_late=True)
+    assert count_violations(history) == {"message_reordered": 1}
+
+
+def test_gap_notice_may_cover_numbers_that_are_not_messages(history):
+    message = history.send(0, 10)
+    history.add_action(15, "partition", 1)
+    history.notice_gap(1, 20, (*message[:2], 0), (*message[:2], 2**40))
+    summary = history.check().summary
+    assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == ({}, 1)
+
+
+@pytest.mark.parametrize("arrival", ["never", "marked", "unmarked"])
+@pytest.mark.parametrize(
+    ("knowledge", "reset", "is_excused"),
+    [
+        ("cell", "before", True),
+        ("cell", "after", False),
+        ("cell", "earlier session", False),
+        ("cell", None, False),
+        ("message", None, False),
+        ("lost cell", None, True),
+        (None, None, True),
+    ],
+)
+def test_reader_that_knew_a_wiped_session_needs_a_reset_notice(
+    history, knowledge, reset, is_excused, arrival
+):
+    if knowledge == "message":
+        history.deliver(1, 3, history.send(0, 2, "node-1"))
+    elif knowledge:
+        history.show(1, 3, history.write(0, 2, "known"))
+    history.restart(1, 5, "wipe" if knowledge == "lost cell" else None)
+    first = send_acknowledged_message(history)
+    history.add_action(15, "partition", 2)
+    history.restart(0, 20, "wipe")
+    second = history.send(0, 30, "node-1")
+    if reset in ("before", "earlier session"):
+        history.notice_reset(1, 31, second if reset == "before" else first)
+    history.deliver(1, 31, second)
+    if reset == "after":
+        history.notice_reset(1, 31, second)
+    if arrival != "never":
+        history.deliver(1, 40, first, is_late=arrival == "marked")
+    kind = "loss_without_gap_notice" if arrival == "never" else "message_reordered"
+    assert count_violations(history) == ({} if is_excused and arrival != "unmarked" else {kind: 1})
+
+
+@pytest.mark.parametrize("has_reset", [True, False])
+@pytest.mark.parametrize(("snapshot_s", "expected"), [(5, {}), (15, {"message_reordered": 1})])
+def test_restore_within_a_known_session_excuses_only_the_lost_messages(
+    history, has_reset, snapshot_s, expected
+):
+    history.show(1, 3, history.write(0, 2, "known"))
+    first = send_acknowledged_message(history)
+    history.apply(0, snapshot_s, "snapshot")
+    history.restart(0, 20, "restore")
+    second = history.send(0, 30, "node-1")
+    if has_reset:
+        history.notice_reset(1, 31, second)
+    history.deliver(1, 31, second)
+    history.deliver(1, 40, first, is_late=True)
+    assert count_violations(history) == expected
+
+
+@pytest.mark.parametrize(
+    ("clock_step_s", "is_exempt"), [(-25, True), (-15, False), (UNSET_CLOCK_STEP_S, False)]
+)
+def test_overtaken_message_with_the_later_stamp_needs_no_late_mark(
+    history, clock_step_s, is_exempt
+):
+    first = send_acknowledged_message(history)
+    history.restart(0, 20, "wipe", clock_step_s=clock_step_s)
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
+    history.notice_reset(1, 40, first)
+    history.deliver(1, 40, first)
+    summary = history.check().summary
+    assert summary["safety_violation_counts"] == ({} if is_exempt else {"message_reordered": 1})
+    assert summary["unordered_after_disk_loss_count"] == is_exempt
+
+
+def test_reset_notice_without_a_lost_disk_is_false_and_excuses_nothing(history):
+    send_acknowledged_message(history)
+    history.restart(0, 20)
+    second = history.send(0, 30, "node-1")
+    history.notice_reset(1, 31, second)
+    history.deliver(1, 31, second)
+    assert count_violations(history) == {"false_history_reset": 1, "loss_without_gap_notice": 1}
+
+
+@pytest.mark.parametrize(
+    ("age_s", "pause_s", "is_understated"),
+    [
+        (None, None, False),
+        (5000, None, False),
+        (999.94, None, False),  # Within the disk syncs and 20 ppm.
+        (999.92, None, True),
+        (0, None, True),
+        (100, (110, 1010), False),  # Paused during the sync.
+        (100, (110, 1009), True),
+    ],
+)
+def test_stated_age_is_an_upper_bound(history, age_s, pause_s, is_understated):
+    if pause_s:
+        history.apply(1, pause_s[0], "pause")
+        history.apply(1, pause_s[1], "resume")
+    history.deliver(1, 1010, history.send(0, 10), age_s=age_s)
+    assert count_violations(history) == ({"age_understated": 1} if is_understated else {})
+
+
+@pytest.mark.parametrize(
+    ("later_count", "expected"), [(127, {"message_expired_early": 1}), (128, {})]
+)
+def test_message_expires_only_after_a_full_ring(history, later_count, expected):
+    message = send_acknowledged_message(history)
+    for _ in range(later_count):
+        history.send(0, 13)
+    history.record(0, 14, "expiry", message)
+    summary = history.check().summary
+    assert (summary["safety_violation_counts"], summary["expired_message_count"]) == (expected, 1)
