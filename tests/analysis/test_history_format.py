@@ -4,7 +4,15 @@ from cellmesh.analysis.checker import check_run
 from cellmesh.analysis.history.finalize import finalize_history
 from cellmesh.analysis.history.recorder import NodeRecorder, create_part_sink
 from cellmesh.analysis.history.schema import POSITION
-from cellmesh.protocol.values import pack_position
+from cellmesh.node.recording import record_event
+from cellmesh.protocol.effects import (
+    HistoryReset,
+    MessageDelivered,
+    MessageExpired,
+    OwnerGone,
+    SessionStarted,
+)
+from cellmesh.protocol.values import MessageId, pack_position
 from tests.support.history_builder import HistoryBuilder, create_close_scenario
 
 
@@ -49,6 +57,26 @@ def test_plain_parquet_reader_recovers_what_was_recorded(tmp_path):
     assert [(row["receiver"], row["is_accepted"]) for row in receptions] == [(1, True), (2, False)]
     assert read_rows(tmp_path, "actions")[0]["nodes"] == [1, 2]
     assert not (tmp_path / "history" / "parts").exists()
+
+
+def test_node_events_keep_all_their_fields(tmp_path):
+    message_id = MessageId(2, 77, 5)
+    expected_fields = {
+        MessageDelivered(message_id, "a", "#all", "text"): {"age_us": None, "is_late": False},
+        MessageDelivered(message_id, "a", "#all", "text", 9, True): {"age_us": 9, "is_late": True},
+        HistoryReset(2, "a", 77): {"type": "history_reset", "owner": 2, "session_id": 77},
+        MessageExpired(message_id): {"type": "message_expired", "owner": 2, "number": 5},
+        OwnerGone(2): {"owner": 2, "is_restored": False},
+        OwnerGone(2, True): {"owner": 2, "is_restored": True},
+        SessionStarted(2**40, 77): {"epoch": 2**40},
+    }
+    recorder = NodeRecorder(create_part_sink(tmp_path, 0))
+    for event in expected_fields:
+        record_event(recorder, 1, event)
+    recorder.flush()
+    HistoryBuilder(tmp_path, create_close_scenario()).finalize()
+    for row, expected in zip(read_rows(tmp_path, "events"), expected_fields.values(), strict=True):
+        assert {name: row[name] for name in expected} == expected
 
 
 def test_result_ignores_chunk_boundaries_and_job_count(tmp_path):

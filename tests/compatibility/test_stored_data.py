@@ -144,6 +144,11 @@ def test_run_history_is_checked_and_reported(release_directory):
         assert summary[key] == expected[key], key
 
 
+def test_slowest_messages_of_a_stored_run_are_listed(release_directory):
+    result = CliRunner().invoke(main, ["trace", str(release_directory / "run")])
+    assert (result.exit_code, result.output.split()[0]) == (0, "MESSAGE")
+
+
 def test_stored_run_results_are_reported(release_directory):
     run_directory = release_directory / "run"
     result = CliRunner().invoke(main, ["report", str(run_directory)], catch_exceptions=False)

@@ -10,20 +10,20 @@ from cellmesh.analysis.verdicts import Outcome
 MAX_NAMED_NODE_COUNT = 5
 
 
-def _join_first(texts: Sequence[str]) -> str:
-    omitted_count = len(texts) - MAX_NAMED_NODE_COUNT
+def join_first_texts(texts: Sequence[str], max_count: int = MAX_NAMED_NODE_COUNT) -> str:
+    omitted_count = len(texts) - max_count
     suffix = f" and {omitted_count:,} more" if omitted_count > 0 else ""
-    return ", ".join(texts[:MAX_NAMED_NODE_COUNT]) + suffix
+    return ", ".join(texts[:max_count]) + suffix
 
 
 def _describe_cut_off_nodes(cut_off_s: Mapping[str, float]) -> str:
     texts = [f"{name} for {format_duration(duration_s)}" for name, duration_s in cut_off_s.items()]
-    return _join_first(texts) or "no node"
+    return join_first_texts(texts) or "no node"
 
 
 def _describe_removal(names: Sequence[str], message_count: int) -> str:
     suffix = f", with {format_count(message_count, 'message')} from or to them"
-    return _join_first(names) + (suffix if message_count else "")
+    return join_first_texts(names) + (suffix if message_count else "")
 
 
 def _describe_critical_repeater(repeater: Figures | None) -> str:

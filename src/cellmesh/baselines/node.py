@@ -97,6 +97,8 @@ class FloodingNode:
                     PORT_PURPOSES[frame.packet.port]: content_size_bytes,
                     Purpose.OVERHEAD: size_bytes - content_size_bytes,
                 },
+                frame.packet.list_message_ids(),
+                frame.packet.list_row_owners(),
             )
         elif self._router.transmitter.is_sensing():
             self._get_effects().sense_carrier = True

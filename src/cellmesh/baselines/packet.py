@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Member, NodeKind
-from cellmesh.protocol.values import CellCopy, CellKind
+from cellmesh.protocol.values import CellCopy, CellKind, MessageId
 
 BROADCAST_ADDRESS = 0xFFFF
 EPOCH_MODULUS = 256
@@ -82,6 +82,13 @@ class Packet(NamedTuple):
         return CellCopy(
             self.source, int(self.port), self.epoch, self.session_id, self.number, self.value
         )
+
+    def list_message_ids(self) -> tuple[MessageId, ...]:
+        is_message = self.port in (Port.CHANNEL_TEXT, Port.DIRECT_TEXT)
+        return (MessageId(self.source, self.session_id, self.number),) if is_message else ()
+
+    def list_row_owners(self) -> tuple[int, ...]:
+        return (self.source,) if self.port <= Port.STATUS else ()
 
     def get_text_size_bytes(self) -> int:
         return len(self.value.encode()) if isinstance(self.value, str) else 0

@@ -267,14 +267,19 @@ class Medium:
     def _end_signal(self, signal: _Signal) -> None:
         frame = signal.frame
         self._remove_signal(signal, frame.end_us)
-        receivers = signal.is_candidate.nonzero()[0]
-        power_mw = signal.power_mw[receivers]
-        is_received = power_mw >= self._capture_ratio * (signal.peak_total_mw[receivers] - power_mw)
-        is_received &= self._receiving_since_us[receivers] <= frame.start_us
+        receivers = self._find_capturing_receivers(signal)
+        is_received = self._receiving_since_us[receivers] <= frame.start_us
         loss_draws = signal.hashes[receivers].astype(np.uint32)
         is_received &= loss_draws >= self._loss_probability * _LOSS_DRAW_RANGE
-        rssi_dbm = np.rint(10 * np.log10(power_mw[is_received])).astype(np.int64)
-        frame.receptions = Receptions(receivers[is_received], rssi_dbm)
+        receivers = receivers[is_received]
+        rssi_dbm = np.rint(10 * np.log10(signal.power_mw[receivers])).astype(np.int64)
+        frame.receptions = Receptions(receivers, rssi_dbm)
+
+    def _find_capturing_receivers(self, signal: _Signal) -> NDArray[np.int64]:
+        receivers: NDArray[np.int64] = signal.is_candidate.nonzero()[0]
+        power_mw = signal.power_mw[receivers]
+        interference_mw = signal.peak_total_mw[receivers] - power_mw
+        return receivers.compress(power_mw >= self._capture_ratio * interference_mw)
 
     def _remove_signal(self, signal: _Signal, end_us: int) -> None:
         # The summed power peaks only just before an end that follows a start.

@@ -15,6 +15,7 @@ COMMAND_MODULES = {
     "run": "run",
     "check": "check",
     "report": "report",
+    "trace": "trace",
     "compare": "compare",
     "capacity": "capacity",
     "coverage": "coverage",

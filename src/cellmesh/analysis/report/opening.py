@@ -27,6 +27,8 @@ def compose_opening(summary: Summary) -> Opening:
     if math.isnan(delay_s):
         sentence = "This run cannot say whether the valley works: it has no message to measure."
         return Opening(Outcome.UNTESTED, sentence)
+    # The page also shows this figure, in which direct messages weigh more.
+    delay_s = max(delay_s, summary.message_delay_s.p99 or 0)
     figures = f"{arrivals}, nearly all within {format_duration(delay_s)}"
     if summary.intended_delivery_ratio < 1:
         limitation = "not for everyone"
