@@ -26,7 +26,7 @@ relaxed case is still counted and printed under its own key.
 | Must the 120 s of a catch-up be to one holder? | One holder starts the clock later. | Any holder. |
 | A pair that is served before its catch-up clock starts | Count 0, which dilutes the percentiles. | Excluded, and the share is printed. |
 | Are sessions compared for each cell or each owner? | For each owner: an old status must stay readable beside a new position, so this fails a correct reader. | Each cell. |
-| Shown epochs never decrease | Across a reader's restart: a wiped, clockless owner and a restarted reader share no knowledge of the old epoch. | Within a boot, plus a check that an owner raises its epoch on one disk. Version order holds across restarts regardless. |
+| Shown epochs never decrease | Across a reader's restart: a wiped, clockless owner and a restarted reader share no knowledge of the old epoch. | At first within a boot, now on one disk of the reader (see below), plus a check that an owner raises its epoch on one disk. Version order holds across restarts regardless. |
 | Convergence | The latest time at which each copy first became current misses a copy that goes away again. | The first instant at which all are current together. |
 | No samples | `null` already means infinity. | 0 with `sample_count` 0. |
 
@@ -57,3 +57,45 @@ relaxed case is still counted and printed under its own key.
    that names an earlier session. The reader then gets a gap notice, and a carrier can still bring a
    message of that session later. This exemption is weaker than the others: a protocol could avoid
    it by naming all earlier sessions in every message, at a large cost in airtime.
+
+## The second reading: what a person sees
+
+The first checker passed six small scenarios with a wrong or misleading answer. They are now in
+`tests/cases`. These are the same histories of the rooted protocol under both checkers:
+
+| Scenario | First checker | Now |
+|---|---|---|
+| `distant_repeaters` | Delivered 100% | 20%; the truck is cut off for 54.5 minutes |
+| `marginal_link`, seed 3 | No samples | 10% |
+| `restore_with_connected_holder` | No violation | `epoch_decreased`, `later_write_displaced` |
+| `wipe_and_restart_before_rejoin` | 2 exempt cases | Those two kinds, and `acknowledged_write_lost` |
+| `wiped_sender_reorder` | 1 exempt case | `message_reordered` |
+| `wiped_sender_silent_loss` | No violation | `loss_without_gap_notice` |
+
+The mistake was the rule at the top of this page. "The nodes lack the information" was judged by
+what the protocol stored, not by what it could store, and it excused silence where a notice was
+possible. Wrong guess 5 was itself wrong: the clock decides only where nothing else can, so it
+overrules no provable order.
+
+| Question | Rejected | Choice |
+|---|---|---|
+| A later write displaced at a reader that lost its disk | Exempt it: the promise names old and empty disks. | A violation. If the owner's disk is old too and no holder is near, a node can comply only by not showing the republished value. |
+| An epoch that falls at such a reader | A violation: the value is truly newer, and sessions order by boot. | Epochs compare on one disk of the reader. |
+| Had the later run heard of the earlier write? | Compare the epochs: an epoch taken from a clock can be higher without any contact. | Follow the disk through snapshots. It has heard if it ever held the write, or raised its epoch above it within a boot. |
+| Was a clock set? | Derive it from the clock actions: an action and a boot at one instant have no order there. | Record each boot's reading; 2020 or later is set. |
+| When is a reset notice due? | Whenever the reader knew any earlier session: after a restore within that session, nothing tells it from a restart. | When the reader's disk knew a session or message that the sender lost. It is enforced only where a message is overtaken or skipped, because a sender that recovers its whole ring has a provable order again. |
+| What does a reset notice stand for? | All earlier messages: one notice would excuse any reordering. | Those that the named session's disk lacked. It does not end a catch-up, so a message that a connected node holds is still expected. |
+| A stated age | Exact: a slow clock loses 72 ms an hour, and the history records a delivery after its sync. | 20 ppm and 50 unpaused ms of tolerance. |
+| When is a copy stuck? | Only while other readers have a newer version: that misses an owner that stays gone everywhere. | That for an outdated copy; the owner's version is enough for a missing one. The limit is the gone timeout. `crew` and `district` have 0 pairs, `slow_modem` 64, and the first 1,600 s of `millbrook` seed 3 have 31,383. |
+| Is a stuck copy broken or missed? | Broken: the value is old but true. | Missed, and a failed soak seed. |
+
+Another wrong guess: the test of `marginal_link` first expected every message. The link is below
+sensitivity and passed 2 of 20, so that measures retries and not the gap notice. The test now drives
+one end into range after the last send. The rooted protocol then delivers 19 of 20.
+
+## Why a trace replays the channel
+
+Recording a cause for each frame and node would tax every run for a question that few runs get.
+Recomputing one frame alone would copy the reception rules, and would miss locks, which chain back
+through earlier frames. So a subclass of the medium replays the recorded frames, and each traced
+frame's receivers are compared with the recorded ones.
