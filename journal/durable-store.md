@@ -45,3 +45,20 @@ before it connects.
 
 SQLite takes a damaged frame in the log for the end of the log, and cannot tell it from a torn write.
 The node then boots with an older disk and no warning, which the protocol tolerates.
+
+## Only an absent database boots empty
+
+A locked database used to be set aside like a corrupt one. That was wrong: an operator's read-only
+`sqlite3` session holds a lock, and the node lost an acknowledged status and a pending message. A lock
+now refuses the boot. Looking for the rest of the kind found three silent cases:
+
+| Case | Before | Now |
+|---|---|---|
+| The file is truncated to 0 bytes | Taken for a new database | Set aside with a warning |
+| The file is copied without its log, before the first checkpoint | The same, since the tables are in the log | Set aside with a warning |
+| The file is a link to an unmounted disk | A new database at the link's target | Refused |
+
+The first two look exactly like an interrupted creation, so a marker file now exists during creation.
+Creating the database elsewhere and renaming it would move the tables into the main file, and a copy
+without its log would then open as a valid empty database. After the first checkpoint, such a copy is
+an older disk, as above.

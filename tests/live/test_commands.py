@@ -111,3 +111,11 @@ def test_directory_without_mesh_is_reported(tmp_path):
 def test_gap_notice_names_sender_and_range():
     item = convert_inbox_entry(InboxEntry(4, 0, GapNoticed(1, "ana", 9, 3, 170)))
     assert format_change(item).endswith("GAP: messages 3 to 170 of ana were missed")
+
+
+def test_zero_fix_is_refused_and_keeps_position(mesh):
+    write = run_command(mesh, "set", "position", "39.36", "-121.01", "--node", "ben", "--json")
+    output = run_command(mesh, "set", "position", "0", "0", "--node", "ben", expected_status=2)
+    assert "without a fix" in output
+    view = run_command(mesh, "nodes", "--node", "ben", "--json")[2]
+    assert view["position"]["value"] == write["value"]

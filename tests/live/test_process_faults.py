@@ -76,17 +76,22 @@ def test_corrupt_database_is_set_aside_and_node_rejoins(live_mesh):
     assert_delivery(live_mesh, "ben", "ana")
 
 
-def test_locked_database_is_set_aside_and_node_rejoins(live_mesh):
-    assert_delivery(live_mesh, "ben", "ana")
+def test_locked_database_refuses_boot_and_loses_nothing(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    with live_mesh.connect("ana") as ana:
+        ana.set_status("need water")
+        message_id = ana.send_message("ben", "pending").message_id
     live_mesh.run_drill("kill", "ana")
-    path = get_database_path(live_mesh)
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("BEGIN EXCLUSIVE")
-        live_mesh.run_drill("start", "ana")
-    assert_delivery(live_mesh, "ben", "ana")
-    preserved_path = live_mesh.data_directory / "nodes" / "1.locked-1" / path.name
-    with contextlib.closing(sqlite3.connect(preserved_path)) as connection:
-        assert connection.execute("SELECT count(*) FROM inbox").fetchone() == (1,)
+    live_mesh.run_drill("heal")
+    uri = f"{get_database_path(live_mesh).as_uri()}?mode=ro"
+    with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
+        connection.execute("SELECT * FROM records").fetchall()
+        with pytest.raises(UnavailableError, match="sqlite3 is still locked by another process"):
+            live_mesh.run_drill("start", "ana")
+    live_mesh.run_drill("start", "ana")
+    with live_mesh.connect("ana") as ana:
+        assert wait_until(lambda: ana.get_node("ana").status).value == "need water"
+        assert ana.wait_for_message(message_id, "delivered", TIMEOUT_S).state == "delivered"
 
 
 @pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="needs Linux")

@@ -1,9 +1,11 @@
 import contextlib
 import resource
+import shutil
 import sqlite3
 import stat
 import subprocess
 import sys
+import threading
 import zlib
 from dataclasses import replace
 
@@ -12,7 +14,7 @@ import pytest
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered, StoreRecord
 from cellmesh.protocol.values import MessageId
 from cellmesh.storage.simulated import SimulatedStore
-from cellmesh.storage.sqlite import DATABASE_NAME, SqliteStore
+from cellmesh.storage.sqlite import CREATION_MARKER_NAME, DATABASE_NAME, SqliteStore
 from cellmesh.storage.store import InboxEntry, StoreError
 
 MESSAGE = MessageDelivered(MessageId(3, 0xFFFFFFFF, 1), "ana", "#all", "Évacuez \x00 now")
@@ -150,6 +152,7 @@ def test_failed_sqlite_commit_changes_nothing(tmp_path):
     [
         lambda contents: b"not a database" * 400,
         lambda contents: contents[:5000],
+        lambda contents: b"",
         lambda contents: contents.replace(b"cursor INTEGER", b"cursor INTEGES"),
         lambda contents: contents.replace(b"original", b"modified"),
         lambda contents: contents.replace(b"vacuez", b"vacuer"),
@@ -175,22 +178,58 @@ def test_log_of_truncated_database_is_kept(tmp_path):
     assert (tmp_path / "store.corrupt-1" / f"{DATABASE_NAME}-wal").read_bytes() == b"log"
 
 
-def test_locked_database_is_set_aside(tmp_path):
-    store, path = create_database(tmp_path)
+@contextlib.contextmanager
+def hold_lock(path, mode, statement):
+    """Yield another process whose connection stays open until its standard input closes."""
     program = (
-        "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1]);"
-        "connection.execute('BEGIN EXCLUSIVE'); print(flush=True); sys.stdin.read();"
+        "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1], uri=True);"
+        "connection.execute(sys.argv[2]).fetchall(); print(flush=True); sys.stdin.read();"
         "connection.close()"
     )
-    with subprocess.Popen(
-        [sys.executable, "-c", program, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    ) as process:
+    command = [sys.executable, "-c", program, f"{path.as_uri()}?mode={mode}", statement]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdout.readline()
-        assert store.open() == {}
-        commit_value(store, "key", b"new")
-    assert path.with_name(f"{DATABASE_NAME}-wal").exists()
-    assert reopen_store(store) == {"key": b"new"}
-    assert SqliteStore(tmp_path / "store.locked-1").open() == {"key": b"original value"}
+        yield process
+
+
+@pytest.mark.parametrize("lock", [("rw", "BEGIN EXCLUSIVE"), ("ro", "SELECT * FROM inbox")])
+def test_locked_database_is_refused_after_timeout_and_opens_once_released(tmp_path, lock):
+    store, path = create_database(tmp_path)
+    with hold_lock(path, *lock) as process:
+        with pytest.raises(StoreError, match="still locked by another process"):
+            store.open()
+        assert [entry.name for entry in tmp_path.iterdir()] == ["store"]
+        threading.Timer(0.5, process.stdin.close).start()
+        assert SqliteStore(path.parent, lock_timeout_s=60).open() == {"key": b"original value"}
+
+
+@pytest.mark.parametrize("kept_name", [DATABASE_NAME, f"{DATABASE_NAME}-wal"])
+def test_half_of_a_database_is_set_aside(tmp_path, caplog, kept_name):
+    with contextlib.closing(SqliteStore(tmp_path / "store")) as store:
+        store.open()
+        commit_value(store, "key", b"only in the log")
+        (tmp_path / "copy").mkdir()
+        shutil.copy(tmp_path / "store" / kept_name, tmp_path / "copy")
+    assert SqliteStore(tmp_path / "copy").open() == {}
+    assert (tmp_path / "copy.corrupt-1" / kept_name).exists()
+    assert "copy.corrupt-1" in caplog.text
+
+
+@pytest.mark.parametrize("link_name", ["store", f"store/{DATABASE_NAME}"])
+def test_link_to_missing_target_is_refused(tmp_path, link_name):
+    (tmp_path / link_name).parent.mkdir(exist_ok=True)
+    (tmp_path / link_name).symlink_to(tmp_path / "unmounted")
+    with pytest.raises(StoreError):
+        SqliteStore(tmp_path / "store").open()
+    assert not (tmp_path / "unmounted").exists()
+
+
+def test_interrupted_creation_continues_without_warning(tmp_path, caplog):
+    for name in (CREATION_MARKER_NAME, DATABASE_NAME):
+        (tmp_path / name).touch()
+    assert SqliteStore(tmp_path).open() == {}
+    assert not (tmp_path / CREATION_MARKER_NAME).exists()
+    assert caplog.text == ""
 
 
 def test_newer_format_is_refused_and_kept(tmp_path):

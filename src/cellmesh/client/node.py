@@ -151,30 +151,41 @@ class NodeClient(_ConnectionOwner):
             timeout_s,
         )
 
-    def read_inbox(self, after_cursor: int = 0) -> list[InboxItem]:
-        """Return all entries whose cursor exceeds `after_cursor`, oldest first."""
+    def read_inbox(
+        self, after_cursor: int = 0, after_received_at: float | None = None
+    ) -> list[InboxItem]:
+        """Return all entries whose cursor exceeds `after_cursor`, oldest first.
+
+        With `after_received_at`, the request is refused unless the entry at `after_cursor` has
+        that `received_at`, which proves that the inbox is still the one that was read.
+        """
         items: list[InboxItem] = []
         while True:
-            page = self._send_request(requests.ReadInbox(after_cursor), list[InboxItem])
+            request = requests.ReadInbox(after_cursor, after_received_at=after_received_at)
+            page = self._send_request(request, list[InboxItem])
             items += page
             if len(page) < requests.MAX_INBOX_PAGE_SIZE:
                 return items
-            after_cursor = page[-1].cursor
+            after_cursor, after_received_at = page[-1].cursor, None
 
     def subscribe(
         self,
         topics: Iterable[Topic] = ("nodes", "inbox", "writes"),
         after_cursor: int | None = None,
+        after_received_at: float | None = None,
     ) -> Subscription:
         """Open a second connection that streams every change after this call returns.
 
         "nodes" gives a `NodeView` when an owner's cells or state change. "inbox" gives each
         entry after `after_cursor`, by default only new ones. "writes" gives a `SentMessage` or
-        `CellWrite` for each write of this node and each change of its state.
+        `CellWrite` for each write of this node and each change of its state. `after_received_at`
+        is as for `read_inbox`.
         """
         connection = self._connect()
         try:
-            connection.send_request(requests.Subscribe(tuple(topics), after_cursor), None)
+            connection.send_request(
+                requests.Subscribe(tuple(topics), after_cursor, after_received_at), None
+            )
         except BaseException:
             connection.close()
             raise

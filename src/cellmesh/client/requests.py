@@ -12,7 +12,7 @@ MAX_INBOX_PAGE_SIZE = 1000
 Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
 
 
-class Request(Struct, tag_field="method", forbid_unknown_fields=True):
+class Request(Struct, tag_field="method", forbid_unknown_fields=True, omit_defaults=True):
     pass
 
 
@@ -71,11 +71,13 @@ class ListSentMessages(Request, tag="list_sent_messages"):
 class ReadInbox(Request, tag="read_inbox"):
     after_cursor: Cursor = 0
     limit: Annotated[int, Meta(ge=1, le=MAX_INBOX_PAGE_SIZE)] = MAX_INBOX_PAGE_SIZE
+    after_received_at: float | None = None
 
 
 class Subscribe(Request, tag="subscribe"):
     topics: tuple[Topic, ...] = ("nodes", "inbox", "writes")
     after_cursor: Cursor | None = None
+    after_received_at: float | None = None
 
 
 NodeRequest = (

@@ -70,6 +70,10 @@ class NodeStateChanged(_Message):
     pid: int | None  # None once the process has exited.
 
 
+class BootFailed(_Message):
+    error: str
+
+
 class BeginShutdown(_Message):
     pass
 
@@ -132,6 +136,7 @@ Message = (
     | SetConditions
     | ChannelReport
     | NodeStateChanged
+    | BootFailed
     | BeginShutdown
     | RunAction
     | ActionCompleted

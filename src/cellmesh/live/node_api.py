@@ -119,10 +119,10 @@ class NodeApi:
                 return self._store.sent_messages[message_id]
             case requests.ListSentMessages():
                 return list(self._store.sent_messages.values())
-            case requests.ReadInbox(after_cursor, limit):
-                return self._read_inbox(self._resolve_cursor(after_cursor), limit)
-            case requests.Subscribe(topics, after_cursor):
-                subscriber = Subscriber(topics, self._resolve_cursor(after_cursor))
+            case requests.ReadInbox(limit=limit):
+                return self._read_inbox(self._resolve_cursor(request), limit)
+            case requests.Subscribe(topics):
+                subscriber = Subscriber(topics, self._resolve_cursor(request))
                 return Stream(self._generate_changes(subscriber))
             case _:
                 assert_never(request)
@@ -144,7 +144,7 @@ class NodeApi:
             speed=self._driver.clock.speed,
             uptime_s=now_us / 1e6,
             inbox_id=self._store.settings.inbox_id,
-            inbox_cursor=self._store.get_inbox_size(),
+            inbox_cursor=self._store.publish_newest_cursor(),
             rejected_frame_count=node.rejected_frame_count,
             frame_lateness_counts=self._driver.frame_lateness_counts,
         )
@@ -164,16 +164,26 @@ class NodeApi:
         channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
         return resolve_name("channel", recipient, sorted(channels))
 
-    def _resolve_cursor(self, after_cursor: int | None) -> int:
+    def _resolve_cursor(self, request: requests.ReadInbox | requests.Subscribe) -> int:
+        after_cursor, after_received_at = request.after_cursor, request.after_received_at
         newest_cursor = self._store.get_inbox_size()
         if after_cursor is not None and after_cursor > newest_cursor:
             raise InputError(
                 f"{after_cursor=} exceeds {newest_cursor=}; "
                 "if the node's disk was replaced, read again from 0"
             )
+        if after_received_at is not None:
+            if not after_cursor:
+                raise InputError("after_received_at needs an after_cursor of at least 1")
+            if self._store.read_inbox(after_cursor - 1, 1)[0].wall_clock_s != after_received_at:
+                raise InputError(
+                    f"the entry at {after_cursor=} does not have {after_received_at=}; "
+                    "the node's disk was replaced, so read again from 0"
+                )
         return newest_cursor if after_cursor is None else after_cursor
 
     def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
+        self._store.publish_newest_cursor()
         return list(map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit)))
 
     async def _write(self, write: writes.Write) -> CellWrite | SentMessage:

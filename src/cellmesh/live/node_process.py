@@ -11,6 +11,7 @@ from cellmesh.live.link import Link
 from cellmesh.live.messages import (
     Assignment,
     BeginShutdown,
+    BootFailed,
     CarrierSensed,
     FrameReceived,
     Message,
@@ -24,6 +25,7 @@ from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.simulation.forking import disable_wakeup_preemption
+from cellmesh.storage.store import StoreError
 
 
 async def run_node(
@@ -66,8 +68,12 @@ async def run_node(
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)
     api = NodeApi(driver, store, assignment.manifest)
-    driver.boot()
-    api.reconcile_message_states()
+    try:
+        driver.boot()
+        api.reconcile_message_states()
+    except StoreError as error:
+        link.send_message(BootFailed(str(error)))
+        raise
     await ApiServer(NodeRequest, api.handle_request).listen(directory.get_node_socket_path(address))
     link.send_message(NodeStateChanged(address, os.getpid()))
     await link.closed.wait()

@@ -1,5 +1,6 @@
 """The store of a live node: the protocol's records, and beside them the state of the node API."""
 
+import logging
 import secrets
 import time
 from collections.abc import Iterable
@@ -8,6 +9,7 @@ from typing import get_args
 import msgspec
 
 from cellmesh.client.model import MessageState, SentMessage
+from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent
@@ -18,6 +20,8 @@ _API_PREFIX = "client-api/"  # The protocol is not given these records.
 _SETTINGS_KEY = f"{_API_PREFIX}settings"
 _SENT_PREFIX = f"{_API_PREFIX}sent/"
 _MESSAGE_STATES = get_args(MessageState)
+
+_logger = logging.getLogger(__name__)
 
 
 class _Settings(msgspec.Struct):
@@ -31,12 +35,20 @@ class NodeStore(SqliteStore):
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
     _sent_indexes: dict[str, int]
+    _watermark: InboxWatermark
 
     def open(self) -> dict[str, bytes]:
         records = super().open()
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
         if _SETTINGS_KEY not in records:
             self._write_value(_SETTINGS_KEY, self.settings)
+        self._watermark = InboxWatermark(self, self._directory)
+        if not self._watermark.is_inbox_intact(self.settings.inbox_id):
+            _logger.warning("%s was wiped or replaced; its inbox_id changes", self._directory)
+            self.settings = _Settings(manual_cells=self.settings.manual_cells)
+            self._write_value(_SETTINGS_KEY, self.settings)
+            self.sync()
+        self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
         self.sent_messages, self._sent_indexes = {}, {}
         for key, value in records.items():
             if key.startswith(_SENT_PREFIX):
@@ -53,6 +65,12 @@ class NodeStore(SqliteStore):
     ) -> None:
         """Stamp inbox entries with the real time, since a node's own clock runs at mesh speed."""
         super().write(records, inbox_events, time.time())
+
+    def publish_newest_cursor(self) -> int:
+        """Return the newest cursor. Call before any client is shown an entry or a cursor."""
+        cursor = self.get_inbox_size()
+        self._watermark.record_cursor(self.settings.inbox_id, cursor)
+        return cursor
 
     def set_cell_manual(self, cell: str, is_manual: bool) -> None:
         if is_manual != (cell in self.settings.manual_cells):

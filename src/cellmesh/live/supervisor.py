@@ -11,7 +11,7 @@ from functools import partial
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.messages import Assignment, BeginShutdown, Message, NodeStateChanged
+from cellmesh.live.messages import Assignment, BeginShutdown, BootFailed, Message, NodeStateChanged
 from cellmesh.live.node_process import run_node
 from cellmesh.live.processes import ChildProcess
 from cellmesh.node.clock import NodeClock
@@ -35,6 +35,7 @@ class _Boot:
     task: "asyncio.Task[None]" = field(init=False)  # Ends once the process is reaped.
     settled: asyncio.Event = field(default_factory=asyncio.Event)  # Ready, or exited.
     is_ready: bool = False
+    failure_cause: str = "see the mesh's log"
     is_paused: bool = False
     is_exit_expected: bool = False
 
@@ -146,9 +147,12 @@ class NodeSupervisor:
                 await asyncio.wait_for(boot.settled.wait(), BOOT_TIMEOUT_S)
             except TimeoutError:
                 await _kill_process(boot)
-        return None if boot.is_ready else f"node {node.name!r} failed to boot; see the mesh's log"
+        return None if boot.is_ready else f"node {node.name!r} failed to boot: {boot.failure_cause}"
 
     def _handle_message(self, node: _Node, message: Message) -> None:
+        if isinstance(message, BootFailed) and node.boot:
+            node.boot.failure_cause = message.error
+            return
         if isinstance(message, NodeStateChanged) and node.boot:
             node.boot.is_ready = True
             node.boot.settled.set()

@@ -76,6 +76,8 @@ def validate_range(parameter: str, value: float, minimum: float, maximum: float)
 def validate_position(latitude: float, longitude: float) -> None:
     validate_range("latitude", latitude, -90, 90)
     validate_range("longitude", longitude, -180, 180)
+    if latitude == longitude == 0:
+        raise WriteRefusedError("latitude=0 and longitude=0 is what a receiver without a fix gives")
 
 
 def validate_telemetry(battery_percent: int, temperature_c: int) -> None:

@@ -7,6 +7,7 @@ sets both aside. SQLite has no page checksums, so each row carries a CRC-32.
 import contextlib
 import itertools
 import logging
+import os
 import shutil
 import sqlite3
 import zlib
@@ -22,6 +23,8 @@ from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 # Version 2 added optional fields to the rows, so a version 1 database needs only the new number.
 FORMAT_VERSION = 2
 DATABASE_NAME = "store.sqlite3"
+# Exists until the tables do. Without it, a database without tables has lost its contents.
+CREATION_MARKER_NAME = "creating"
 LOCK_TIMEOUT_S = 5.0
 
 _TABLE_DEFINITIONS = (  # In name order.
@@ -44,17 +47,17 @@ class _InboxRow(msgspec.Struct, omit_defaults=True):
     speed: float = 1.0
 
 
-class _UnusableDatabaseError(StoreError):
-    def __init__(self, reason: str, detail: object) -> None:
-        super().__init__(f"the database is {reason}: {detail}")
-        self.reason = reason
+class _CorruptDatabaseError(StoreError):
+    def __init__(self, detail: object) -> None:
+        super().__init__(f"the database is corrupt: {detail}")
 
 
 class SqliteStore(Store):
     """A store in `directory`. Its snapshot and set-aside databases are siblings of `directory`.
 
-    A database that is corrupt, or still locked by another process after `lock_timeout_s`, is
-    renamed to `<directory>.corrupt-N` or `<directory>.locked-N`, and the node boots empty.
+    A corrupt database is renamed to `<directory>.corrupt-N`, and the node boots empty with a
+    warning. Any other failure to open, such as a lock that outlasts `lock_timeout_s`, raises
+    `StoreError` and leaves the database in place.
 
     `use_fsync=False` is for virtual time only, where a power loss is simulated by `close`.
     `speed` is stored with each new inbox entry.
@@ -73,13 +76,14 @@ class SqliteStore(Store):
         self._speed = speed
         self._directory = directory
         self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
+        self._creation_marker_path = directory / CREATION_MARKER_NAME
         self._lock_timeout_s = lock_timeout_s
         self._connection: sqlite3.Connection | None = None
 
     def open(self) -> dict[str, bytes]:
         try:
             return self._load_records()
-        except _UnusableDatabaseError as error:
+        except _CorruptDatabaseError as error:
             self._set_aside(error)
             return self._load_records()
 
@@ -117,8 +121,10 @@ class SqliteStore(Store):
         """A closed store copies the files, which a frozen process may hold open."""
         with self._translate_errors():
             shutil.rmtree(self._snapshot_directory, ignore_errors=True)
-            path = _create_database_file(self._snapshot_directory)
+            create_private_directory(self._snapshot_directory)
             if self._connection is not None:  # Closing a copied file would release its lock.
+                path = self._snapshot_directory / DATABASE_NAME
+                path.touch(PRIVATE_FILE_MODE)
                 with contextlib.closing(sqlite3.connect(path)) as target:
                     self._connection.backup(target)
             elif self._directory.exists():
@@ -166,10 +172,7 @@ class SqliteStore(Store):
     def _load_records(self) -> dict[str, bytes]:
         try:
             with self._translate_errors():
-                path = _create_database_file(self._directory)
-                if path.stat().st_size == 0 and path.with_name(f"{path.name}-wal").exists():
-                    # SQLite would delete the log.
-                    raise _UnusableDatabaseError("corrupt", "it is empty but has a log")
+                path = self._prepare_files()
                 self._connection = connection = sqlite3.connect(path, timeout=self._lock_timeout_s)
                 connection.text_factory = bytes  # Checksums are verified before decoding.
                 self._prepare_database(connection)
@@ -186,6 +189,22 @@ class SqliteStore(Store):
             self.close()
             raise
 
+    def _prepare_files(self) -> Path:
+        """Create the database file if the store is absent, and return its path."""
+        create_private_directory(self._directory)
+        path = self._directory / DATABASE_NAME
+        if not os.path.lexists(path):
+            if path.with_name(f"{path.name}-wal").exists():
+                raise _CorruptDatabaseError("only its log exists")
+            self._creation_marker_path.touch(PRIVATE_FILE_MODE)
+            if self._use_fsync:
+                sync_path(self._directory)
+            path.touch(PRIVATE_FILE_MODE)  # SQLite gives the log the mode of this file.
+        # SQLite would delete the log of an empty file.
+        if path.stat().st_size == 0 and not self._creation_marker_path.exists():
+            raise _CorruptDatabaseError("its file is empty")
+        return path
+
     def _prepare_database(self, connection: sqlite3.Connection) -> None:
         # The exclusive lock keeps other processes out for as long as the node runs.
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
@@ -195,6 +214,8 @@ class SqliteStore(Store):
                 f"{self._directory} has format_version={version}; "
                 f"this program supports up to format_version={FORMAT_VERSION}"
             )
+        if version == 0 and not self._creation_marker_path.exists():
+            raise _CorruptDatabaseError("it has no format version; its log may be missing")
         connection.execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA fullfsync = ON")  # On macOS, fsync omits the drive's cache.
@@ -206,16 +227,17 @@ class SqliteStore(Store):
         # A damaged definition can still parse, and then changes what a query returns.
         definitions = connection.execute("SELECT sql FROM sqlite_master ORDER BY name").fetchall()
         if definitions != [(definition.encode(),) for definition in _TABLE_DEFINITIONS]:
-            raise _UnusableDatabaseError("corrupt", "its tables differ from the format")
+            raise _CorruptDatabaseError("its tables differ from the format")
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != b"ok":
-            raise _UnusableDatabaseError("corrupt", result.decode(errors="replace"))
+            raise _CorruptDatabaseError(result.decode(errors="replace"))
         if 0 < version < FORMAT_VERSION:
             connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        self._creation_marker_path.unlink(missing_ok=True)
 
-    def _set_aside(self, error: _UnusableDatabaseError) -> None:
+    def _set_aside(self, error: _CorruptDatabaseError) -> None:
         candidates = (
-            self._directory.with_name(f"{self._directory.name}.{error.reason}-{index}")
+            self._directory.with_name(f"{self._directory.name}.corrupt-{index}")
             for index in itertools.count(1)
         )
         destination = next(path for path in candidates if not path.exists())
@@ -229,23 +251,17 @@ class SqliteStore(Store):
         try:
             yield
         except UnicodeDecodeError as error:  # SQLite's message quotes a damaged schema.
-            raise _UnusableDatabaseError("corrupt", "malformed schema") from error
+            raise _CorruptDatabaseError("malformed schema") from error
         except (sqlite3.Error, OSError) as error:
             code = getattr(error, "sqlite_errorcode", 0) & _PRIMARY_ERROR_CODE_MASK
             if code in _LOCK_ERROR_CODES:
-                raise _UnusableDatabaseError("locked", error) from error
+                raise StoreError(
+                    f"{self._directory / DATABASE_NAME} is still locked by another process after "
+                    f"lock_timeout_s={self._lock_timeout_s:g}; close it there, then start the node"
+                ) from error
             if code in _CORRUPTION_ERROR_CODES:
-                raise _UnusableDatabaseError("corrupt", error) from error
+                raise _CorruptDatabaseError(error) from error
             raise StoreError(f"{self._directory}: {error}") from error
-
-
-def _create_database_file(directory: Path) -> Path:
-    """SQLite gives the write-ahead log the mode of the database file."""
-    create_private_directory(directory)
-    path = directory / DATABASE_NAME
-    if not path.exists():
-        path.touch(PRIVATE_FILE_MODE)
-    return path
 
 
 def _compute_checksum(key: bytes, value: bytes) -> int:
@@ -258,4 +274,4 @@ def _verify_checksum(key: object, value: object, checksum: object) -> None:
         and isinstance(value, bytes)
         and _compute_checksum(key, value) == checksum
     ):
-        raise _UnusableDatabaseError("corrupt", "a row does not match its checksum")
+        raise _CorruptDatabaseError("a row does not match its checksum")

@@ -1,0 +1,50 @@
+"""The highest inbox cursor that a node has shown to clients, kept outside its database.
+
+A database cannot tell that it was replaced by an older copy. See journal/inbox-identity.md.
+"""
+
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.storage.files import write_private_file
+from cellmesh.storage.store import Store, StoreError
+
+
+class _Watermark(msgspec.Struct, frozen=True):
+    inbox_id: str
+    cursor: int
+    received_at: float | None  # None if the inbox has no entry at `cursor`.
+
+
+class InboxWatermark:
+    def __init__(self, store: Store, store_directory: Path) -> None:
+        self._store = store
+        self._path = store_directory.with_name(f"{store_directory.name}.inbox-watermark")
+        self._stored: _Watermark | None = None
+
+    def is_inbox_intact(self, inbox_id: str) -> bool:
+        """Return whether the store has every entry that a client may have seen."""
+        try:
+            self._stored = msgspec.json.decode(self._path.read_bytes(), type=_Watermark)
+        except FileNotFoundError:
+            self._stored = self._create_watermark(inbox_id, 0)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return False
+        except OSError as error:
+            raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
+        return self._stored == self._create_watermark(inbox_id, self._stored.cursor)
+
+    def record_cursor(self, inbox_id: str, cursor: int) -> None:
+        """Call before a client learns of `cursor`."""
+        watermark = self._create_watermark(inbox_id, cursor)
+        if watermark != self._stored:
+            try:
+                write_private_file(self._path, msgspec.json.encode(watermark))
+            except OSError as error:
+                raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
+            self._stored = watermark
+
+    def _create_watermark(self, inbox_id: str, cursor: int) -> _Watermark:
+        entries = self._store.read_inbox(cursor - 1, 1) if cursor else []
+        return _Watermark(inbox_id, cursor, entries[0].wall_clock_s if entries else None)
