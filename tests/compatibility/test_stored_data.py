@@ -1,5 +1,6 @@
 """What each release stored opens with the current code. See tools/record_release_fixture.py."""
 
+import itertools
 import json
 import tarfile
 from pathlib import Path
@@ -12,19 +13,13 @@ from cellmesh.cli.main import main
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.mesh_directory import MeshRequest, load_mesh
 from tests.support.gateways import read_page_radios, run_gateway
-from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, LiveMesh, wait_until
+from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {"sent_at": None, "delay_s": None, "is_late": False}
 ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False}
-# By reader and sender: the texts that had not arrived when the fixture was recorded.
-UNDELIVERED_TEXTS = {
-    "ana": {},
-    "ben": {"ana": ["pending direct message", "pending channel message"]},
-    "cho": {"ana": ["pending channel message"], "ben": ["sent while cho is stopped"]},
-}
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name.removesuffix(".tar.xz"))
@@ -54,11 +49,44 @@ def get_cell_values(view):
 
 
 def read_cell_values(node, owner_name):
-    return get_cell_values(convert_to_json(node.get_node(owner_name)))
+    views = {view["name"]: view for view in convert_to_json(node.list_nodes())}
+    return get_cell_values(views[owner_name]) if owner_name in views else None
+
+
+def list_radios(stored_states):
+    return [name for name in stored_states if name != REPEATER]
+
+
+def list_undelivered_messages(stored_states, reader, sender):
+    """Return (message id, text) of what `reader` lacked when the fixture was recorded."""
+    recipients = (reader, *stored_states[reader]["view"]["channels"])
+    received_ids = {item["message_id"] for item in stored_states[reader]["inbox"]}
+    return [
+        (message["message_id"], message["text"])
+        for message in stored_states[sender]["sent_messages"]
+        if message["recipient"] in recipients and message["message_id"] not in received_ids
+    ]
+
+
+def read_new_entries(node, stored_state, sender):
+    """Return (message id, text) of each message since the fixture, and any notice as it is."""
+    return [
+        (item["message_id"], item["text"]) if item["type"] == "message" else item
+        for item in convert_to_json(node.read_inbox(len(stored_state["inbox"])))
+        if item["sender"] == sender
+    ]
+
+
+def assert_new_entries(mesh, stored_states, reader, sender, expected):
+    with mesh.connect(reader) as node:
+        wait_until(
+            lambda: len(read_new_entries(node, stored_states[reader], sender)) >= len(expected)
+        )
+        assert read_new_entries(node, stored_states[reader], sender) == expected, reader
 
 
 def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_states):
-    for name in RADIOS:
+    for name in list_radios(stored_states):
         stored = stored_states[name]
         with resumed_mesh.connect(name) as node:
             assert node.get_info().inbox_id == stored["inbox_id"]
@@ -78,43 +106,53 @@ def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_
 
 
 def test_every_reader_shows_the_stored_cells(resumed_mesh, stored_states):
-    expected = {name: get_cell_values(stored_states[name]["view"]) for name in RADIOS}
+    expected = {
+        name: get_cell_values(stored_states[name]["view"]) for name in list_radios(stored_states)
+    }
     assert expected["ana"]["status"] == "pending status"
-    for reader_name in (REPEATER, *RADIOS):
+    for reader_name in stored_states:
         with resumed_mesh.connect(reader_name) as node:
-            wait_until(lambda: {name: read_cell_values(node, name) for name in RADIOS} == expected)
+            wait_until(
+                lambda: {name: read_cell_values(node, name) for name in expected} == expected
+            )
 
 
 def test_stored_messages_arrive_once_and_before_new_ones(resumed_mesh, stored_states):
-    for name in RADIOS:
-        with resumed_mesh.connect(name) as node:
-            node.send_message("#all", "after the upgrade")
-    for name in RADIOS:
-        expected = {
-            sender: [*UNDELIVERED_TEXTS[name].get(sender, []), "after the upgrade"]
-            for sender in RADIOS
-            if sender != name
-        }
-        stored_count = len(stored_states[name]["inbox"])
-        expected_count = stored_count + sum(map(len, expected.values()))
-        with resumed_mesh.connect(name) as node:
-            wait_until(lambda count=expected_count: node.get_info().inbox_cursor >= count)
-            texts_by_sender = {}
-            for item in convert_to_json(node.read_inbox(stored_count)):
-                texts_by_sender.setdefault(item["sender"], []).append(item.get("text", item))
-            assert texts_by_sender == expected
-            for message in node.list_sent_messages():
-                state = "acknowledged" if message.recipient.startswith("#") else "delivered"
-                assert node.wait_for_message(message.message_id, state, TIMEOUT_S).state == state
+    radios = list_radios(stored_states)
+    expected = {
+        pair: list_undelivered_messages(stored_states, *pair)
+        for pair in itertools.permutations(radios, 2)
+    }
+    assert expected["ben", "ana"][0][1] == "pending direct message"
+    for text in ("after the upgrade", "after another restart"):
+        for sender in radios:
+            with resumed_mesh.connect(sender) as node:
+                message = node.send_message("#all", text)
+            for reader in set(radios) - {sender}:
+                expected[reader, sender].append((message.message_id, text))
+        for (reader, sender), entries in expected.items():
+            assert_new_entries(resumed_mesh, stored_states, reader, sender, entries)
+        for sender in radios:
+            with resumed_mesh.connect(sender) as node:
+                for message in node.list_sent_messages():
+                    state = "acknowledged" if message.recipient.startswith("#") else "delivered"
+                    result = node.wait_for_message(message.message_id, state, TIMEOUT_S)
+                    assert (result.state, result.is_expired) == (state, False), result
+        resumed_mesh.restart()
 
 
-def test_stored_messages_arrive_while_their_sender_is_stopped(release_directory):
-    """ben's message to cho was acknowledged, so another node's stored copy is enough."""
+def test_stored_messages_arrive_while_their_senders_are_stopped(release_directory, stored_states):
+    """These messages to cho were acknowledged, so another node's stored copy is enough."""
+    senders = [name for name in ("ben", "dee") if name in stored_states]
     scenario_directory = release_directory / "mesh" / "scenario"
-    (scenario_directory / "events.csv").write_text("time_s,action,nodes\n4000,start,ben\n")
-    with LiveMesh(release_directory, scenario_directory) as mesh, mesh.connect("cho") as node:
-        wait_until(lambda: "sent while cho is stopped" in [item.text for item in node.read_inbox()])
-        assert mesh.get_process("ben").state == "stopped"
+    events = f"time_s,action,nodes\n4000,start,{' '.join(senders)}\n"
+    (scenario_directory / "events.csv").write_text(events)
+    with LiveMesh(release_directory, scenario_directory) as mesh:
+        for sender in senders:
+            expected = list_undelivered_messages(stored_states, "cho", sender)
+            assert expected[0][1].endswith("while cho is stopped")
+            assert_new_entries(mesh, stored_states, "cho", sender, expected)
+            assert mesh.get_process(sender).state == "stopped"
 
 
 def test_page_shows_where_a_gone_radio_was_last_seen(release_directory, stored_states):
