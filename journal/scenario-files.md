@@ -55,3 +55,61 @@ A canyon at a fixed spacing has no fixed hop count: 6 dB of shadowing changes ra
 1.4, so some neighbours do not link and some repeaters reach two sites. The generator therefore
 moves repeaters within their sites until the links form exactly a chain under the scenario's seed.
 A 40-hop canyon with 900 radios takes 0.5 s.
+
+## Derived settings
+
+SF7 had the range of SF11, because the sensitivity was a constant. Deriving it when the key is absent
+was half of the fix: `generate` wrote `sensitivity_dbm = -131.5` into every directory, so editing the
+spreading factor there still changed nothing. A value that equals its derived default is now written
+as a comment, and an old file with that line and another modem gets a warning. The first version
+applied the file's keys with `dataclasses.replace`, which kept the derived values of the default
+modem; five new tests failed on it.
+
+The duty cycle limit is judged on each node's busiest hour, not on its mean over the run, which the
+warm-up and the final quiet dilute. A resumed live mesh rebuilds its radio settings from its stored
+scenario, since older key files lack the limit.
+
+## Equal GPX times
+
+*Refusing a file in which most times repeat* would reject a 5 Hz logger with whole-second times. So
+distance decides: points with one time that are over 100 m apart are refused, and others get a warning.
+
+## Other formats
+
+Each reader only yields a header and rows, and one parser validates them, so feet, roles and the error
+report work in every format. Spreadsheets and maps are the user's own, and their faults are errors.
+A Meshtastic export lists other people's radios, so a missing position, a radio from another continent
+or a repeated name is skipped or repaired.
+
+- `--nodes` and `--info` are tested on the output of the official package, 2.7.11. The Android formats
+  follow that app's source; no file from a phone was available.
+- *Altitude as site height.* Not used: it needs the valley floor, and 30 m of GPS error on a 1.5 m
+  antenna is 26 dB.
+- *A height without a unit* is refused: 30 ft read as metres is 10 dB.
+- Names may have 39 bytes only on the roster. A walk-in's name travels in frames, which hold 32.
+- A base is a handheld to the protocol. It differs only in its default height and in not moving.
+
+454 resaved variants of ten files gave no misread number or name. They did show that one unknown role
+or one overlong name refused a whole Meshtastic export; both are now tolerated. Dates in a position log
+that a spreadsheet has reformatted are refused, because day and month are ambiguous.
+
+## Terrain
+
+On Meshtasticator's Batumi preset (92 nodes, 296 observed directed links, seeds 1 to 3), flat ground
+puts 52 to 63 observed links above sensitivity. Site heights give 277 to 283, but also 91 to 92% of
+all pairs against 22%, so that figure says little: the data has no observed failures to check the rest
+against. Measured links give 233, with 25 to 26% of all pairs. The other 63 were heard below the
+-17.5 dB that SF11 needs, and stay marginal. Raising them to the threshold would have given 296, by
+inventing margin.
+
+A pair has one path loss, the mean of its rows. One loss for each direction was not built: path loss is
+reciprocal, and the checker's link matrix relies on that. The history hashes of `crew` and `district`
+(1,200 s) are equal before and after the change.
+
+## Growth factors
+
+More radios are copies of the user's own, beside them and next to them in the roster. Generating new
+ones would have replaced her traffic and her crews' positions with ours. With fewer radios, dropping
+the direct messages to removed ones would cut that traffic by the square of the factor, so they get
+another recipient. On two repeaters out of each other's range, the first table said "within: yes"
+beside 20% delivered; it now says "connected only".

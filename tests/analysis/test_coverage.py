@@ -105,7 +105,7 @@ def test_command_limits_rows_in_a_mesh_without_repeaters(tmp_path, options, expe
 
 def test_command_accepts_a_mesh_without_radios(tmp_path):
     result = run_coverage(tmp_path, CHAIN[:1])
-    assert (result.exit_code, result.output.count(": none")) == (0, 4)
+    assert (result.exit_code, result.output.count(": none")) == (0, 6)
 
 
 def test_command_refuses_an_unknown_name(tmp_path):

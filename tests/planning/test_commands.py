@@ -58,6 +58,30 @@ def test_capacity_reports_the_largest_size_within_the_limits(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("option", "unit", "expected_node_counts"),
+    [("--radio-factors", "radios", [3, 6]), ("--message-factors", "messages", [3, 3])],
+)
+def test_capacity_of_a_scenario_counts_radios_out_of_range(
+    tmp_path, option, unit, expected_node_counts
+):
+    (tmp_path / "nodes.csv").write_text(
+        "name,kind,lat,lon\na,base,39,-121\nb,truck,39.001,-121\nfar,truck,39.9,-121"
+    )
+    (tmp_path / "messages.csv").write_text("time_s,sender,recipient,text\n600,a,#all,go")
+    options = [option, "1,2", "--seeds", 1, "--duration", 800, "--jobs", 2]
+    process = run_cellmesh("capacity", tmp_path, *options, "--output", tmp_path / "out")
+
+    assert process.returncode == 0, process.stderr
+    header, first_row = (line.split() for line in process.stdout.splitlines()[1:3])
+    assert (header[1], header[3], first_row[3]) == (unit.upper(), "DELIVERED", "50.0%")
+    assert "yes" not in first_row
+    results = read_results(tmp_path / "out")
+    assert results["delivery_capacity"] == {"cells": 0}
+    assert [case["node_count"] for case in results["cases"]] == expected_node_counts
+    assert [case["sent_message_count"] for case in results["cases"]] == [1, 2]
+
+
+@pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
         (["compare", "no-such-scenario"], "no-such-scenario"),
@@ -66,6 +90,9 @@ def test_capacity_reports_the_largest_size_within_the_limits(tmp_path):
         (["capacity", "--radios", "10,x"], "'10,x' is not a comma-separated list"),
         (["capacity", "--radios", "10,1000"], "radio_count=1000"),
         (["capacity", "--duration", "0"], "duration_s=0"),
+        (["capacity", "--radio-factors", "2"], "need a SCENARIO"),
+        (["capacity", "crew", "--radios", "20"], "and not --radios"),
+        (["capacity", "crew", "--radio-factors", "1,50"], "1,502 nodes; the limit is 1,024"),
     ],
 )
 def test_bad_input_is_refused_before_any_run(tmp_path, arguments, expected_message):

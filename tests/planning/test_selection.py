@@ -10,6 +10,7 @@ from cellmesh.planning import capacity
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.planning.comparison import select_rows
 from cellmesh.planning.routers import rank_repeaters
+from cellmesh.planning.series import generate_valleys, vary_radios
 from cellmesh.planning.tables import format_ratio, list_capacity_conclusions
 from cellmesh.planning.variants import list_capacity_variants, list_comparison_variants
 from cellmesh.protocol.provisioning import Member
@@ -25,6 +26,8 @@ def create_result(case, on_time_ratio, p95_s, max_s=None):
     staleness = {"sample_count": 1, "p95": p95_s, "max": max_s}
     summary = {
         "seed": case.scenario.settings.seed if case.scenario else 1,
+        "intended_delivery_ratio": on_time_ratio,
+        "intended_delivery_count": 0 if on_time_ratio is None else 1,
         "message_on_time_ratio": on_time_ratio,
         "message_delay_s": {"sample_count": 0 if on_time_ratio is None else 1},
         "position_staleness_s": staleness,
@@ -50,7 +53,9 @@ def search_capacity(monkeypatch, figures, is_eager=False):
         for variant in figures
     }
     radio_counts = range(2, 2 + max(map(len, figures.values())))
-    search = capacity.CapacitySearch(variants, radio_counts, [1, 2], GeneratorSettings())
+    search = capacity.CapacitySearch(
+        variants, generate_valleys(GeneratorSettings(), radio_counts, [1, 2])
+    )
     return search.measure_curves(1, lambda result: None), run_sizes
 
 
@@ -71,7 +76,7 @@ def test_search_ends_after_two_stale_sizes_in_any_completion_order(
     figures = {Variant("flood"): [(1, 10), (1, 121), (1, 10), (1, 121), (1, None), (1, 10)]}
     (curve,), run_sizes = search_capacity(monkeypatch, figures, is_eager)
     assert max(run_sizes) == expected_last_run_size
-    assert [point.radio_count for point in curve.points] == [2, 3, 4, 5, 6]
+    assert [point.size for point in curve.points] == [2, 3, 4, 5, 6]
     assert curve.capacity == 4
 
 
@@ -81,12 +86,16 @@ def test_conclusions_name_failed_smaller_sizes_and_the_ratio(monkeypatch):
         Variant("flood"): [(1, 10), (0.9, 10), (0.9, 10), (0.9, 10)],
     }
     curves, _ = search_capacity(monkeypatch, figures)
-    assert list_capacity_conclusions(curves)[1:] == [
+    assert list_capacity_conclusions(curves)[4:] == [
         "  cells: 5 (the largest size tried; not 3), 2.5 times the best flooding",
         "  flood: 2 (not 3)",
         "Most radios at which no copy is more than 60 s stale:",
         "  cells: 2 (not 3)",
     ]
+
+
+def test_default_radio_factors_end_at_the_node_limit():
+    assert list(vary_radios(load_scenario("millbrook"), (), [1]).scenarios) == [300, 600, 900]
 
 
 def test_comparison_shows_each_baseline_at_its_best_for_each_kind_of_traffic():

@@ -1,5 +1,6 @@
 import json
 import zipfile
+from datetime import date, time
 
 import openpyxl
 import pytest
@@ -90,6 +91,13 @@ def test_workbook_in_a_directory_is_read_from_the_matching_sheet(tmp_path, caplo
     [message] = load_scenario(tmp_path).messages
     assert (message.time_s, message.text) == (1.125, "911")
     assert "only the sheet 'Radios' is read, not 'Sheet'" in caplog.text
+
+
+def test_workbook_with_date_and_time_cells_is_a_track(create_directory):
+    directory = create_directory()
+    rows = [["anna", date(2026, 8, 1), time(10, minute), 39.3, -121] for minute in (0, 2)]
+    write_workbook(directory / "tracks.xlsx", [["Name", "Date", "Time", "Lat", "Lon"], *rows])
+    assert [point.time_s for point in load_scenario(directory).nodes[1].track] == [0, 120]
 
 
 def test_merged_cell_applies_to_each_of_its_rows(tmp_path):

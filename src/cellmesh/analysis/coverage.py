@@ -1,6 +1,8 @@
 """Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +18,7 @@ NodeSet = int  # Bit i stands for the node with index i.
 
 @dataclass(frozen=True, slots=True)
 class RadioCoverage:
-    """Each share is of the sampled times."""
+    """Each share is of the samples: each sampled time under each seed."""
 
     name: str
     no_repeater_share: float
@@ -35,8 +37,9 @@ class RepeaterCoverage:
     mean_sole_radio_count: float  # Radios with a link to no other repeater.
     mean_cut_off_count: float
     max_cut_off_count: int
-    cut_off_radios: tuple[str, ...]  # At any sampled time.
+    cut_off_radios: tuple[str, ...]  # In any sample.
     disconnected_share: float
+    ranks: tuple[int, ...]  # By seed. 1 is the most important, and equals share a rank.
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,20 +112,62 @@ def list_sample_times_s(scenario: Scenario) -> list[float]:
     return [duration_s * index / (count - 1) for index in range(count)]
 
 
-def compute_coverage(scenario: Scenario) -> Coverage:
+def _rank_repeaters(cut_off_counts: NDArray[np.int64], sole_counts: NDArray[np.int64]) -> list[int]:
+    """Rank by the radios cut off, then by those with no other repeater."""
+    scores = list(zip(cut_off_counts.tolist(), sole_counts.tolist(), strict=True))
+    return [1 + sum(other > score for other in scores) for score in scores]
+
+
+class _Survey(NamedTuple):
+    """The samples of one seed."""
+
+    repeater_counts: NDArray[np.int64]  # [time, node]
+    is_disconnected: NDArray[np.bool_]  # [time, node]
+    served_counts: NDArray[np.int64]  # [time, repeater]
+    cut_off_counts: NDArray[np.int64]  # [time, repeater]
+    sole_time_counts: NDArray[np.int64]  # [repeater, node]
+    is_ever_cut_off: NDArray[np.bool_]  # [repeater, node]
+
+
+def _survey_links(scenario: Scenario, is_repeater: NDArray[np.bool_]) -> _Survey:
     propagation = Propagation(scenario)
-    names = [node.name for node in scenario.nodes]
-    is_repeater = np.array([node.kind is NodeKind.REPEATER for node in scenario.nodes])
-    repeaters = np.flatnonzero(is_repeater)
     samples = []
     for time_s in list_sample_times_s(scenario):
         links = propagation.compute_links(to_microseconds(time_s))
-        samples.append((links[repeaters] & ~is_repeater, *_analyse_graph(links, is_repeater)))
-    # The axes are [sample, repeater, node], or [sample, node].
+        samples.append((links[is_repeater] & ~is_repeater, *_analyse_graph(links, is_repeater)))
+    # The axes are [time, repeater, node], or [time, node].
     is_served, is_disconnected, is_cut_off = map(np.array, zip(*samples, strict=True))
     repeater_counts = is_served.sum(axis=1)
-    sole_shares = (is_served & (repeater_counts == 1)[:, None]).mean(axis=0)
-    cut_off_counts = is_cut_off.sum(axis=2)
+    return _Survey(
+        repeater_counts,
+        is_disconnected,
+        is_served.sum(axis=2),
+        is_cut_off.sum(axis=2),
+        (is_served & (repeater_counts == 1)[:, None]).sum(axis=0),
+        is_cut_off.max(axis=0),
+    )
+
+
+def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:
+    """Each seed draws other shadowing. Without `seeds`, use the scenario's own."""
+    names = [node.name for node in scenario.nodes]
+    is_repeater = np.array([node.kind is NodeKind.REPEATER for node in scenario.nodes])
+    repeaters = np.flatnonzero(is_repeater)
+    surveys = [
+        _survey_links(scenario.replace_seed(seed), is_repeater)
+        for seed in seeds or [scenario.settings.seed]
+    ]
+    repeater_counts = np.concatenate([survey.repeater_counts for survey in surveys])
+    is_disconnected = np.concatenate([survey.is_disconnected for survey in surveys])
+    served_counts = np.concatenate([survey.served_counts for survey in surveys])
+    cut_off_counts = np.concatenate([survey.cut_off_counts for survey in surveys])
+    sample_count = len(repeater_counts)
+    sole_shares = np.sum([survey.sole_time_counts for survey in surveys], axis=0) / sample_count
+    is_ever_cut_off = np.any([survey.is_ever_cut_off for survey in surveys], axis=0)
+    ranks_by_seed = [
+        _rank_repeaters(survey.cut_off_counts.sum(axis=0), survey.sole_time_counts.sum(axis=1))
+        for survey in surveys
+    ]
     radio_rows = [
         RadioCoverage(
             names[node],
@@ -137,15 +182,16 @@ def compute_coverage(scenario: Scenario) -> Coverage:
     repeater_rows = [
         RepeaterCoverage(
             names[node],
-            float(is_served[:, row].sum(axis=1).mean()),
+            float(served_counts[:, row].mean()),
             float(sole_shares[row].sum()),
             float(cut_off_counts[:, row].mean()),
             int(cut_off_counts[:, row].max()),
-            tuple(names[radio] for radio in np.flatnonzero(is_cut_off[:, row].any(axis=0))),
+            tuple(names[radio] for radio in np.flatnonzero(is_ever_cut_off[row])),
             float(is_disconnected[:, node].mean()),
+            tuple(ranks[row] for ranks in ranks_by_seed),
         )
         for row, node in enumerate(repeaters)
     ]
     radio_rows.sort(key=lambda r: (-r.no_repeater_share, -r.one_repeater_share, r.name))
     repeater_rows.sort(key=lambda r: (-r.mean_cut_off_count, -r.mean_sole_radio_count, r.name))
-    return Coverage(len(samples), radio_rows, repeater_rows)
+    return Coverage(sample_count, radio_rows, repeater_rows)

@@ -66,12 +66,12 @@ class Propagation:
         self._connected_power_mw = convert_from_db(
             settings.radio.sensitivity_dbm + CONNECTED_MARGIN_DB
         )
-        frequency_mhz = settings.radio.frequency_mhz
+        self._frequency_mhz = frequency_mhz = settings.radio.frequency_mhz
         # Friis: gain = (wavelength / (4 pi d))^2. Egli: gain = (h1 h2)^2 (40 / f)^2 / d^4.
         self._free_space_factor = (SPEED_OF_LIGHT_M_PER_US / frequency_mhz / (4 * math.pi)) ** 2
         self._egli_factors = np.array(
             [
-                (node.antenna_height_m + node.site_height_m) ** 2 * 40 / frequency_mhz
+                self._compute_egli_factor(node.antenna_height_m + node.site_height_m)
                 for node in nodes
             ]
         )
@@ -126,6 +126,19 @@ class Propagation:
         power_mw *= np.minimum(self._tx_power_mw[firsts], self._tx_power_mw[seconds])
         is_linked: NDArray[np.bool_] = (power_mw >= self._connected_power_mw) & (firsts != seconds)
         return is_linked
+
+    def compute_ranges_m(self, antenna_height_m: float, tx_power_dbm: float) -> Floats:
+        """Return the distance up to which each node has a link to such a radio, unshadowed."""
+        power_mw = np.minimum(self._tx_power_mw, convert_from_db(tx_power_dbm))
+        max_losses = power_mw / self._connected_power_mw
+        egli_factors = self._egli_factors * self._compute_egli_factor(antenna_height_m)
+        ranges_m: Floats = np.minimum(
+            (egli_factors * max_losses) ** 0.25, (self._free_space_factor * max_losses) ** 0.5
+        )
+        return ranges_m
+
+    def _compute_egli_factor(self, height_m: float) -> float:
+        return height_m**2 * 40 / self._frequency_mhz
 
     def _locate_antennas(self, positions_m: Floats) -> _Antennas:
         squares = np.floor(positions_m * (1 / SHADOWING_SQUARE_M)).astype(np.int64)

@@ -1,66 +1,108 @@
-"""`cellmesh capacity`: the most radios that each protocol serves."""
+"""`cellmesh capacity`: the most radios or messages that each protocol serves."""
 
+from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 import click
+from click.core import ParameterSource
 
 from cellmesh.cli import experiment
 from cellmesh.cli.run_output import output_option
-from cellmesh.cli.terminal import format_table
-from cellmesh.scenario.model import Settings
+from cellmesh.cli.scenario_options import load_edited_scenario, without_option
+from cellmesh.cli.terminal import escape_text, format_table
+from cellmesh.errors import InputError
+from cellmesh.node.protocols import DEFAULT_PROTOCOL
+from cellmesh.scenario.limits import MAX_SEED
+from cellmesh.scenario.model import Scenario, Settings
+
+if TYPE_CHECKING:
+    from cellmesh.planning.series import Series
 
 # Steps of about a quarter, up to the most radios that fit in 1,024 nodes with their repeaters.
-DEFAULT_RADIO_COUNTS = "10,16,20,25,32,40,50,56,64,80,100,128,160,200,256,320,400,500,640,800,960"
+DEFAULT_RADIO_COUNTS = (
+    *(10, 16, 20, 25, 32, 40, 50, 56, 64, 80, 100),
+    *(128, 160, 200, 256, 320, 400, 500, 640, 800, 960),
+)
 
 
-def parse_integers(_context: click.Context, _option: click.Parameter, text: str) -> list[int]:
-    try:
-        return sorted({int(field) for field in text.split(",")})
-    except ValueError:
-        raise click.BadParameter(f"{text!r} is not a comma-separated list of integers") from None
+def create_list_parser(
+    parse_item: Callable[[str], Any], description: str
+) -> Callable[[click.Context, click.Parameter, str | None], list[Any]]:
+    def parse_list(
+        _context: click.Context, _option: click.Parameter, text: str | None
+    ) -> list[Any]:
+        try:
+            return [] if text is None else sorted(set(map(parse_item, text.split(","))))
+        except click.BadParameter:
+            message = f"{text!r} is not a comma-separated list of {description}"
+            raise click.BadParameter(message) from None
+
+    return parse_list
 
 
 @click.command("capacity")
+@click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @output_option
 @experiment.protocol_option
 @click.option(
     "--radios",
     "radio_counts",
-    default=DEFAULT_RADIO_COUNTS,
-    callback=parse_integers,
+    callback=create_list_parser(click.INT, "integers"),
     metavar="N[,N]",
-    help="The sizes to try.  [default: 21 sizes from 10 to 960]",
+    help="The sizes of the generated valleys.  [default: 21 sizes from 10 to 960]",
+)
+@click.option(
+    "--radio-factors",
+    callback=create_list_parser(click.FLOAT, "numbers"),
+    metavar="F[,F]",
+    help="The multiples of SCENARIO's radios to try.  [default: 0.5,1,1.5,2,3,4]",
+)
+@click.option(
+    "--message-factors",
+    callback=create_list_parser(click.FLOAT, "numbers"),
+    metavar="F[,F]",
+    help="Try these multiples of SCENARIO's messages instead.",
 )
 @click.option(
     "--seeds",
     default="1,2,3",
-    callback=parse_integers,
+    callback=create_list_parser(click.IntRange(0, MAX_SEED), f"integers from 0 to {MAX_SEED}"),
     metavar="N[,N]",
     show_default=True,
-    help="Each seed generates another valley of each size.",
+    help="Each size runs once with each seed.",
 )
+@without_option
 @click.option(
     "--duration",
     "duration_s",
-    default=Settings().duration_s,
     type=float,
     metavar="SECONDS",
-    show_default=True,
-    help=f"The warm-up is {Settings().warmup_s} s of it, or half if that is less.",
+    help=f"[default: that of SCENARIO, or {Settings().duration_s}]",
 )
 @experiment.jobs_option
+@click.pass_context
 def capacity_command(
+    context: click.Context,
+    scenario_source: str | None,
     output_directory: Path | None,
     protocols: tuple[str, ...],
     radio_counts: list[int],
+    radio_factors: list[float],
+    message_factors: list[float],
     seeds: list[int],
-    duration_s: float,
+    name_lists: tuple[str, ...],
+    duration_s: float | None,
     job_count: int | None,
 ) -> None:
-    """Find the most radios that each protocol serves.
+    """Find the most radios or messages that a mesh serves.
 
-    A generated valley is served if 99% of messages arrive within 60 s and position staleness p95 is
-    within 120 s. The command also finds the most radios at which no copy is more than 60 s stale.
+    With SCENARIO, its radios or messages are multiplied, its repeaters stay, and only cells runs
+    unless --protocol is given. Without it, valleys of growing size are generated.
+
+    The command finds the largest size at which 99% of all messages arrive; at which 99% of those
+    between connected nodes arrive within 60 s and position staleness p95 is within 120 s; and at
+    which no copy is more than 60 s stale.
 
     The exit status is as for `cellmesh run`. The baselines' violations do not affect it.
     """
@@ -69,27 +111,68 @@ def capacity_command(
     from cellmesh.planning.charts import draw_capacity
     from cellmesh.planning.tables import list_capacity_conclusions, list_capacity_rows
     from cellmesh.planning.variants import list_capacity_variants
-    from cellmesh.scenario.generator import GeneratorSettings
     from cellmesh.simulation.runner import count_usable_cores
 
-    warmup_s = min(Settings().warmup_s, duration_s / 2)
-    search = CapacitySearch(
-        {protocol: list_capacity_variants(protocol) for protocol in protocols},
-        radio_counts,
-        seeds,
-        GeneratorSettings(warmup_s=warmup_s, duration_s=duration_s),
-    )
+    if scenario_source is None:
+        if radio_factors or message_factors or name_lists:
+            raise InputError("--radio-factors, --message-factors and --without need a SCENARIO")
+        series = generate_series(radio_counts, seeds, duration_s)
+        name = "Generated valleys"
+    else:
+        if radio_counts or (radio_factors and message_factors):
+            raise InputError(
+                "a SCENARIO takes either --radio-factors or --message-factors, and not --radios"
+            )
+        if context.get_parameter_source("protocols") is ParameterSource.DEFAULT:
+            protocols = (DEFAULT_PROTOCOL,)
+        scenario = load_edited_scenario(scenario_source, None, name_lists, duration_s)
+        series = derive_series(scenario, radio_factors, message_factors, seeds)
+        name = escape_text(scenario.name)
+    search = CapacitySearch({each: list_capacity_variants(each) for each in protocols}, series)
     with experiment.open_experiment(output_directory, "capacity") as directory:
         curves = search.measure_curves(job_count or count_usable_cores(), experiment.print_progress)
         results = [result for curve in curves for result in curve.results]
         write_results(
             directory / experiment.RESULTS_FILE_NAME,
             results,
+            unit=series.unit,
+            delivery_capacity={curve.protocol: curve.delivery_capacity for curve in curves},
             capacity={curve.protocol: curve.capacity for curve in curves},
             promise_capacity={curve.protocol: curve.promise_capacity for curve in curves},
         )
-        title = f"Generated valleys: {duration_s:g} s, seeds {','.join(map(str, seeds))}"
+        duration_s = results[0].case.scenario.settings.duration_s
+        title = f"{name}: {duration_s:g} s, seeds {','.join(map(str, seeds))}"
         draw_capacity(directory / experiment.CHART_FILE_NAME, title, curves)
         table = format_table(list_capacity_rows(curves))
         text = "\n".join([title, table, "", *list_capacity_conclusions(curves)])
         experiment.finish_experiment(directory, text, results)
+
+
+def generate_series(
+    radio_counts: list[int], seeds: list[int], duration_s: float | None
+) -> "Series":
+    from cellmesh.planning.series import generate_valleys
+    from cellmesh.scenario.generator import GeneratorSettings
+
+    duration_s = Settings().duration_s if duration_s is None else duration_s
+    warmup_s = min(Settings().warmup_s, duration_s / 2)
+    settings = GeneratorSettings(warmup_s=warmup_s, duration_s=duration_s)
+    return generate_valleys(settings, radio_counts or DEFAULT_RADIO_COUNTS, seeds)
+
+
+def derive_series(
+    scenario: Scenario, radio_factors: list[float], message_factors: list[float], seeds: list[int]
+) -> "Series":
+    from cellmesh.planning.series import vary_messages, vary_radios
+    from cellmesh.scenario.generator import populate_scenario
+
+    if not scenario.messages:
+        click.echo(
+            "The scenario has no messages, so movement and messages are added as by "
+            "`cellmesh generate --nodes`.",
+            err=True,
+        )
+        scenario = populate_scenario(scenario)
+    if message_factors:
+        return vary_messages(scenario, message_factors, seeds)
+    return vary_radios(scenario, radio_factors, seeds)

@@ -3,23 +3,30 @@
 import dataclasses
 import json
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
 from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
 from cellmesh.cli.terminal import escape_text, format_table
+from cellmesh.errors import InputError
 
 if TYPE_CHECKING:
     from cellmesh.analysis.coverage import Coverage, RadioCoverage, RepeaterCoverage
+    from cellmesh.planning.repeater_links import RepeaterLink
 
-JSON_FORMAT_VERSION = 1
+JSON_FORMAT_VERSION = 2
+MAP_SUFFIXES = (".png", ".svg", ".pdf")
 DEFAULT_ROW_COUNT = 10
 LISTED_NAME_COUNT = 3
 
 
 def _format_share(share: float) -> str:
-    return f"{share:.0%}"
+    """Return 0% or 100% only for exactly that."""
+    if 0 < share < 0.01:
+        return "<1%"
+    return ">99%" if 0.99 < share < 1 else f"{share:.0%}"
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -78,10 +85,14 @@ def _iterate_sections(coverage: "Coverage", max_row_count: int | None) -> Iterat
     )
     yield _format_section(
         "Repeaters whose loss cuts off radios, or leaves them without a repeater",
-        ("REPEATER", "CUTS OFF", "AT WORST", "ONLY REPEATER OF", "IN RANGE", "RADIOS CUT OFF"),
+        (
+            *("REPEATER", "RANK", "CUTS OFF", "AT WORST"),
+            *("ONLY REPEATER OF", "IN RANGE", "RADIOS CUT OFF"),
+        ),
         [
             (
                 repeater.name,
+                " to ".join(map(str, sorted({min(repeater.ranks), max(repeater.ranks)}))),
                 f"{repeater.mean_cut_off_count:.2f}",
                 str(repeater.max_cut_off_count),
                 f"{repeater.mean_sole_radio_count:.2f}",
@@ -95,41 +106,99 @@ def _iterate_sections(coverage: "Coverage", max_row_count: int | None) -> Iterat
     )
 
 
+def _format_margin(margin_db: float | None) -> str:
+    return "-" if margin_db is None else f"{margin_db:+.1f} dB"
+
+
+def _format_links(title: str, links: Sequence["RepeaterLink"], max_row_count: int | None) -> str:
+    return _format_section(
+        title,
+        ("REPEATER", "REPEATER", "DISTANCE", "MARGIN", "AT WORST", "LINKED", "SOURCE"),
+        [
+            (
+                *(link.first, link.second, f"{link.distance_m / 1000:.1f} km"),
+                *map(_format_margin, (link.margin_db, link.worst_margin_db)),
+                *(_format_share(link.linked_share), link.source),
+            )
+            for link in links
+        ],
+        max_row_count,
+    )
+
+
 @click.command("coverage")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @seed_option
+@click.option(
+    "--seed-count",
+    type=click.IntRange(1, 20),
+    default=5,
+    show_default=True,
+    help="Combine so many consecutive seeds, each with other shadowing.",
+)
 @without_option
+@click.option("--map", "map_path", type=Path, metavar="FILE", help="Draw a .png, .svg or .pdf map.")
 @click.option("--all", "lists_all", is_flag=True, help=f"List more than {DEFAULT_ROW_COUNT} rows.")
 @click.option("--json", "prints_json", is_flag=True, help="Print every node's figures as JSON.")
 def coverage_command(
     scenario_source: str | None,
     seed: int | None,
+    seed_count: int,
     name_lists: tuple[str, ...],
+    map_path: Path | None,
     lists_all: bool,
     prints_json: bool,
 ) -> None:
     """Find weak repeater coverage in a scenario.
 
-    Lists the radios with no repeater or only one, and the repeaters whose loss cuts off the most.
+    Lists the radios with no repeater or only one, the repeaters whose loss cuts off the most, and
+    the margins of the links between repeaters.
 
-    SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
+    SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
     """
     from cellmesh.analysis.coverage import compute_coverage
+    from cellmesh.planning.repeater_links import list_repeater_links
 
+    if map_path and map_path.suffix.lower() not in MAP_SUFFIXES:
+        raise InputError(f"--map {map_path}: the suffix must be one of {', '.join(MAP_SUFFIXES)}")
     scenario = load_edited_scenario(scenario_source, seed, name_lists)
-    coverage = compute_coverage(scenario)
-    seed = scenario.settings.seed
+    seeds = list(range(scenario.settings.seed, scenario.settings.seed + seed_count))
+    coverage = compute_coverage(scenario, seeds)
+    links = list_repeater_links(scenario, seeds)
+    seed_text = f"seeds {seeds[0]} to {seeds[-1]}" if seed_count > 1 else f"seed {seeds[0]}"
+    title = (
+        f"{escape_text(scenario.name)}, {seed_text}: "
+        f"{len(coverage.radios)} radios, {len(coverage.repeaters)} repeaters"
+    )
+    if map_path:
+        from cellmesh.planning.coverage_map import draw_coverage_map
+
+        draw_coverage_map(map_path, title, scenario, coverage, links)
     if prints_json:
-        fields = {"format_version": JSON_FORMAT_VERSION, "seed": seed}
-        click.echo(json.dumps(fields | dataclasses.asdict(coverage), indent=2))
+        document = {
+            "format_version": JSON_FORMAT_VERSION,
+            "seeds": seeds,
+            **dataclasses.asdict(coverage),
+            "repeater_links": list(map(dataclasses.asdict, links)),
+        }
+        click.echo(json.dumps(document, indent=2))
         return
-    click.echo(
-        f"{escape_text(scenario.name)}, seed {seed}: {len(coverage.radios)} radios, "
-        f"{len(coverage.repeaters)} repeaters, all running. Sampled times: {coverage.sample_count}."
-    )
-    for section in _iterate_sections(coverage, None if lists_all else DEFAULT_ROW_COUNT):
-        click.echo(f"\n{section}")
-    click.echo(
-        "\nPercentages are shares of the time, and repeaters' figures are mean counts of radios."
-        "\nThe model has no terrain: shadowing is random, so compare several values of --seed."
-    )
+    max_row_count = None if lists_all else DEFAULT_ROW_COUNT
+    sections = [
+        f"{title}, all running. Sampled times: {coverage.sample_count // seed_count}.",
+        *_iterate_sections(coverage, max_row_count),
+        _format_links(
+            "The best links that join all repeaters, the weakest first",
+            [link for link in links if link.is_backbone],
+            max_row_count,
+        ),
+        _format_links(
+            "Other links between repeaters, the strongest first",
+            [link for link in reversed(links) if not link.is_backbone],
+            max_row_count,
+        ),
+        "Percentages are shares of the times and seeds, and repeaters' figures are mean counts of "
+        "radios.\nA link needs a margin of 3 dB. Random shadowing stands in for the terrain that "
+        "site_height_m\nand links.csv do not describe, so measure the links that matter.",
+    ]
+    click.echo("\n\n".join(sections))

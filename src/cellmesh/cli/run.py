@@ -45,6 +45,10 @@ MAX_LISTED_NODE_COUNT = 5
 @without_option
 @duration_option
 @click.option(
+    "--radio-factor", type=float, metavar="F", help="Multiply the radios, with their messages."
+)
+@click.option("--message-factor", type=float, metavar="F", help="Multiply the messages.")
+@click.option(
     "--listen",
     "listen_address",
     metavar="HOST:PORT",
@@ -73,18 +77,21 @@ def run_command(
     assignments: tuple[str, ...],
     name_lists: tuple[str, ...],
     duration_s: float | None,
+    radio_factor: float | None,
+    message_factor: float | None,
     listen_address: str | None,
     host_count: int | None,
     node_timeout_s: int,
 ) -> None:
     """Play a scenario in virtual time and check the promises.
 
-    SCENARIO is a directory, a nodes.csv or the name of a bundled example; by default, millbrook.
+    SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
 
     The exit status is 0 if no promise was broken, 1 if one was, 2 for bad input, and 3 if a node
     or machine failed.
     """
     started_at = time.monotonic()
+    from cellmesh.scenario.scaling import scale_messages, scale_radios
     from cellmesh.simulation.runner import ProcessMode, count_usable_cores, run_scenario
     from cellmesh.simulation.setup import RunSetup
 
@@ -93,6 +100,10 @@ def run_command(
     if in_process and host_count:
         raise InputError("--in-process cannot be combined with --hosts")
     scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
+    if radio_factor is not None:
+        scenario = scale_radios(scenario, radio_factor)
+    if message_factor is not None:
+        scenario = scale_messages(scenario, message_factor)
     setup = RunSetup(scenario, protocol, parse_options(assignments))
     with contextlib.ExitStack() as stack:
         process_mode = ProcessMode(node_timeout_s)

@@ -1,15 +1,15 @@
-"""The most radios that each protocol serves, on generated valleys of growing size."""
+"""The largest scenario of a series that each protocol serves."""
 
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
-from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
-from cellmesh.scenario.model import NodeKind
+from cellmesh.planning.series import Series
 
+MIN_DELIVERY_RATIO = 0.99
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALENESS_P95_S = 120
 PROMISED_STALENESS_S = 60
@@ -33,9 +33,14 @@ def compute_load_factor(on_time_ratio: float, staleness_p95_s: float) -> float:
 class Point:
     """One variant at one size, over all seeds."""
 
-    radio_count: int
+    size: int
     variant: Variant
     results: Sequence[CaseResult]
+
+    @property
+    def delivery_ratio(self) -> float:
+        """The share of all addressed recipients, whether connected or not."""
+        return statistics.fmean(result.intended_delivery_ratio for result in self.results)
 
     @property
     def on_time_ratio(self) -> float:
@@ -59,6 +64,9 @@ class Point:
     def load_factor(self) -> float:
         return compute_load_factor(self.on_time_ratio, self.staleness_p95_s)
 
+    def delivers_messages(self) -> bool:
+        return self.delivery_ratio >= MIN_DELIVERY_RATIO
+
     def is_within_limits(self) -> bool:
         return self.load_factor <= 1
 
@@ -69,42 +77,36 @@ class Point:
 @dataclass(frozen=True)
 class Curve:
     protocol: str
+    unit: str  # That of the sizes.
     points: Sequence[Point]  # The variant with the lowest load factor at each size, ascending.
     results: Sequence[CaseResult]  # Of all variants.
 
     @property
+    def delivery_capacity(self) -> int:
+        """The largest size at which 99% of all messages arrive, or 0."""
+        return self.find_max_size(Point.delivers_messages)
+
+    @property
     def capacity(self) -> int:
-        """The most radios that are within both limits, or 0."""
-        return self.find_max_radio_count(Point.is_within_limits)
+        """The largest size that is within both limits, or 0."""
+        return self.find_max_size(Point.is_within_limits)
 
     @property
     def promise_capacity(self) -> int:
-        """The most radios at which no copy is more than 60 s stale, or 0."""
-        return self.find_max_radio_count(Point.keeps_staleness_promise)
+        """The largest size at which no copy is more than 60 s stale, or 0."""
+        return self.find_max_size(Point.keeps_staleness_promise)
 
-    def find_max_radio_count(self, is_met: Callable[[Point], bool]) -> int:
-        return max((point.radio_count for point in self.points if is_met(point)), default=0)
+    def find_max_size(self, is_met: Callable[[Point], bool]) -> int:
+        return max((point.size for point in self.points if is_met(point)), default=0)
 
 
 class CapacitySearch:
-    """Tries `radio_counts` in ascending order. The curves do not depend on the job count."""
+    """Tries the sizes in ascending order. The curves do not depend on the job count."""
 
-    def __init__(
-        self,
-        variants: Mapping[str, Sequence[Variant]],
-        radio_counts: Sequence[int],
-        seeds: Sequence[int],
-        generator_settings: GeneratorSettings,
-    ) -> None:
+    def __init__(self, variants: Mapping[str, Sequence[Variant]], series: Series) -> None:
         self._variants = variants  # By protocol.
-        self._seed_count = len(seeds)
-        self._scenarios = {
-            radio_count: [
-                generate_scenario(replace(generator_settings, radio_count=radio_count, seed=seed))
-                for seed in seeds
-            ]
-            for radio_count in sorted(radio_counts)
-        }
+        self._series = series
+        self._size_by_name = {each[0].name: size for size, each in series.scenarios.items()}
         self._results: dict[tuple[int, Variant], list[CaseResult]] = defaultdict(list)
 
     def measure_curves(
@@ -112,47 +114,47 @@ class CapacitySearch:
     ) -> list[Curve]:
         for result in run_cases(self._generate_cases(), job_count):
             scenario, variant = result.case
-            radio_count = sum(node.kind is not NodeKind.REPEATER for node in scenario.nodes)
-            self._results[radio_count, variant].append(result)
-            self._results[radio_count, variant].sort(key=lambda each: each.summary["seed"])
+            size = self._size_by_name[scenario.name]
+            self._results[size, variant].append(result)
+            self._results[size, variant].sort(key=lambda each: each.summary["seed"])
             report_result(result)
         return [self._build_curve(protocol) for protocol in self._variants]
 
     def _generate_cases(self) -> Iterator[Case]:
-        for radio_count, scenarios in self._scenarios.items():
+        for size, scenarios in self._series.scenarios.items():
             for protocol, variants in self._variants.items():
-                if radio_count <= self._find_last_radio_count(protocol):
+                if size <= self._find_last_size(protocol):
                     yield from (Case(each, variant) for variant in variants for each in scenarios)
 
-    def _list_points(self, protocol: str, radio_count: int) -> list[Point]:
+    def _list_points(self, protocol: str, size: int) -> list[Point]:
         return [
-            Point(radio_count, variant, self._results[radio_count, variant])
+            Point(size, variant, self._results[size, variant])
             for variant in self._variants[protocol]
         ]
 
-    def _find_last_radio_count(self, protocol: str) -> int:
+    def _find_last_size(self, protocol: str) -> int:
         """Return the size at which the search ends, by the results so far."""
         stale_size_count = 0
-        for radio_count in self._scenarios:
+        for size, scenarios in self._series.scenarios.items():
             is_too_stale = all(
-                len(point.results) == self._seed_count
-                and point.staleness_p95_s > MAX_STALENESS_P95_S
-                for point in self._list_points(protocol, radio_count)
+                len(point.results) == len(scenarios) and point.staleness_p95_s > MAX_STALENESS_P95_S
+                for point in self._list_points(protocol, size)
             )
             stale_size_count = stale_size_count + 1 if is_too_stale else 0
-            if stale_size_count == STOP_SIZE_COUNT:
+            if stale_size_count == STOP_SIZE_COUNT and self._series.stops_when_stale:
                 break
-        return radio_count
+        return size
 
     def _build_curve(self, protocol: str) -> Curve:
-        last_radio_count = self._find_last_radio_count(protocol)
+        last_size = self._find_last_size(protocol)
         points_by_size = [
-            self._list_points(protocol, radio_count)
-            for radio_count in self._scenarios
-            if radio_count <= last_radio_count
+            self._list_points(protocol, size)
+            for size in self._series.scenarios
+            if size <= last_size
         ]
         return Curve(
             protocol,
+            self._series.unit,
             [min(points, key=lambda point: point.load_factor) for points in points_by_size],
             [result for points in points_by_size for point in points for result in point.results],
         )

@@ -9,7 +9,12 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, PercentFormatter
 
 from cellmesh.node.protocols import PROTOCOLS
-from cellmesh.planning.capacity import MAX_STALENESS_P95_S, MIN_ON_TIME_RATIO, Curve
+from cellmesh.planning.capacity import (
+    MAX_STALENESS_P95_S,
+    MIN_DELIVERY_RATIO,
+    MIN_ON_TIME_RATIO,
+    Curve,
+)
 from cellmesh.planning.comparison import Row
 from cellmesh.planning.tables import format_ratio, format_seconds
 
@@ -18,7 +23,7 @@ COLORS = dict(zip(PROTOCOLS, ("#0072b2", "#56b4e9", "#d55e00", "#e69f00"), stric
 USER_PROTOCOL_COLOR = "#009e73"
 WIDTH_INCHES = 11
 DOTS_PER_INCH = 110
-ON_TIME_TITLE = "Messages delivered within 60 s"
+ON_TIME_TITLE = "Within 60 s, between connected radios"
 STALENESS_TITLE = "Position staleness, 95th percentile"
 
 
@@ -72,28 +77,34 @@ def draw_comparison(path: Path, title: str, rows: Sequence[Row]) -> None:
 
 def draw_capacity(path: Path, title: str, curves: Sequence[Curve]) -> None:
     figure = _create_figure(title, 4.6)
-    staleness_axes, on_time_axes = figure.subplots(1, 2)
+    delivery_axes, on_time_axes, staleness_axes = figure.subplots(1, 3)
     for index, curve in enumerate(curves):
         zorder = 2 + len(curves) - index  # Where curves coincide, the first is visible.
-        radio_counts = [point.radio_count for point in curve.points]
+        sizes = [point.size for point in curve.points]
         color = COLORS.get(curve.protocol, USER_PROTOCOL_COLOR)
         face_colors = [color if point.is_within_limits() else "white" for point in curve.points]
         label = f"{curve.protocol}: {curve.capacity or 'none'}"
         for axes, values in (
+            (delivery_axes, [point.delivery_ratio for point in curve.points]),
             (staleness_axes, [point.staleness_p95_s for point in curve.points]),
             (on_time_axes, [point.on_time_ratio for point in curve.points]),
         ):
-            axes.plot(radio_counts, values, color=color, label=label, zorder=zorder)
-            axes.scatter(radio_counts, values, c=face_colors, edgecolors=color, zorder=zorder)
+            axes.plot(sizes, values, color=color, label=label, zorder=zorder)
+            axes.scatter(sizes, values, c=face_colors, edgecolors=color, zorder=zorder)
     _format_curve_axes(staleness_axes, f"{STALENESS_TITLE}, s", MAX_STALENESS_P95_S, "120 s")
     _format_curve_axes(on_time_axes, ON_TIME_TITLE, MIN_ON_TIME_RATIO, "99%")
+    _format_curve_axes(delivery_axes, "All messages delivered", MIN_DELIVERY_RATIO, "99%")
+    for axes in figure.axes:
+        axes.set_xlabel(curves[0].unit.capitalize())
+    delivery_axes.set_ylim(min(0.9, delivery_axes.get_ylim()[0]), 1.003)
+    delivery_axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
     # Far beyond the limits, only the direction of a curve matters.
     staleness_axes.set_ylim(0, 2.5 * MAX_STALENESS_P95_S)
     on_time_axes.set_ylim(0.9, 1.003)
     on_time_axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
     figure.legend(
         *staleness_axes.get_legend_handles_labels(),
-        title="The most radios within both limits (filled markers)",
+        title=f"The most {curves[0].unit} within the delay and staleness limits (filled markers)",
         loc="outside lower center",
         ncols=len(curves),
         frameon=False,
@@ -109,7 +120,7 @@ def _create_figure(title: str, height_inches: float) -> Figure:
 
 def _format_curve_axes(axes: Axes, title: str, limit: float, limit_text: str) -> None:
     axes.set_title(title, loc="left", fontsize=11)
-    axes.set(xscale="log", xlabel="Radios")
+    axes.set_xscale("log")
     axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     axes.xaxis.set_major_formatter("{x:g}")
     axes.xaxis.set_minor_formatter(NullFormatter())

@@ -59,16 +59,20 @@ def list_comparison_conclusions(rows: Sequence[Row]) -> list[str]:
 
 def list_capacity_rows(curves: Sequence[Curve]) -> list[Sequence[str]]:
     table: list[Sequence[str]] = [
-        ("PROTOCOL", "RADIOS", "VARIANT", "IN 60 S", "POSITION P95", "WITHIN", "MAX STALENESS")
+        (
+            *("PROTOCOL", curves[0].unit.upper(), "VARIANT", "DELIVERED"),
+            *("IN 60 S", "POSITION P95", "WITHIN", "MAX STALENESS"),
+        )
     ]
     table += [
         (
             curve.protocol,
-            str(point.radio_count),
+            str(point.size),
             point.variant.name,
+            format_ratio(point.delivery_ratio),
             format_ratio(point.on_time_ratio),
             format_seconds(point.staleness_p95_s),
-            "yes" if point.is_within_limits() else "no",
+            _describe_verdict(point),
             format_seconds(point.max_staleness_s),
         )
         for curve in curves
@@ -82,8 +86,17 @@ def list_capacity_conclusions(curves: Sequence[Curve]) -> list[str]:
         (each.capacity for each in curves if not get_protocol_entry(each.protocol).makes_promises),
         default=0,
     )
-    lines = ["Most radios with 99% of messages within 60 s and position p95 within 120 s:"]
-    promise_lines = ["Most radios at which no copy is more than 60 s stale:"]
+    unit = curves[0].unit
+    lines = [
+        f"Most {unit} with 99% of all messages delivered, counting every addressed recipient:",
+        *(
+            f"  {each.protocol}: {_describe_limit(each, Point.delivers_messages)}"
+            for each in curves
+        ),
+        f"Most {unit} at which connected radios get 99% of messages within 60 s, "
+        "and position p95 is within 120 s:",
+    ]
+    promise_lines = [f"Most {unit} at which no copy is more than 60 s stale:"]
     for curve in curves:
         line = f"  {curve.protocol}: {_describe_limit(curve, Point.is_within_limits)}"
         if get_protocol_entry(curve.protocol).makes_promises:
@@ -96,10 +109,16 @@ def list_capacity_conclusions(curves: Sequence[Curve]) -> list[str]:
     return lines + promise_lines if len(promise_lines) > 1 else lines
 
 
+def _describe_verdict(point: Point) -> str:
+    if not point.is_within_limits():
+        return "no"
+    return "yes" if point.delivers_messages() else "connected only"
+
+
 def _describe_limit(curve: Curve, is_met: Callable[[Point], bool]) -> str:
     """Name the largest size that passes, the next one, and any smaller ones that fail."""
-    failed_counts = [point.radio_count for point in curve.points if not is_met(point)]
-    limit = curve.find_max_radio_count(is_met)
+    failed_counts = [point.size for point in curve.points if not is_met(point)]
+    limit = curve.find_max_size(is_met)
     if not limit:
         return "none of the sizes tried"
     smaller_counts = [count for count in failed_counts if count < limit]

@@ -39,8 +39,8 @@ MAX_UNSET_CLOCK_S = 24 * 3600
 
 def parse_time_s(row: Row) -> float:
     if row.table.schema is POSITION_LOG_SCHEMA:
-        text = f"{row.get_required_text('date')} {row.get_required_text('time')}"
-        return parse_timestamp(row.location, text)
+        date = row.get_required_text("date").removesuffix(" 00:00:00")  # As a workbook stores it.
+        return parse_timestamp(row.location, f"{date} {row.get_required_text('time')}")
     return row.parse_number("time_s", 0, limits.MAX_TIME_S)
 
 
