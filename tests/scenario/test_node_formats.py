@@ -72,6 +72,12 @@ def test_geojson_points_are_nodes(tmp_path, caplog):
     assert "sites.geojson: feature 2: skipped 1 feature" in caplog.text
 
 
+def test_map_with_too_many_points_is_refused(tmp_path):
+    points = [("Point", [1, 2], {"name": number}) for number in range(limits.MAX_NODE_COUNT + 9)]
+    with pytest.raises(InputError, match="feature 1025: the file exceeds the limit of 1,024"):
+        load_scenario(write_geojson(tmp_path / "sites.geojson", *points))
+
+
 def test_kml_and_kmz_placemarks_are_nodes(tmp_path, caplog):
     (tmp_path / "sites.kml").write_text(KML)
     with zipfile.ZipFile(tmp_path / "sites.kmz", "w") as archive:
@@ -128,10 +134,11 @@ def test_invalid_file_is_refused(file_name, content, expected, tmp_path):
         load_scenario(tmp_path / file_name)
 
 
-def test_oversized_archive_is_refused(tmp_path):
+@pytest.mark.parametrize(("member_name", "limit_mib"), [("sheet.xml", 4), ("photo.png", 64)])
+def test_oversized_archive_is_refused(member_name, limit_mib, tmp_path):
     with zipfile.ZipFile(tmp_path / "a.xlsx", "w", zipfile.ZIP_DEFLATED) as archive:
-        archive.writestr("sheet.xml", bytes(limits.MAX_UNPACKED_SIZE_BYTES + 1))
-    with pytest.raises(InputError, match="exceeds the limit of 16 MiB"):
+        archive.writestr(member_name, bytes((limit_mib << 20) + 1))
+    with pytest.raises(InputError, match=f"the limit of {limit_mib} MiB"):
         load_scenario(tmp_path / "a.xlsx")
 
 

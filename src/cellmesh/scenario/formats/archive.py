@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.limits import MAX_UNPACKED_SIZE_BYTES
+from cellmesh.scenario.limits import MAX_FILE_SIZE_BYTES
 
 # What `zipfile` and `openpyxl` raise for damaged, encrypted or incomplete content.
 CONTENT_ERRORS = (
@@ -22,10 +22,10 @@ def open_archive(path: Path, content: bytes) -> Iterator[zipfile.ZipFile]:
     """Refuse an oversized archive. Invalid content, also in the block, raises `InputError`."""
     try:
         with zipfile.ZipFile(io.BytesIO(content)) as archive:
-            if sum(member.file_size for member in archive.infolist()) > MAX_UNPACKED_SIZE_BYTES:
+            if sum(member.file_size for member in archive.infolist()) > MAX_FILE_SIZE_BYTES:
                 raise InputError(
                     f"{path}: the unpacked file exceeds the limit of "
-                    f"{MAX_UNPACKED_SIZE_BYTES >> 20} MiB"
+                    f"{MAX_FILE_SIZE_BYTES >> 20} MiB"
                 )
             yield archive
     except CONTENT_ERRORS as error:

@@ -1,5 +1,6 @@
 """The points of a GeoJSON file (RFC 7946) as nodes. Properties are columns."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -24,18 +25,17 @@ class FeatureCollection(msgspec.Struct, tag=True):
     features: list[Feature]
 
 
-def list_point_records(path: Path, document: object) -> list[Record]:
+def iterate_point_records(path: Path, document: object) -> Iterator[Record]:
     try:
         root = msgspec.convert(document, Feature | FeatureCollection)
     except msgspec.ValidationError as error:
         raise InputError(f"{path}: not a GeoJSON Feature or FeatureCollection: {error}") from error
-    records, other_shapes = [], []
+    other_shapes = []
     for number, feature in enumerate([root] if isinstance(root, Feature) else root.features, 1):
         location = Location(path, number, "feature")
         if feature.geometry is None or feature.geometry.type != "Point":
             other_shapes.append(location)
             continue
         position = zip(("longitude", "latitude"), feature.geometry.coordinates, strict=False)
-        records.append(create_record(location, [*(feature.properties or {}).items(), *position]))
+        yield create_record(location, [*(feature.properties or {}).items(), *position])
     warn_of_skipped(other_shapes, "feature", "whose geometry is not a Point")
-    return records

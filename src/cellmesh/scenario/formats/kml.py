@@ -48,17 +48,16 @@ def find_container_kind(placemark: etree._Element) -> str:
     return ""
 
 
-def read_placemark_records(path: Path) -> list[Record]:
-    records, other_shapes = [], []
+def iterate_placemark_records(path: Path) -> Iterator[Record]:
+    other_shapes = []
     for placemark in read_document(path).iter("{*}Placemark"):
         location = locate_element(path, placemark)
         points = placemark.findall(".//{*}Point")
         if len(points) != 1:
             other_shapes.append(location)
             continue
-        records.append(create_record(location, iterate_fields(placemark, points[0])))
-        fields = records[-1].fields
+        _, fields = create_record(location, iterate_fields(placemark, points[0]))
         own_kinds = (fields.pop(name) for name in ("kind", *KIND_COLUMN_SYNONYMS) if name in fields)
         fields["kind"] = next(own_kinds, "") or find_container_kind(placemark)
+        yield Record(location, fields)
     warn_of_skipped(other_shapes, "placemark", "without exactly one <Point>")
-    return records

@@ -1,7 +1,8 @@
 """Which reader a file gets: by its suffix, and for Meshtastic's exports by their content."""
 
+import itertools
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -42,7 +43,7 @@ def read_node_table(path: Path, schema: Schema) -> NodeTable:
     if suffix in UNSUPPORTED_SHEET_SUFFIXES:
         raise InputError(f'{path}: {suffix} is not read; save the sheet as .xlsx or "CSV UTF-8"')
     if suffix in KML_SUFFIXES:
-        return convert_records(path, kml.read_placemark_records(path), schema)
+        return convert_records(path, kml.iterate_placemark_records(path), schema)
     if suffix != ".xlsx":
         text = read_text(path)
         if match := meshtastic_exports.INFO_PATTERN.search(text):
@@ -56,7 +57,7 @@ def read_node_table(path: Path, schema: Schema) -> NodeTable:
             if isinstance(document, dict) and "nodes" in document:
                 records = meshtastic_exports.list_database_records(path, document)
                 return convert_records(path, records, export_schema)
-            return convert_records(path, geojson.list_point_records(path, document), schema)
+            return convert_records(path, geojson.iterate_point_records(path, document), schema)
     table = read_table(path, schema, meshtastic_exports.PACKET_LOG_SCHEMA)
     if table.schema is schema:
         return NodeTable(table, is_spreadsheet=True)
@@ -70,7 +71,9 @@ def parse_json(path: Path, text: str) -> object:
         raise InputError(f"{path}: invalid JSON: {error}") from error
 
 
-def convert_records(path: Path, records: Sequence[Record], schema: Schema) -> NodeTable:
+def convert_records(path: Path, records: Iterable[Record], schema: Schema) -> NodeTable:
+    # One record past the limit is enough for `Table` to refuse the file.
+    records = list(itertools.islice(records, schema.max_row_count + 1))
     if not records:
         raise InputError(f"{path}: the file lists no nodes with a position")
     return NodeTable(Table(create_grid(records), schema), is_spreadsheet=False)

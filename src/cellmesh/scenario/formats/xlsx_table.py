@@ -13,7 +13,7 @@ from openpyxl.worksheet.worksheet import Worksheet
 from cellmesh.errors import InputError
 from cellmesh.scenario.formats.archive import open_archive
 from cellmesh.scenario.header import MAX_TITLE_LINE_COUNT, Schema
-from cellmesh.scenario.limits import MAX_WORKBOOK_CELL_COUNT
+from cellmesh.scenario.limits import MAX_WORKBOOK_CELL_COUNT, MAX_WORKBOOK_XML_SIZE_BYTES
 from cellmesh.scenario.source import Location, read_bytes
 from cellmesh.scenario.table import Grid, Table, format_value, select_table
 
@@ -44,7 +44,13 @@ def read_sheets(path: Path) -> dict[str, list[tuple[int, list[str]]]]:
     """Return each sheet's numbered rows, by its title."""
     content = read_bytes(path)
     # openpyxl warns of features that it would drop when saving.
-    with open_archive(path, content), warnings.catch_warnings(action="ignore"):
+    with open_archive(path, content) as archive, warnings.catch_warnings(action="ignore"):
+        members = [member for member in archive.infolist() if member.filename.endswith(".xml")]
+        if sum(member.file_size for member in members) > MAX_WORKBOOK_XML_SIZE_BYTES:
+            raise InputError(
+                f"{path}: the unpacked sheets exceed the limit of "
+                f'{MAX_WORKBOOK_XML_SIZE_BYTES >> 20} MiB; save the sheet as "CSV UTF-8"'
+            )
         value_sheets, formula_sheets = (
             openpyxl.load_workbook(io.BytesIO(content), data_only=data_only).worksheets
             for data_only in (True, False)
