@@ -1,17 +1,30 @@
+import asyncio
 import contextlib
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from cellmesh.errors import InputError
 from cellmesh.simulation import transport
-from cellmesh.simulation.transport import Address, AuthenticationError, RecordCodec
+from cellmesh.simulation.transport import Address, AuthenticationError, FramingCodec, Mode
 
 TOKEN = "0123456789abcdef"
 
 
-def test_listener_refuses_other_tokens_and_programs_and_then_accepts():
+async def start_live_connection(stream, is_server):
+    await transport.start_live_connection(asyncio.Protocol(), stream, TOKEN, is_server)
+
+
+def connect_without_certificate(address):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(list(Mode))
+    return context.wrap_socket(socket.create_connection(address, 30))
+
+
+def test_listener_refuses_other_tokens_modes_and_programs_and_then_accepts():
     with transport.open_listener(Address("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
         listener.settimeout(30)
         address = Address(*listener.getsockname())
@@ -20,6 +33,13 @@ def test_listener_refuses_other_tokens_and_programs_and_then_accepts():
             transport.connect(address, TOKEN.upper())
         with socket.create_connection(address) as stream:
             stream.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        with pytest.raises(AuthenticationError, match="omit --data-directory"):
+            asyncio.run(start_live_connection(socket.create_connection(address), is_server=False))
+        with (
+            pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"),
+            connect_without_certificate(address) as stream,
+        ):
+            stream.recv(1)
         with (
             contextlib.closing(transport.connect(address, TOKEN)) as client,
             contextlib.closing(accepted.result()) as server,
@@ -30,35 +50,42 @@ def test_listener_refuses_other_tokens_and_programs_and_then_accepts():
             sent.result()
 
 
-def create_codec_pair():
-    return RecordCodec(b"a" * 32, b"b" * 32), RecordCodec(b"b" * 32, b"a" * 32)
+@pytest.mark.parametrize(
+    ("serve_stream", "is_refusal", "expected"),
+    [
+        (lambda stream: asyncio.run(start_live_connection(stream, True)), True, "a live mesh"),
+        (lambda stream: stream.sendall(b"cellmesh-link/1\n" + bytes(32)), True, "this version"),
+        (lambda stream: stream.shutdown(socket.SHUT_WR), False, "EOF"),
+    ],
+)
+def test_client_distinguishes_refusal_from_lost_connection(serve_stream, is_refusal, expected):
+    with transport.open_listener(Address("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        result = pool.submit(transport.connect, Address(*listener.getsockname()), TOKEN)
+        with listener.accept()[0] as stream:
+            pool.submit(serve_stream, stream).exception()
+            error = result.exception()
+    assert expected in str(error)
+    assert isinstance(error, AuthenticationError) == is_refusal
 
 
-def test_records_are_encrypted_and_may_arrive_byte_by_byte():
-    sender, receiver = create_codec_pair()
-    data = sender.encode_message(b"") + sender.encode_message(b"private key")
-    assert b"private" not in data
-    messages = []
-    for byte in data:
-        receiver.feed_bytes(bytes([byte]))
-        if (message := receiver.pop_message()) is not None:
+def test_silent_peer_ends_live_handshake(monkeypatch):
+    monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 0.2)
+    with (
+        transport.open_listener(Address("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname(), 30) as client,
+    ):
+        with pytest.raises(TimeoutError):
+            asyncio.run(start_live_connection(listener.accept()[0], is_server=True))
+        assert client.recv(1) == b""
+
+
+def test_messages_may_arrive_byte_by_byte():
+    codec, messages = FramingCodec(), []
+    for byte in codec.encode_message(b"") + codec.encode_message(b"text"):
+        codec.feed_bytes(bytes([byte]))
+        if (message := codec.pop_message()) is not None:
             messages.append(message)
-    assert messages == [b"", b"private key"]
-
-
-@pytest.mark.parametrize("defect", ["altered", "replayed", "oversized"])
-def test_bad_record_is_refused(defect):
-    sender, receiver = create_codec_pair()
-    first, second = sender.encode_message(b""), sender.encode_message(b"text")
-    bad_records = {
-        "altered": second[:-1] + bytes([second[-1] ^ 1]),
-        "replayed": first,
-        "oversized": b"\xff" * 4,
-    }
-    receiver.feed_bytes(first + bad_records[defect])
-    assert receiver.pop_message() == b""
-    with pytest.raises(AuthenticationError):
-        receiver.pop_message()
+    assert messages == [b"", b"text"]
 
 
 def test_address_defaults_to_loopback():

@@ -34,7 +34,7 @@ def host_command(
     the same value on both.
     """
     from cellmesh.simulation import transport
-    from cellmesh.simulation.remote import VIRTUAL_TIME_MODE, serve_virtual_time_run
+    from cellmesh.simulation.remote import serve_virtual_time_run
     from cellmesh.simulation.scheduler import SimulationError
 
     address, token = transport.parse_address(address_text), transport.read_token()
@@ -54,9 +54,6 @@ def host_command(
         raise InputError(f"cannot join {address}: {error}") from error
     try:
         with contextlib.closing(connection):
-            mode = connection.receive_message()
-            if mode != VIRTUAL_TIME_MODE:
-                raise InputError(f"{address} is a live mesh; add --data-directory and --share")
             node_count = serve_virtual_time_run(connection)
     except (SimulationError, OSError) as error:
         click.echo(f"error: the run at {address} failed: {error}", err=True)

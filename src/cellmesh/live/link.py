@@ -9,7 +9,7 @@ from typing import cast
 import msgspec
 
 from cellmesh.live.messages import Message
-from cellmesh.simulation.transport import AuthenticationError, PlainCodec, RecordCodec
+from cellmesh.simulation.transport import FramingCodec
 
 MAX_BACKLOG_SIZE_BYTES = 256 * 1024
 SILENCE_TIMEOUT_S = 5
@@ -19,17 +19,16 @@ _decode_message: Callable[[bytes], Message] = msgspec.msgpack.Decoder(Message).d
 
 
 class Link(asyncio.Protocol):
-    """Messages sent before `open` completes, or after the link has closed, are dropped."""
+    """Messages sent before the connection is made, or after the link has closed, are dropped."""
 
     def __init__(self, handle_message: Callable[[Message], None]) -> None:
         self.closed = asyncio.Event()
         self._has_new_input = False
         self._handle_message = handle_message
-        self._codec = PlainCodec()
+        self._codec = FramingCodec()
         self._transport: asyncio.Transport | None = None
 
-    async def open(self, stream: socket.socket, codec: RecordCodec | None = None) -> None:
-        self._codec = codec or self._codec
+    async def open(self, stream: socket.socket) -> None:
         await asyncio.get_running_loop().create_connection(lambda: self, sock=stream)
 
     def close(self) -> None:
@@ -55,7 +54,7 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.data_received(b"")  # The handshake may have read ahead.
+        self._has_new_input = True
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.closed.set()
@@ -70,6 +69,6 @@ class Link(asyncio.Protocol):
         try:
             body = self._codec.pop_message()
             return None if body is None else _decode_message(body)
-        except (AuthenticationError, msgspec.DecodeError):
+        except msgspec.DecodeError:
             self.close()
             return None

@@ -8,8 +8,6 @@ from cellmesh.live.keys import MeshKeys
 from cellmesh.node.writes import Write
 from cellmesh.scenario.model import Action
 
-LIVE_MODE = b"live"  # The launcher's first record on a TCP connection.
-
 
 class _Message(msgspec.Struct, array_like=True, tag=True):
     pass

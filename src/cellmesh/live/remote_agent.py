@@ -5,6 +5,7 @@ import logging
 import socket
 import time
 from collections import deque
+from collections.abc import Callable
 from importlib.metadata import version
 
 import msgspec
@@ -13,11 +14,16 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live.agent import Agent
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.link import SILENCE_TIMEOUT_S, Link
-from cellmesh.live.messages import LIVE_MODE, Assignment, Dismiss, Join, Message, Ping, Pong
+from cellmesh.live.link import Link
+from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.simulation.forking import raise_open_file_limit
-from cellmesh.simulation.transport import Address, AuthenticationError, Connection, connect
+from cellmesh.simulation.transport import (
+    HANDSHAKE_TIMEOUT_S,
+    Address,
+    AuthenticationError,
+    start_live_connection,
+)
 from cellmesh.storage.files import write_private_file
 
 PING_INTERVAL_S = 0.5
@@ -51,7 +57,7 @@ class RemoteAgent:
         """Return when the launcher stops the mesh."""
         try:
             while self._dismissal is None:
-                await self._serve_connection(await _connect_with_retries(address, token))
+                await self._serve_connection(address, token)
                 if self._is_restart_needed:
                     await self._stop_nodes()
         finally:
@@ -59,10 +65,9 @@ class RemoteAgent:
         if self._dismissal.error:
             raise InputError(self._dismissal.error)
 
-    async def _serve_connection(self, connection: Connection) -> None:
+    async def _serve_connection(self, address: Address, token: str) -> None:
         self._assignment = None
-        self._link = link = Link(self._handle_message)
-        await link.open(connection.socket, connection.codec)
+        self._link = link = await _connect_with_retries(address, token, self._handle_message)
         link.send_message(Join(version("cellmesh"), self._share, self._agent_id, self._mesh_id))
         silence = asyncio.create_task(link.wait_for_silence())
         try:
@@ -127,27 +132,20 @@ class RemoteAgent:
         return Agent(self._directory, assignment, clock)
 
 
-async def _connect_with_retries(address: Address, token: str) -> Connection:
+async def _connect_with_retries(
+    address: Address, token: str, handle_message: Callable[[Message], None]
+) -> Link:
     is_failure_logged = False
     while True:
         try:
-            return await asyncio.to_thread(_connect_to_launcher, address, token)
+            link = Link(handle_message)
+            stream = await asyncio.to_thread(socket.create_connection, address, HANDSHAKE_TIMEOUT_S)
+            await start_live_connection(link, stream, token, is_server=False)
+            return link
         except AuthenticationError as error:
             raise InputError(f"cannot connect to {address}: {error}") from error
         except OSError as error:
             if not is_failure_logged:
-                _logger.warning("cannot connect to %s: %s; retrying", address, error)
+                _logger.warning("cannot connect to %s: %r; retrying", address, error)
             is_failure_logged = True
             await asyncio.sleep(RECONNECT_DELAY_S)
-
-
-def _connect_to_launcher(address: Address, token: str) -> Connection:
-    connection = connect(address, token)
-    try:
-        connection.socket.settimeout(SILENCE_TIMEOUT_S)
-        if connection.receive_message() != LIVE_MODE:
-            raise InputError(f"{address} is a `cellmesh run`; omit --data-directory and --share")
-    except (OSError, InputError):
-        connection.close()
-        raise
-    return connection

@@ -10,10 +10,10 @@ from importlib.metadata import version
 from cellmesh.client.directory import Manifest
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
-from cellmesh.live.messages import LIVE_MODE, Assignment, Dismiss, Join, Message, Ping, Pong
+from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
 from cellmesh.live.router import AgentSession, Router
-from cellmesh.simulation.transport import Connection
+from cellmesh.simulation.transport import start_live_connection
 
 ACCEPT_RETRY_DELAY_S = 1
 
@@ -47,11 +47,6 @@ class RemoteListener:
                     tasks.create_task(self._serve_agent(stream, peer[0], token))
 
     async def _serve_agent(self, stream: socket.socket, host: str, token: str) -> None:
-        try:
-            connection = await asyncio.to_thread(_accept_agent, stream, token)
-        except OSError as error:
-            _logger.warning("refused a connection from %s: %s", host, error)
-            return
         is_attached = False
 
         def handle_message(message: Message) -> None:
@@ -68,7 +63,11 @@ class RemoteListener:
                 self._router.handle_agent_message(session, message)
 
         session = AgentSession(Link(handle_message), (), host)
-        await session.link.open(connection.socket, connection.codec)
+        try:
+            await start_live_connection(session.link, stream, token, is_server=True)
+        except OSError as error:
+            _logger.warning("refused a connection from %s: %r", host, error)
+            return
         try:
             await session.link.wait_for_silence()
             if is_attached:
@@ -100,9 +99,3 @@ class RemoteListener:
             if agent_id != join.agent_id and not session.link.closed.is_set():
                 return f"share {join.share} is hosted by {session.host}"
         return None
-
-
-def _accept_agent(stream: socket.socket, token: str) -> Connection:
-    connection = Connection(stream, token, is_server=True)
-    connection.send_message(LIVE_MODE)
-    return connection

@@ -23,7 +23,6 @@ from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.setup import RunSetup, prepare_nodes
 from cellmesh.simulation.transport import Connection
 
-VIRTUAL_TIME_MODE = b"virtual"  # The server's first message.
 # A host first waits for its own hung node, so that the error can name the node.
 HOST_TIMEOUT_MARGIN_S = 10.0
 HISTORY_TRANSFER_INTERVAL_US = 60_000_000
@@ -88,7 +87,6 @@ class RemoteHost:
         self._pending_reply_count = 1
         with self._translate_errors():
             connection.socket.settimeout(self._timeout_s)
-            connection.send_message(VIRTUAL_TIME_MODE)
             connection.send_message(compute_source_digest("cellmesh"))
             connection.send_message(
                 msgspec.msgpack.encode(

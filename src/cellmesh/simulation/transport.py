@@ -1,32 +1,25 @@
-"""Messages between machines: TCP, authenticated and encrypted under a shared token.
+"""Connections between machines: TLS under a shared token, for blocking code and for asyncio.
 
-Each side sends the magic bytes and a random salt. HKDF-SHA256 over the token and both salts gives
-one ChaCha20-Poly1305 key for each direction. A record is a 4-byte size and a ciphertext whose
-nonce is its index in the stream. The first record in each direction is empty and proves the token.
+The handshake also settles, through ALPN, that both sides run in the same `Mode`.
 """
 
+import asyncio
+import contextlib
 import logging
 import os
 import socket
+import ssl
 import struct
 import time
+from collections.abc import Iterator
+from enum import StrEnum
 from typing import NamedTuple
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
-
 from cellmesh.errors import InputError
+from cellmesh.simulation.tls import create_context
 
 TOKEN_VARIABLE = "CELLMESH_TOKEN"
 MIN_TOKEN_LENGTH = 16
-MAGIC = b"cellmesh-link/1\n"
-SALT_SIZE_BYTES = 32
-KEY_SIZE_BYTES = 32
-NONCE_SIZE_BYTES = 12
-TAG_SIZE_BYTES = 16
-MAX_RECORD_SIZE_BYTES = 1 << 28
 HANDSHAKE_TIMEOUT_S = 5.0
 RECEIVE_SIZE_BYTES = 1 << 16
 # A machine that loses power is detected after about idle + count * interval = 30 s.
@@ -37,7 +30,18 @@ _logger = logging.getLogger(__name__)
 
 
 class AuthenticationError(ConnectionError):
-    """The peer has another token or is another program, or a record was altered."""
+    """The peer has another token or mode, or is another program."""
+
+
+class Mode(StrEnum):
+    VIRTUAL_TIME = "cellmesh-run/2"
+    LIVE = "cellmesh-live/2"
+
+
+_MODE_MISMATCH_CAUSES = {
+    Mode.VIRTUAL_TIME: "the peer is in a live mesh, whose hosts need --data-directory and --share",
+    Mode.LIVE: "the peer is in a `cellmesh run`, whose hosts omit --data-directory and --share",
+}
 
 
 class Address(NamedTuple):
@@ -67,8 +71,8 @@ def read_token() -> str:
     return token
 
 
-class PlainCodec:
-    """Sans-I/O framing of a stream: a 4-byte size before each message. For a socket pair."""
+class FramingCodec:
+    """Sans-I/O framing of a stream: a 4-byte size before each message."""
 
     def __init__(self) -> None:
         self._buffer = bytearray()
@@ -84,7 +88,6 @@ class PlainCodec:
         if len(self._buffer) < SIZE_STRUCT.size:
             return None
         (size_bytes,) = SIZE_STRUCT.unpack_from(self._buffer)
-        self._validate_size(size_bytes)
         end_index = SIZE_STRUCT.size + size_bytes
         if len(self._buffer) < end_index:
             return None
@@ -92,70 +95,51 @@ class PlainCodec:
         del self._buffer[:end_index]
         return message
 
-    def _validate_size(self, size_bytes: int) -> None:
-        """The peer of a socket pair is trusted."""
-
-
-class RecordCodec(PlainCodec):
-    """The encrypted record layer of one connection. A bad record raises `AuthenticationError`."""
-
-    def __init__(self, send_key: bytes, receive_key: bytes) -> None:
-        super().__init__()
-        self._send_cipher = ChaCha20Poly1305(send_key)
-        self._receive_cipher = ChaCha20Poly1305(receive_key)
-        self._sent_count = 0
-        self._received_count = 0
-
-    def encode_message(self, message: bytes) -> bytes:
-        nonce = self._sent_count.to_bytes(NONCE_SIZE_BYTES, "little")
-        self._sent_count += 1
-        return super().encode_message(self._send_cipher.encrypt(nonce, message, None))
-
-    def pop_message(self) -> bytes | None:
-        ciphertext = super().pop_message()
-        if ciphertext is None:
-            return None
-        nonce = self._received_count.to_bytes(NONCE_SIZE_BYTES, "little")
-        try:
-            message = self._receive_cipher.decrypt(nonce, ciphertext, None)
-        except InvalidTag:
-            cause = "a record was altered" if self._received_count else "the tokens differ"
-            raise AuthenticationError(cause) from None
-        self._received_count += 1
-        return message
-
-    def _validate_size(self, size_bytes: int) -> None:
-        if size_bytes > (MAX_RECORD_SIZE_BYTES if self._received_count else TAG_SIZE_BYTES):
-            raise AuthenticationError(f"a record has size_bytes={size_bytes}, beyond the limit")
-
 
 class Connection:
-    """A blocking connection. An event loop may take over `socket` and `codec` instead."""
+    """A blocking connection of a run in virtual time."""
 
     def __init__(self, stream: socket.socket, token: str, is_server: bool) -> None:
         """Run the handshake. On failure, close `stream` and raise `OSError`."""
-        self.socket = stream
-        try:
+        self._codec = FramingCodec()
+        with _prepare_handshake(stream, token, Mode.VIRTUAL_TIME, is_server) as context:
             self.peer = Address(*stream.getpeername()[:2])
-            _configure_socket(stream)
-            self.codec = _exchange_salts(stream, token, is_server)
-            self.send_message(b"")
-            self.receive_message()
-            stream.settimeout(None)
-        except OSError:
-            stream.close()
-            raise
+            self.socket = context.wrap_socket(stream, server_side=is_server)
+        if self.socket.selected_alpn_protocol() is None:
+            self.close()
+            raise AuthenticationError(_MODE_MISMATCH_CAUSES[Mode.VIRTUAL_TIME])
 
     def send_message(self, message: bytes) -> None:
-        self.socket.sendall(self.codec.encode_message(message))
+        self.socket.sendall(self._codec.encode_message(message))
 
     def receive_message(self) -> bytes:
-        while (message := self.codec.pop_message()) is None:
-            self.codec.feed_bytes(_receive_bytes(self.socket, RECEIVE_SIZE_BYTES))
+        while (message := self._codec.pop_message()) is None:
+            if not (data := self.socket.recv(RECEIVE_SIZE_BYTES)):
+                raise ConnectionResetError("the peer closed the connection")
+            self._codec.feed_bytes(data)
         return message
 
     def close(self) -> None:
         self.socket.close()
+
+
+async def start_live_connection(
+    protocol: asyncio.Protocol, stream: socket.socket, token: str, is_server: bool
+) -> None:
+    """Run the handshake and attach `protocol`. On failure, close `stream` and raise `OSError`."""
+    loop = asyncio.get_running_loop()
+    with _prepare_handshake(stream, token, Mode.LIVE, is_server) as context:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            transport, _ = await (
+                loop.connect_accepted_socket(lambda: protocol, stream, ssl=context)
+                if is_server
+                else loop.create_connection(
+                    lambda: protocol, sock=stream, ssl=context, server_hostname=""
+                )
+            )
+    if transport.get_extra_info("ssl_object").selected_alpn_protocol() is None:
+        transport.abort()
+        raise AuthenticationError(_MODE_MISMATCH_CAUSES[Mode.LIVE])
 
 
 def open_listener(address: Address) -> socket.socket:
@@ -199,22 +183,21 @@ def _configure_socket(stream: socket.socket) -> None:
             stream.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
-def _exchange_salts(stream: socket.socket, token: str, is_server: bool) -> RecordCodec:
-    own_hello = MAGIC + os.urandom(SALT_SIZE_BYTES)
-    stream.sendall(own_hello)
-    peer_hello = b""
-    while len(peer_hello) < len(own_hello):
-        peer_hello += _receive_bytes(stream, len(own_hello) - len(peer_hello))
-        if not MAGIC.startswith(peer_hello[: len(MAGIC)]):
-            raise AuthenticationError(f"the peer does not speak {MAGIC.decode().strip()}")
-    salt = own_hello + peer_hello if is_server else peer_hello + own_hello
-    keys = HKDF(SHA256(), 2 * KEY_SIZE_BYTES, salt, MAGIC).derive(os.fsencode(token))
-    server_key, client_key = keys[:KEY_SIZE_BYTES], keys[KEY_SIZE_BYTES:]
-    return RecordCodec(server_key, client_key) if is_server else RecordCodec(client_key, server_key)
-
-
-def _receive_bytes(stream: socket.socket, max_size_bytes: int) -> bytes:
-    data = stream.recv(max_size_bytes)
-    if not data:
-        raise ConnectionResetError("the peer closed the connection")
-    return data
+@contextlib.contextmanager
+def _prepare_handshake(
+    stream: socket.socket, token: str, mode: Mode, is_server: bool
+) -> Iterator[ssl.SSLContext]:
+    """Translate a refusal, but not a lost connection, into `AuthenticationError`."""
+    try:
+        _configure_socket(stream)
+        yield create_context(token, mode, is_server)
+    except OSError as error:
+        stream.close()
+        reason = getattr(error, "reason", None)
+        if reason in ("CERTIFICATE_VERIFY_FAILED", "TLSV1_ALERT_UNKNOWN_CA"):
+            raise AuthenticationError("the tokens differ") from error
+        if type(error) is ssl.SSLError:
+            raise AuthenticationError(
+                f"the peer is not this version of cellmesh: TLS failed with {reason}"
+            ) from error
+        raise
