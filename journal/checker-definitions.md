@@ -99,3 +99,16 @@ Recording a cause for each frame and node would tax every run for a question tha
 Recomputing one frame alone would copy the reception rules, and would miss locks, which chain back
 through earlier frames. So a subclass of the medium replays the recorded frames, and each traced
 frame's receivers are compared with the recorded ones.
+It reproduced all 12,535 frames of `district` and all
+7,205 of that `millbrook` run. Replaying to their last frames took 0.7 s and 0.5 s.
+
+## Cost
+
+Three alternating runs on a loaded machine, in seconds:
+
+| Command | Before | After |
+|---|---|---|
+| `check --jobs 1` of that `millbrook` run | 3.3, 3.9, 4.5 | 4.6, 4.6, 5.0 |
+| `run district --protocol flood --duration 1200 --in-process`, which records frame subjects | 17.2, 17.2, 12.3 | 16.4, 15.1, 11.8 |
+
+The cost of recording is below the noise.
