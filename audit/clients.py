@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import threading
 from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,28 +18,37 @@ T = TypeVar("T")
 # Longer than any pause, so that no request is abandoned and then served after a later one.
 _REQUEST_TIMEOUT_S = 600
 _RECONNECT_INTERVAL_S = 0.1
+_STOP_POLL_INTERVAL_S = 1
 
 
 class RecordingClient:
     """An observer also records every change of every owner that its node shows."""
 
-    def __init__(self, directory: Path, name: str, recorder: Recorder, is_observer: bool) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        name: str,
+        recorder: Recorder,
+        is_observer: bool,
+        first_number: int = 1,
+    ) -> None:
         self.name = name
         self.is_observer = is_observer
         self.acknowledged_ids: set[str] = set()
+        self.connected_event = threading.Event()
         self._directory = directory
         self._recorder = recorder
         self._lock = threading.Lock()  # Gives this node's requests a total order.
         self._client: NodeClient | None = None
-        self._connection = 0
+        self._connection = first_number - 1
         self._polled_keys: dict[str, object] = {}
-        self._serial_numbers = itertools.count(1)
+        self._serial_numbers = itertools.count(first_number)
 
     def follow_node(self, ready_event: threading.Event, stop_event: threading.Event) -> None:
         while not stop_event.is_set():
             ready_event.wait()  # Hundreds of reconnecting threads would starve the relaunch.
             with contextlib.suppress(UnavailableError):
-                self._follow_boot()
+                self._follow_boot(stop_event)
             stop_event.wait(_RECONNECT_INTERVAL_S)
 
     def write_cell(self, cell: CellName, value: Any) -> None:
@@ -46,8 +56,9 @@ class RecordingClient:
         with self._lock:
             if self._client:
                 method = getattr(self._client, f"set_{cell}")
-                response = self._time_request(lambda: method(**arguments))
-                self._recorder.add_event(record.Write(self.name, cell, value, *response))
+                self._record_write(
+                    partial(record.Write, self.name, cell, value), lambda: method(**arguments)
+                )
 
     def write_unique_text(self, cell: CellName) -> None:
         self.write_cell(cell, f"{cell[0]} {next(self._serial_numbers)} {self.name}"[:24])
@@ -57,30 +68,25 @@ class RecordingClient:
             if not (client := self._client):
                 return None
             text = f"{self.name} {next(self._serial_numbers)} {suffix}".rstrip()
-            response = self._time_request(lambda: client.send_message(recipient, text))
-            self._recorder.add_event(record.Send(self.name, recipient, text, *response))
-            return response[-1]
-
-    def poll_views(self, always_recorded_owners: Collection[str]) -> None:
-        with self._lock:
-            if not self._client:
-                return
-            start_s, end_s, _, views = self._time_request(self._client.list_nodes)
-            if views is None:
-                return
-            keys = {view.name: _get_view_key(view) for view in views}
-            views = [
-                view
-                for view in views
-                if keys[view.name] != self._polled_keys.get(view.name)
-                or view.name in always_recorded_owners
-            ]
-            self._polled_keys = keys
-            self._recorder.add_event(
-                record.Read(self.name, self._connection, "poll", start_s, end_s, views)
+            return self._record_write(
+                partial(record.Send, self.name, recipient, text),
+                lambda: client.send_message(recipient, text),
             )
 
-    def _follow_boot(self) -> None:
+    def poll_views(self, always_recorded_owners: Collection[str]) -> None:
+        with self._lock, contextlib.suppress(UnavailableError):
+            if self._client:
+                self._record_poll(self._client, always_recorded_owners)
+
+    def record_final_state(self) -> None:
+        start_s = self._recorder.get_time_s()
+        with NodeClient(self._directory, self.name) as client:
+            self._record_connection(client, start_s, is_final=True)
+            for item in client.read_inbox():
+                self._recorder.add_event(self._convert_change(item, start_s))
+            self._record_poll(client, ())
+
+    def _follow_boot(self, stop_event: threading.Event) -> None:
         topics: list[Topic] = ["inbox", "writes"]
         if self.is_observer:
             topics.append("nodes")
@@ -90,20 +96,44 @@ class RecordingClient:
             client.subscribe(topics, after_cursor=0) as subscription,
         ):
             with self._lock:
-                self._connection += 1
-                state = client.get_node(self.name), client.list_sent_messages()
-                cursor = client.get_info().inbox_cursor
-                self._recorder.add_event(
-                    record.Connect(self.name, self._connection, start_s, *state, cursor)
-                )
-                self._client, self._polled_keys = client, {}
+                self._record_connection(client, start_s, is_final=False)
+                self._client = client
+            self.connected_event.set()
             try:
-                for change in subscription:
-                    self._recorder.add_event(self._convert_change(change, start_s))
-            finally:
+                while not stop_event.is_set():
+                    if change := subscription.read_change(_STOP_POLL_INTERVAL_S):
+                        self._recorder.add_event(self._convert_change(change, start_s))
+            except UnavailableError:
                 self._recorder.add_event(record.Disconnect(self.name, self._recorder.get_time_s()))
+            finally:
+                self.connected_event.clear()
                 with self._lock:
                     self._client = None
+
+    def _record_connection(self, client: NodeClient, start_s: float, is_final: bool) -> None:
+        self._connection += 1
+        self._polled_keys = {}
+        state = client.get_node(self.name), client.list_sent_messages()
+        cursor = client.get_info().inbox_cursor
+        self._recorder.add_event(
+            record.Connect(self.name, self._connection, start_s, *state, cursor, is_final)
+        )
+
+    def _record_poll(self, client: NodeClient, always_recorded_owners: Collection[str]) -> None:
+        start_s = self._recorder.get_time_s()
+        views = client.list_nodes()
+        end_s = self._recorder.get_time_s()
+        keys = {view.name: _get_view_key(view) for view in views}
+        views = [
+            view
+            for view in views
+            if keys[view.name] != self._polled_keys.get(view.name)
+            or view.name in always_recorded_owners
+        ]
+        self._polled_keys = keys
+        self._recorder.add_event(
+            record.Read(self.name, self._connection, "poll", start_s, end_s, views)
+        )
 
     def _convert_change(self, change: Any, start_s: float) -> record.Event:
         time_s = self._recorder.get_time_s()
@@ -117,8 +147,11 @@ class RecordingClient:
             return record.WriteUpdate(self.name, time_s, change)
         return record.InboxEntry(self.name, self._connection, time_s, change)
 
-    def _time_request(self, request: Callable[[], T]) -> tuple[float, float, Outcome, T | None]:
+    def _record_write(
+        self, create_event: Callable[..., record.Event], request: Callable[[], T]
+    ) -> T | None:
         start_s = self._recorder.get_time_s()
+        self._recorder.add_event(create_event(start_s, start_s, "unknown"))
         outcome: Outcome = "confirmed"
         result = None
         try:
@@ -127,7 +160,10 @@ class RecordingClient:
             outcome = "refused"
         except UnavailableError:
             outcome = "unknown"
-        return start_s, self._recorder.get_time_s(), outcome, result
+        self._recorder.add_event(
+            create_event(start_s, self._recorder.get_time_s(), outcome, result)
+        )
+        return result
 
 
 def _get_view_key(view: NodeView) -> object:

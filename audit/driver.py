@@ -4,6 +4,7 @@ import random
 import resource
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,7 +32,7 @@ def record_audit(source: str, directory: Path, seed: int, speed: float | None) -
         sys.exit(f"scenario {source!r} has fewer than {_MIN_RADIO_COUNT} radios")
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    recorder = Recorder(directory / RECORD_NAME, speed or min(12, 3200 / len(nodes)))
+    recorder = Recorder(directory / RECORD_NAME, speed or min(12, 3200 / len(nodes)), time.time())
     channels_by_node = {node.name: node.channels for node in nodes}
     walk_in_names = tuple(node.name for node in nodes if node.is_walk_in)
     recorder.add_event(
@@ -72,9 +73,10 @@ class _Driver:
         self._startup_duration_s = 300 + 0.9 * len(nodes)
 
     def run_phases(self) -> None:
+        end_event = threading.Event()
         for node in self._nodes:
             client = self._clients[node.name]
-            _start_thread(client.follow_node, self._mesh.ready_event, self._load.stop_event)
+            _start_thread(client.follow_node, self._mesh.ready_event, end_event)
             _start_thread(self._load.run_node, node, client, self._radios[:2])
         self._recorder.sleep_for(self._startup_duration_s)
         self._start_phase("steady")
@@ -97,6 +99,7 @@ class _Driver:
         self._load.stop_event.set()
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(lambda client: client.poll_views(()), self._clients.values()))
+        end_event.set()
 
     def _run_faults(self) -> None:
         end_s = self._recorder.get_time_s() + _FAULT_DURATION_S

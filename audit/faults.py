@@ -3,11 +3,11 @@
 import random
 from collections.abc import Callable
 
+from audit.checks.messages import RING_SIZE
 from audit.clients import RecordingClient
 from audit.mesh import Mesh
 from audit.record import Recorder
 
-RING_SIZE = 128
 _ACKNOWLEDGEMENT_TIMEOUT_S = 60
 
 

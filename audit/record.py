@@ -2,6 +2,7 @@
 
 Times are mesh seconds since the first launch, read on the auditor's clock. A request took effect
 between its `start_s` and `end_s`. A `connection` number identifies one boot of one node.
+A write or send is recorded as "unknown" before its request, and again with its outcome.
 """
 
 import threading
@@ -14,7 +15,8 @@ from msgspec import Struct
 
 from cellmesh.client.model import CellName, CellWrite, InboxItem, NodeView, SentMessage
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # It only adds to version 1, whose records still open.
+ATTACHED_TEXT_SUFFIX = "audit"  # Tells an attached auditor's messages from the scenario's.
 
 Outcome = Literal["confirmed", "refused", "unknown"]
 Source = Literal["poll", "subscription"]
@@ -41,6 +43,7 @@ class Header(Struct, tag=True):
     channels_by_node: dict[str, list[str]]
     walk_in_names: tuple[str, ...] = ()
     format_version: int = FORMAT_VERSION
+    is_attached: bool = False  # The record lacks the faults and the scenario's own writes.
 
 
 class Phase(Struct, tag=True):
@@ -84,6 +87,7 @@ class Connect(Struct, tag=True):
     own_view: NodeView
     sent_messages: list[SentMessage]
     inbox_cursor: int
+    is_final: bool = False  # Read by `audit.attach final`, perhaps in the same boot.
 
 
 class Disconnect(Struct, tag=True):
@@ -125,11 +129,11 @@ Event = (
 class Recorder:
     """The auditor's clock and its output file. Threads share it."""
 
-    def __init__(self, path: Path, speed: float) -> None:
+    def __init__(self, path: Path, speed: float, origin_unix_s: float) -> None:
         self.speed = speed
-        self.origin_unix_s = time.time()
-        self._origin_monotonic_s = time.monotonic()
-        self._file = path.open("wb")
+        self.origin_unix_s = origin_unix_s
+        self._origin_monotonic_s = time.monotonic() - (time.time() - origin_unix_s)
+        self._file = path.open("ab", buffering=0)  # The auditor itself may be killed.
         self._lock = threading.Lock()
 
     def get_time_s(self) -> float:

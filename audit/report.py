@@ -4,26 +4,35 @@ import math
 from collections import defaultdict
 from pathlib import Path
 
-from audit.checks import Finding, cells, durability, liveness, messages
+from audit.checks import Finding, cells, durability, final_states, liveness, messages
 from audit.checks.index import RecordIndex
 from audit.checks.timing import Timing, measure_timing
+from cellmesh.client.model import InboxGap, InboxMessage
 
-CHECKS = (
+# These need no record of the faults, provided that no disk was lost.
+FAULT_INDEPENDENT_CHECKS = (
     cells.check_write_results,
     cells.check_shown_values,
     cells.check_version_order,
     cells.check_write_order,
-    cells.check_ages,
     durability.check_own_cells,
     durability.check_sent_messages,
     durability.check_inbox_durability,
-    durability.check_isolated_acknowledgements,
     durability.check_holders,
-    durability.check_exits,
     messages.check_inboxes,
+)
+ATTACHED_CHECKS = (*FAULT_INDEPENDENT_CHECKS, final_states.check_final_states)
+CHECKS = (
+    *FAULT_INDEPENDENT_CHECKS,
+    cells.check_ages,
+    durability.check_isolated_acknowledgements,
+    durability.check_exits,
+    messages.check_expiries,
     messages.check_refusals,
     liveness.check_stopped_owners,
     liveness.check_gone_reports,
+    liveness.check_restored_gone_states,
+    liveness.check_last_writes,
 )
 TIMING_KINDS = frozenset(
     ("stale_copy", "late_convergence", "not_converged", "false_gone", "late_shutdown_notice")
@@ -34,8 +43,10 @@ _EXAMPLE_COUNT = 3
 
 
 def check_record(index: RecordIndex) -> tuple[list[Finding], Timing]:
-    timing = measure_timing(index)
-    return [finding for check in CHECKS for finding in check(index)] + timing.findings, timing
+    is_attached = index.header.is_attached
+    checks = ATTACHED_CHECKS if is_attached else CHECKS
+    timing = Timing({}, []) if is_attached else measure_timing(index)
+    return [finding for check in checks for finding in check(index)] + timing.findings, timing
 
 
 def report_record(index: RecordIndex, findings_path: Path) -> int:
@@ -69,6 +80,8 @@ def _print_coverage(index: RecordIndex) -> None:
     header = index.header
     sends = [send for sends in index.sends.values() for send in sends]
     items = [entry.item for node in index.node_names for entry in index.get_final_inbox(node)]
+    gaps = [item for item in items if isinstance(item, InboxGap)]
+    deliveries = [item for item in items if isinstance(item, InboxMessage)]
     counts = {
         "nodes": len(index.node_names),
         "boots": sum(map(len, index.connects.values())),
@@ -82,7 +95,10 @@ def _print_coverage(index: RecordIndex) -> None:
         "refused sends": sum(send.outcome == "refused" for send in sends),
         "views": sum(len(read.views) for reads in index.reads.values() for read in reads),
         "inbox entries": len(items),
-        "gap notices": sum(not hasattr(item, "text") for item in items),
+        "gap notices": sum(not gap.is_reset for gap in gaps),
+        "reset notices": sum(gap.is_reset for gap in gaps),
+        "late deliveries": sum(message.is_late for message in deliveries),
+        "deliveries of unknown age": sum(message.delay_s is None for message in deliveries),
     }
     print(f"{header.scenario}, seed {header.seed}, speed {header.speed:g}")
     print(", ".join(f"{count} {name}" for name, count in counts.items()))

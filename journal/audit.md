@@ -77,3 +77,32 @@ order. The checks stay as they are, because a client cannot tell that from a los
 
 **The auditor's own fault.** With 640 nodes, its reconnecting threads starved the restart of the
 mesh for a quarter of an hour. They now wait until the launcher is ready.
+
+## One auditor for all live meshes
+
+Tests and runs on several machines had a second recorder and checker, which knew nothing of late
+deliveries. The audit could not replace it as it was, because it assumes that it makes every write and
+applies every fault.
+
+| Option | Result |
+|---|---|
+| Let the audit drive remote machines | It would need its own remote execution, and cannot cut a machine's power. |
+| Require a scenario without writes | It could not audit `thousand` during its burst. |
+| Attach to a running mesh, and apply only the checks that need no faults | **Chosen.** |
+
+Two strengths of the old checker moved into the audit: a write is recorded before its request, so a
+killed auditor leaves no unexplained value; and a poll after a restart is compared with the subscription
+before it. A planted defect also showed that `unwritten_value` judged only the first value of a version.
+
+## Checks for late deliveries and lost disks
+
+Two excuses are gone: a restarted reader may no longer show a restored owner's old text, and a reordering
+across a lost disk needs a reset notice first. Two cases that used to fail now pass, as the promises
+allow: a marked delivery after a justified gap notice, and a message that is overtaken after a reset
+notice at a reader that then loses its own disk.
+
+A reset notice is not demanded after every wipe. An owner that hears of its earlier session can prove the
+order, and a client cannot see whether it did.
+
+The first `crew` run with these checks, on the protocol of wire version 3, had 17 `earlier_write_shown`, 10
+`gone_forgotten` and 71 `last_write_not_shown`. Five earlier runs of that protocol had been called clean.

@@ -3,13 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from audit.checks import Finding
 from audit.checks.index import RecordIndex, list_cells
-from audit.record import Read, Write
+from audit.record import Read, Source, Write
 from cellmesh.client.model import Cell, CellName, Version
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
@@ -48,37 +48,37 @@ def check_shown_values(index: RecordIndex) -> Iterator[Finding]:
     values: dict[tuple[str, CellName, Version], Any] = {
         (node, write.cell, write.version): write.value for node, _, write in index.cell_updates
     }
-    first_times_s: dict[tuple[str, CellName, Version], float] = {}
+    first_times_s: dict[tuple[str, CellName, Any], float] = {}
     for read, owner, name, cell in _iterate_shown_cells(index):
         key, value = (owner, name, cell.version), msgspec.to_builtins(cell.value)
         if values.setdefault(key, value) != value:
             detail = f"{owner} {name} {cell.version} is both {values[key]} and {value}"
             yield Finding("version_with_two_values", read.end_s, read.node, detail)
-        if key not in first_times_s:
+        if index.header.is_attached and (name != "display_name" or value == owner):
+            continue  # The scenario writes the other cells.
+        value_key = owner, name, cell.value
+        if value_key not in first_times_s:
             times_s = (w.start_s for w in index.writes[owner, name] if is_value_of(w, value))
-            first_times_s[key] = next(times_s, math.inf)
-        if first_times_s[key] > read.end_s:
+            first_times_s[value_key] = next(times_s, math.inf)
+        if first_times_s[value_key] > read.end_s:
             yield Finding("unwritten_value", read.end_s, read.node, f"{owner} {name} {cell}")
 
 
 def check_version_order(index: RecordIndex) -> Iterator[Finding]:
-    """Sessions are in the order in which their owner reported them, whatever their epochs.
-
-    Polls and subscriptions are separate connections, so each is ordered only within itself.
-    """
+    """Sessions are in the order in which their owner reported them, whatever their epochs."""
     session_times_s = get_session_times_s(index)
-    newest: dict[tuple[str, str, str, CellName], tuple[int, Version]] = {}
-    for read, owner, name, cell in _iterate_shown_cells(index):
-        key, version = (read.node, read.source, owner, name), cell.version
-        connection, previous = newest.get(key, (read.connection, version))
+    for read, owner, name, cell, previous_read, previous_cell in _iterate_transitions(index):
+        version, previous = cell.version, previous_cell.version
         if version.session_id == previous.session_id:
-            is_older = version.sequence < previous.sequence
+            is_older = (version.epoch, version.sequence) < (previous.epoch, previous.sequence)
         else:
-            is_older = (connection == read.connection and version.epoch < previous.epoch) or (
+            are_epochs_ordered = previous_read.connection == read.connection or (
+                not index.has_lost_disk(owner, 0, read.end_s)
+            )
+            is_older = (are_epochs_ordered and version.epoch < previous.epoch) or (
                 session_times_s.get((owner, version.session_id), math.inf)
                 < session_times_s.get((owner, previous.session_id), -math.inf)
             )
-        newest[key] = read.connection, version
         if is_older:
             detail = f"{owner} {name}: {version} after {previous}"
             yield Finding("older_version_shown", read.end_s, read.node, detail)
@@ -92,19 +92,10 @@ def check_write_order(index: RecordIndex) -> Iterator[Finding]:
         if name in ("status", "display_name")
         for write in writes
     }
-    newest: dict[tuple[str, str, str, CellName], tuple[int, str]] = {}
-    for read, owner, name, cell in _iterate_shown_cells(index):
-        if (owner, cell.value) not in write_times_s:
-            continue
-        key = read.node, read.source, owner, name
-        connection, previous = newest.get(key, (read.connection, cell.value))
-        newest[key] = read.connection, cell.value
-        time_s = write_times_s[owner, cell.value]
-        if time_s >= write_times_s[owner, previous]:
-            continue
-        # A restored owner republishes its old text, and a restarted reader has no other.
-        if connection == read.connection or not index.has_lost_disk(owner, time_s, read.end_s):
-            detail = f"{owner} {name}: {cell.value!r} after {previous!r}"
+    for read, owner, name, cell, _, previous in _iterate_transitions(index):
+        time_s = write_times_s.get((owner, cell.value), math.inf)
+        if time_s < write_times_s.get((owner, previous.value), -math.inf):
+            detail = f"{owner} {name}: {cell.value!r} after {previous.value!r}"
             yield Finding("earlier_write_shown", read.end_s, read.node, detail)
 
 
@@ -145,3 +136,29 @@ def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellNa
             for view in read.views:
                 for name, cell in list_cells(view):
                     yield read, view.name, name, cell
+
+
+def _iterate_transitions(
+    index: RecordIndex,
+) -> Iterator[tuple[Read, str, CellName, Cell[Any], Read, Cell[Any]]]:
+    """Yield each shown cell with each one that its reader showed just before it.
+
+    Polls and subscriptions are separate connections, so only a restart orders one after the other.
+    """
+    for reader in index.node_names:
+        newest = defaultdict[tuple[str, CellName], dict[Source, tuple[Read, Cell[Any]]]](dict)
+        reads = [
+            read for source in get_args(Source) for read in index.reads.get((reader, source), ())
+        ]
+        for read in sorted(reads, key=lambda read: read.connection):
+            for view in read.views:
+                for name, cell in list_cells(view):
+                    by_source = newest[view.name, name]
+                    own = by_source.get(read.source)
+                    if own and own[0].connection == read.connection:
+                        yield read, view.name, name, cell, *own
+                    else:
+                        for previous in by_source.values():
+                            if previous[0].connection < read.connection:
+                                yield read, view.name, name, cell, *previous
+                    by_source[read.source] = read, cell

@@ -3,13 +3,14 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import Any, get_args
+from typing import Any, TypeVar, get_args
 
 from audit import record
 from cellmesh.client.model import Cell, CellName, CellWrite, InboxGap, NodeView, SentMessage
 
 CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
 Interval = tuple[float, float]
+RequestT = TypeVar("RequestT", record.Write, record.Send)
 
 
 def list_cells(view: NodeView) -> list[tuple[CellName, Cell[Any]]]:
@@ -23,6 +24,13 @@ def is_in_gap(gap: InboxGap, send: record.Send) -> bool:
     return (
         gap.session_id == int(session_id, 16) and gap.first_number <= int(number) <= gap.last_number
     )
+
+
+def _add_request(requests: list[RequestT], request: RequestT) -> None:
+    """An outcome replaces the event that preceded its request."""
+    if requests and (requests[-1].outcome, requests[-1].start_s) == ("unknown", request.start_s):
+        requests.pop()
+    requests.append(request)
 
 
 class RecordIndex:
@@ -40,6 +48,16 @@ class RecordIndex:
         for event in events:
             self._add_event(event)
         self.node_names = list(self.header.channels_by_node)
+        if self.header.is_attached:
+            self._complete_attached_record()
+
+    def _complete_attached_record(self) -> None:
+        """Take the channels, and the sends whose response was lost, from the nodes' reports."""
+        for node, connects in self.connects.items():
+            self.header.channels_by_node[node] = list(connects[0].own_view.channels)
+            for send in self.sends[node]:
+                if not send.result and (updates := self.message_updates[send.text]):
+                    send.result = updates[0][1]
 
     def _add_event(self, event: record.Event) -> None:
         match event:
@@ -51,9 +69,9 @@ class RecordIndex:
                 for name in event.nodes:
                     self.faults[name].append(event)
             case record.Write():
-                self.writes[event.node, event.cell].append(event)
+                _add_request(self.writes[event.node, event.cell], event)
             case record.Send():
-                self.sends[event.node].append(event)
+                _add_request(self.sends[event.node], event)
             case record.Connect():
                 self.connects[event.node].append(event)
                 for message in event.sent_messages:

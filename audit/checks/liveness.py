@@ -1,5 +1,6 @@
 """Promise 5, first half: silent owners are gone everywhere, and running ones are not."""
 
+import math
 from collections.abc import Iterator
 
 from audit.checks import Finding
@@ -67,3 +68,50 @@ def check_gone_reports(index: RecordIndex) -> Iterator[Finding]:
                 if is_present(absences[owner], start_s, read.end_s):
                     reported_owners.add(owner)
                     yield Finding("false_gone", read.start_s, reader, owner)
+
+
+def check_restored_gone_states(index: RecordIndex) -> Iterator[Finding]:
+    """A reader that restarts with its disk still knows that a stopped owner is gone."""
+    for reader in index.node_names:
+        gone_times_s: dict[str, float] = {}
+        for read in index.reads.get((reader, "poll"), ()):
+            for view in read.views:
+                gone_s = gone_times_s.pop(view.name, None)
+                if view.state == "gone":
+                    gone_times_s[view.name] = read.start_s
+                elif (
+                    gone_s is not None
+                    and view.state == "catching_up"
+                    and not index.has_lost_disk(reader, gone_s, read.end_s)
+                    and _is_stopped(index, view.name, gone_s, read.end_s)
+                ):
+                    yield Finding("gone_forgotten", read.start_s, reader, view.name)
+
+
+def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
+    """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone."""
+    for reader in index.node_names:
+        shown_statuses: set[str] = set()
+        for read in index.reads.get((reader, "subscription"), ()):
+            for view in read.views:
+                if view.status:
+                    shown_statuses.add(view.status.value)
+                if view.state != "gone":
+                    continue
+                for first, last in index.list_outages(view.name, ["stop"], ["start"]):
+                    end_s = min(first.end_s + SHUTDOWN_NOTICE_S, last.start_s if last else math.inf)
+                    statuses = [
+                        write.value
+                        for write in index.writes[view.name, "status"]
+                        if write.result and read.start_s < write.start_s < first.start_s
+                    ]
+                    if first.start_s < read.end_s < end_s and set(statuses[-1:]) - shown_statuses:
+                        detail = f"{view.name} is gone without {statuses[-1]!r}"
+                        yield Finding("last_write_not_shown", read.end_s, reader, detail)
+
+
+def _is_stopped(index: RecordIndex, node: str, start_s: float, end_s: float) -> bool:
+    return any(
+        first.start_s <= start_s and (last is None or end_s <= last.start_s)
+        for first, last in index.list_outages(node, ["kill", "stop"], ["start"])
+    )

@@ -5,8 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.checks import Finding
+from audit.checks.cells import AGE_TOLERANCE_S
 from audit.checks.index import RecordIndex, is_in_gap
-from audit.record import Send
+from audit.record import ATTACHED_TEXT_SUFFIX, Send
 from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
 RING_SIZE = 128
@@ -51,6 +52,7 @@ class _InboxChecker:
         self._gaps: list[InboxGap] = []
         self._newest_send_times_s = defaultdict[str, float](lambda: -math.inf)
         self._listed_texts = listed_texts
+        self._unannounced_texts: set[str] = set()  # Overtaken before any reset notice.
 
     def check_item(self, item: InboxItem) -> Iterator[Finding]:
         time_s = self._index.convert_unix_time(item.received_at)
@@ -62,6 +64,8 @@ class _InboxChecker:
 
     def _check_message(self, message: InboxMessage, time_s: float) -> Iterator[tuple[str, str]]:
         send = self._sends_by_text.get(message.text)
+        if self._index.header.is_attached and not message.text.endswith(ATTACHED_TEXT_SUFFIX):
+            return
         if (
             send is None
             or send.outcome == "refused"
@@ -72,25 +76,71 @@ class _InboxChecker:
             return
         if not self._index.is_recipient(self._reader, send):
             yield "message_misdelivered", str(message)
+        if message.delay_s is not None and message.delay_s + AGE_TOLERANCE_S < time_s - send.end_s:
+            yield "delay_understated", f"{message}, sent at {send.end_s:.1f} s"
         newest_s = self._newest_send_times_s[send.node]
         if send.text in self.texts:
             yield "message_duplicated", repr(send.text)
-        elif send.start_s < newest_s:
-            is_across_disks = self._index.has_lost_disk(send.node, send.start_s, newest_s)
-            kind = "reordered_across_disk_loss" if is_across_disks else "message_reordered"
-            yield kind, f"{send.text!r} follows the message sent at {newest_s:.0f} s"
+        else:
+            yield from self._check_order(message, send, newest_s)
         self.texts.add(send.text)
         self._newest_send_times_s[send.node] = max(newest_s, send.start_s)
+        self._unannounced_texts.update(
+            skipped.text
+            for skipped in self._index.sends[send.node]
+            if newest_s < skipped.start_s < send.start_s
+            and not self._is_reset_noticed(skipped, send.start_s)
+        )
         for skipped in self._list_expected_sends(send.node):
-            if not newest_s < skipped.start_s < send.start_s or skipped.text in self._listed_texts:
-                continue
-            if not any(is_in_gap(gap, skipped) for gap in self._gaps):
-                is_across_disks = self._index.has_lost_disk(send.node, skipped.end_s, send.start_s)
-                suffix = ", from the sender's previous disk," if is_across_disks else ""
-                yield "silent_loss", f"{skipped.text!r}{suffix} precedes {send.text!r}"
+            if newest_s < skipped.start_s < send.start_s and skipped.text not in self._listed_texts:
+                yield from self._check_omission(skipped, send, time_s)
+
+    def _check_order(
+        self, message: InboxMessage, send: Send, newest_s: float
+    ) -> Iterator[tuple[str, str]]:
+        is_overtaken, is_noticed = send.start_s < newest_s, self._is_in_any_gap(send)
+        if (is_overtaken or is_noticed) and not message.is_late:
+            yield "late_mark_missing", repr(send.text)
+        # `_check_gap` judges whether the notice was justified.
+        if is_overtaken and not (is_noticed and message.is_late):
+            is_exempt = send.text not in self._unannounced_texts
+            kind = "reordered_across_disk_loss" if is_exempt else "message_reordered"
+            yield kind, f"{send.text!r} follows the message sent at {newest_s:.0f} s"
+
+    def _check_omission(
+        self, skipped: Send, send: Send, time_s: float
+    ) -> Iterator[tuple[str, str]]:
+        """`send` overtook `skipped`, which never reaches this disk of the reader."""
+        if self._is_in_any_gap(skipped):
+            return
+        detail = f"{skipped.text!r} precedes {send.text!r}"
+        if skipped.text in self._unannounced_texts:
+            yield "silent_loss", detail
+        elif self._index.has_lost_disk(self._reader, time_s):
+            yield "reordered_across_disk_loss", detail
+        else:
+            yield "acknowledged_message_lost", detail
+
+    def _is_in_any_gap(self, send: Send) -> bool:
+        return any(is_in_gap(gap, send) for gap in self._gaps)
+
+    def _is_reset_noticed(self, send: Send, end_s: float) -> bool:
+        """Return whether the sender lost its disk between `send` and `end_s`, with a notice."""
+        return any(
+            self._index.has_lost_disk(
+                send.node, send.start_s, min(end_s, self._index.convert_unix_time(gap.received_at))
+            )
+            for gap in self._gaps
+            if gap.is_reset and gap.sender == send.node
+        )
 
     def _check_gap(self, gap: InboxGap, time_s: float) -> Iterator[tuple[str, str]]:
         self._gaps.append(gap)
+        if gap.is_reset and not self._index.has_lost_disk(gap.sender, 0, time_s):
+            yield "reset_without_disk_loss", str(gap)
+        elif self._index.header.is_attached:  # Its load overflows no ring.
+            yield "gap_within_ring", str(gap)
+            return
         for send in self._list_expected_sends(gap.sender):
             if is_in_gap(gap, send) and _count_later_sends(self._index, send, time_s) < RING_SIZE:
                 yield "gap_within_ring", f"{send.text!r} is in {gap}"
@@ -106,6 +156,15 @@ class _InboxChecker:
             and send.text not in self._earlier_texts
             and not index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send))
         ]
+
+
+def check_expiries(index: RecordIndex) -> Iterator[Finding]:
+    for node, sends in index.sends.items():
+        for send in sends:
+            updates = index.message_updates[send.text]
+            time_s = min((t for t, message in updates if message.is_expired), default=None)
+            if time_s is not None and _count_later_sends(index, send, time_s) < RING_SIZE:
+                yield Finding("expired_within_ring", time_s, node, repr(send.text))
 
 
 def check_refusals(index: RecordIndex) -> Iterator[Finding]:

@@ -85,6 +85,11 @@ class RecordBuilder:
             record.Read(name, self.connections[name], "poll", time_s, time_s, [*views.values()])
         )
 
+    def stream_view(self, time_s, status, **fields):
+        views = [create_view("owner", status, **fields)]
+        connection = self.connections["reader"]
+        self.events.append(record.Read("reader", connection, "subscription", 1, time_s, views))
+
     def send_message(self, time_s, state="acknowledged", recipient="reader"):
         number = len(self.sends) + 1
         message = SentMessage(f"0-a-{number}", time_s, recipient, f"text {number}", state)
@@ -104,6 +109,9 @@ class RecordBuilder:
     def deliver_gap(self, time_s, first_number, last_number):
         cursor = len(self.inbox) + 1
         self.add_inbox_item(InboxGap(cursor, time_s, "owner", 0, 0xA, first_number, last_number))
+
+    def deliver_reset(self, time_s):
+        self.add_inbox_item(InboxGap(len(self.inbox) + 1, time_s, "owner", 0, 0xB, 1, 0, True))
 
     def add_inbox_item(self, item):
         self.inbox.append(item)
@@ -246,7 +254,7 @@ def test_exit_without_a_fault_is_reported(builder):
     ("indexes", "expected"),
     [
         ((0, 1), set()),
-        ((1, 0), {"message_reordered"}),
+        ((1, 0), {"message_reordered", "late_mark_missing"}),
         ((0, 1, 1), {"message_duplicated"}),
         ((1,), {"silent_loss", "not_converged"}),
         ((0,), {"not_converged"}),
@@ -259,33 +267,143 @@ def test_delivery_order(builder, indexes, expected):
     assert builder.get_kinds() == expected
 
 
-def test_reordering_across_the_senders_disk_loss_is_counted_separately(builder):
+@pytest.mark.parametrize(
+    ("has_notice", "is_late", "expected"),
+    [
+        (True, True, {"reordered_across_disk_loss"}),
+        (True, False, {"reordered_across_disk_loss", "late_mark_missing"}),
+        (False, True, {"message_reordered"}),
+    ],
+)
+def test_reordering_across_disk_loss_needs_reset_notice(builder, has_notice, is_late, expected):
+    first = builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    if has_notice:
+        builder.deliver_reset(711)
+    builder.deliver_message(711, builder.send_message(710))
+    builder.deliver_message(712, first, is_late=is_late)
+    assert builder.get_kinds() == expected
+
+
+def test_reset_notice_must_precede_the_overtaking_message(builder):
     first = builder.send_message(690)
     builder.restart_node("owner", 700, "wipe")
     builder.deliver_message(711, builder.send_message(710))
-    builder.deliver_message(712, first)
-    assert builder.get_kinds() == {"reordered_across_disk_loss"}
+    builder.deliver_reset(712)
+    builder.deliver_message(712, first, is_late=True)
+    assert builder.get_kinds() == {"message_reordered"}
 
 
 @pytest.mark.parametrize(
-    ("disk_action", "expected"), [(None, "reordered_across_disk_loss"), ("wipe", "silent_loss")]
+    ("has_notice", "disk_action", "expected"),
+    [
+        (True, None, "reordered_across_disk_loss"),
+        (True, "wipe", "reordered_across_disk_loss"),
+        (False, "wipe", "silent_loss"),
+    ],
 )
-def test_late_message_is_no_loss_if_the_reader_kept_its_inbox(builder, disk_action, expected):
+def test_overtaken_message_arrives_in_a_later_boot(builder, has_notice, disk_action, expected):
     first = builder.send_message(690)
     builder.restart_node("owner", 700, "wipe")
+    if has_notice:
+        builder.deliver_reset(711)
     builder.deliver_message(711, builder.send_message(710))
     if disk_action:
         builder.inbox.clear()
     builder.restart_node("reader", 720, disk_action)
-    builder.deliver_message(730, first)
+    builder.deliver_message(730, first, is_late=not disk_action)
     assert builder.get_kinds() == {expected}
+
+
+def test_reset_notice_does_not_excuse_losing_an_acknowledged_message(builder):
+    builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    builder.deliver_reset(711)
+    builder.deliver_message(711, builder.send_message(710))
+    findings, _ = check_record(builder.build_index())
+    assert ("acknowledged_message_lost", "reader") in {(f.kind, f.node) for f in findings}
+
+
+def test_reset_notice_needs_a_lost_disk(builder):
+    builder.restart_node("owner", 700)
+    builder.deliver_reset(711)
+    assert builder.get_kinds() == {"reset_without_disk_loss"}
+
+
+@pytest.mark.parametrize(
+    ("send_count", "is_late", "expected"),
+    [
+        (129, True, set()),
+        (129, False, {"late_mark_missing", "message_reordered"}),
+        (128, True, {"gap_within_ring"}),
+    ],
+)
+def test_marked_delivery_may_follow_a_justified_gap_notice(builder, send_count, is_late, expected):
+    sends = [builder.send_message(700 + index) for index in range(send_count)]
+    builder.deliver_gap(900, 1, 1)
+    for send in sends[1:]:
+        builder.deliver_message(900, send)
+    builder.deliver_message(910, sends[0], is_late=is_late)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(240, set()), (237, {"delay_understated"})])
+def test_delay_is_an_upper_bound(builder, delay_s, expected):
+    builder.deliver_message(940, builder.send_message(700), delay_s=delay_s)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(("send_count", "expected"), [(128, {"expired_within_ring"}), (129, set())])
+def test_message_expires_only_beyond_the_ring(builder, send_count, expected):
+    for index in range(send_count):
+        builder.deliver_message(900, builder.send_message(700 + index))
+    message = replace(builder.sends[0].result, is_expired=True)
+    builder.events.append(record.WriteUpdate("owner", 890, message))
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize("disk_action", [None, "wipe"])
+def test_readers_restart_does_not_excuse_a_restored_value(builder, disk_action):
+    builder.poll_node(690, NEW)
+    builder.status = replace(REPUBLISHED, value="old")
+    builder.restart_node("owner", 700, "restore")
+    builder.restart_node("reader", 700, disk_action)
+    assert builder.get_kinds() == {"earlier_write_shown"}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_only_a_restart_orders_a_poll_after_a_subscription(builder, is_restarted):
+    builder.stream_view(690, NEW)
+    if is_restarted:
+        builder.restart_node("reader", 700)
+    builder.poll_node(710, OLD)
+    assert ("older_version_shown" in builder.get_kinds()) == is_restarted
+
+
+@pytest.mark.parametrize(("disk_action", "expected"), [(None, {"gone_forgotten"}), ("wipe", set())])
+def test_gone_state_survives_the_readers_restart(builder, disk_action, expected):
+    builder.add_fault("stop", 700, "owner")
+    builder.poll_node(710, None, state="gone")
+    builder.restart_node("reader", 720, disk_action)
+    builder.poll_node(730, None, state="catching_up")
+    builder.add_fault("start", 2000, "owner")
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(("status", "expected"), [(NEW, set()), (OLD, {"last_write_not_shown"})])
+def test_last_status_precedes_the_shutdown_notice(builder, status, expected):
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(705, status)
+    builder.stream_view(710, None, state="gone")
+    builder.add_fault("start", 2000, "owner")
+    assert builder.get_kinds() == expected
 
 
 def test_readers_restart_does_not_excuse_reordering(builder):
     first = builder.send_message(690)
     builder.deliver_message(711, builder.send_message(710))
     builder.restart_node("reader", 720)
-    builder.deliver_message(730, first)
+    builder.deliver_message(730, first, is_late=True)
     assert builder.get_kinds() == {"message_reordered"}
 
 

@@ -1,24 +1,22 @@
-"""Clients write while processes are killed and frozen; their logs must keep the promises."""
+"""Clients write while processes are killed and frozen; their record must keep the promises."""
 
+import contextlib
 import copy
-import io
 import os
 import random
 import signal
 import time
 
 import pytest
+from msgspec.structs import replace
 
-from tests.support.live_load import record_final_states, run_load
+from audit import record
+from audit.attach import Attachment
+from audit.checks.final_states import check_final_states
+from audit.checks.index import RecordIndex
+from audit.report import check_record
+from cellmesh.client.model import InboxGap
 from tests.support.live_mesh import RADIOS, REPEATER, LiveMesh, wait_until
-from tests.support.live_promises import (
-    find_unconverged,
-    find_violations,
-    parse_log,
-    select_changes,
-    select_finals,
-    select_stored_messages,
-)
 
 NODE_NAMES = (REPEATER, *RADIOS)
 
@@ -51,64 +49,81 @@ def record_faulty_run(directory, seed, round_count):
     faults = ["kill_node", "freeze_node"] * 2 + ["partition", "kill_channel", "kill_launcher"]
     faults *= round_count
     rng.shuffle(faults)
-    log = io.BytesIO()
+    path = directory / "record.jsonl"
+    final_path = directory / "final.jsonl"
 
-    def read_converged_records():
-        final_log = io.BytesIO()
-        record_final_states(mesh.data_directory, final_log)
-        records = parse_log(log.getvalue() + final_log.getvalue())
-        return not find_unconverged(records) and records
+    def read_converged_index():
+        final_path.unlink(missing_ok=True)
+        with contextlib.closing(Attachment(mesh.data_directory, final_path)) as attachment:
+            attachment.record_final_states()
+        index = RecordIndex(record.read_events(path) + record.read_events(final_path))
+        return not any(check_final_states(index)) and index
 
     with LiveMesh(directory, speed=20) as mesh:
-        with run_load(mesh.data_directory, NODE_NAMES, 0.5, log):
+        with (
+            contextlib.closing(Attachment(mesh.data_directory, path)) as attachment,
+            attachment.run_load(NODE_NAMES, 0.5),
+        ):
             for fault in faults:
                 time.sleep(rng.uniform(0.5, 2))
                 inject_fault(mesh, fault, rng.choice(NODE_NAMES), rng.uniform(0, 2))
-            wait_until(lambda: b'"type":"message"' in log.getvalue())
-        return wait_until(read_converged_records)
+            wait_until(lambda: b'"type":"message"' in path.read_bytes())
+        return wait_until(read_converged_index)
 
 
-def corrupt_records(records, defect):
-    finals = select_finals(records)
-    views = [view for _, view in select_changes(records, "node") if view["display_name"]]
-    reader, item = next(select_changes(records, "message"))
-    if defect == "regression":
-        stale_view = copy.deepcopy(views[0])
-        stale_view["display_name"]["version"]["epoch"] = -1
-        records += [
-            {"node": "ana", "record": "change", "change": v} for v in (views[0], stale_view)
-        ]
-    elif defect == "unwritten value":
-        views[0]["display_name"]["value"] = "forged"
-    elif defect == "lost cell write":
-        for final in finals.values():
-            final["display_names"] = {}
-    elif defect == "lost message":
-        finals[item["sender"]]["sent"] = []
-    elif defect == "lost inbox entry":
-        finals[reader]["inbox"].remove(item)
-    elif defect == "duplicated":
-        finals[reader]["inbox"].append(item)
-    elif defect == "silent loss":
-        for message in select_stored_messages(records).values():
-            message["state"] = "delivered"
-        for final in finals.values():
-            final["inbox"] = []
-    return records
+def plant_defect(index, kind):
+    reader = next(name for name in NODE_NAMES if index.get_final_inbox(name))
+    inbox = index.get_final_inbox(reader)
+    item = inbox[0].item
+    poll = index.reads[reader, "poll"][-1]
+    view = next(view for view in poll.views if view.display_name)
+
+    def show_display_name(**fields):
+        views = [replace(view, display_name=replace(view.display_name, **fields))]
+        index.reads[reader, "poll"].append(replace(poll, views=views))
+
+    if kind == "older_version_shown":
+        show_display_name(version=replace(view.display_name.version, epoch=-1))
+    elif kind in ("unwritten_value", "version_with_two_values"):
+        show_display_name(value="forged")
+    elif kind == "confirmed_write_lost":
+        for name in NODE_NAMES:
+            poll = index.reads[name, "poll"][-1]
+            poll.views = [replace(view, display_name=None) for view in poll.views]
+    elif kind == "sent_message_lost":
+        index.connects[item.sender][-1].sent_messages = []
+    elif kind == "inbox_entry_lost":
+        for name in NODE_NAMES:
+            index.connects[name][-1].inbox_cursor = 0
+    elif kind == "message_duplicated":
+        inbox.append(inbox[0])
+    elif kind == "message_not_sent":
+        inbox[0].item = replace(item, text=f"forged {item.text}")
+    elif kind == "gap_within_ring":
+        inbox[0].item = InboxGap(1, item.received_at, item.sender, 0, 0, 1, 1)
+    elif kind in ("receipt_without_delivery", "not_converged"):
+        time_s, message = index.message_updates[item.text][0]
+        index.message_updates[item.text].append((time_s, replace(message, state="delivered")))
+        index.inboxes.clear()
+    elif kind == "final_state_missing":
+        index.connects[reader].pop()
+    return index
 
 
 def test_promises_hold_under_signals_and_each_check_can_fail(tmp_path):
-    records = record_faulty_run(tmp_path, seed=0, round_count=1)
-    assert find_violations(records) == []
-    for defect in (
-        *("regression", "unwritten value", "lost cell write", "lost message"),
-        *("lost inbox entry", "duplicated", "silent loss"),
+    index = record_faulty_run(tmp_path, seed=0, round_count=1)
+    assert check_record(index)[0] == []
+    for kind in (
+        *("older_version_shown", "unwritten_value", "version_with_two_values"),
+        *("confirmed_write_lost", "sent_message_lost", "inbox_entry_lost", "message_duplicated"),
+        *("message_not_sent", "gap_within_ring", "receipt_without_delivery", "not_converged"),
+        "final_state_missing",
     ):
-        violations = find_violations(corrupt_records(copy.deepcopy(records), defect))
-        assert any(defect in violation for violation in violations), defect
+        findings, _ = check_record(plant_defect(copy.deepcopy(index), kind))
+        assert kind in {finding.kind for finding in findings}
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_promises_hold_through_many_faults(tmp_path, seed):
-    assert find_violations(record_faulty_run(tmp_path, seed, round_count=4)) == []
+    assert check_record(record_faulty_run(tmp_path, seed, round_count=4))[0] == []

@@ -7,7 +7,9 @@ import signal
 import subprocess
 
 import pytest
+from click.testing import CliRunner
 
+from audit.attach import attach_command
 from cellmesh.client import NodeClient, UnavailableError
 from tests.support.live_mesh import (
     TIMEOUT_S,
@@ -93,6 +95,29 @@ def test_machine_rejoins_restarted_launcher(mesh, tmp_path):
         wait_for_state(mesh, "running")
         deliver_message(mesh, "after the restart")
         assert stop_process(process) == 0
+
+
+def test_audit_merges_the_records_of_both_machines(mesh, tmp_path):
+    def run_audit(*arguments):
+        return CliRunner().invoke(attach_command, list(map(str, arguments)), catch_exceptions=False)
+
+    def record_and_check():
+        for target in record_paths.items():
+            run_audit("final", *target)
+        result = run_audit("check", *record_paths.values())
+        assert result.exit_code == 0, result.output
+        return "Timing misses: 0" in result.output and result.output
+
+    record_paths = {
+        mesh.data_directory: tmp_path / "0.jsonl",
+        tmp_path / "share": tmp_path / "1.jsonl",
+    }
+    with start_host(mesh, tmp_path / "share"):
+        wait_for_state(mesh, "running")
+        for target in record_paths.items():
+            run_audit("load", *target, "--interval-s", 0.3, "--duration-s", 2)
+        assert "final_state_missing" in run_audit("check", *record_paths.values()).output
+        assert " 0 inbox entries" not in wait_until(record_and_check)
 
 
 def test_unsuitable_machine_is_refused(mesh, tmp_path, monkeypatch):
