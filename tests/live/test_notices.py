@@ -1,5 +1,7 @@
 """Send times, late marks, reset notices and expiry, from a protocol's events to the commands."""
 
+import itertools
+
 import pytest
 from click.testing import CliRunner
 
@@ -75,6 +77,14 @@ def test_sender_is_told_of_expiry_and_of_later_receipt(mesh):
         ("ben", "first"),
         ("ben", "evict at next boot"),
     ]
+
+
+def test_subscriber_sees_last_status_that_arrives_with_the_gone_report(mesh):
+    with mesh.connect("ana") as ana, ana.subscribe(["nodes"]) as subscription:
+        ana.send_message("ben", "emit last status and gone")
+        views = (view for view in subscription if view.name == "ben")
+        *_, final_view = itertools.takewhile(lambda view: view.state != "gone", views)
+    assert (final_view.state, final_view.status.value) == ("alive", "leaving")
 
 
 def test_large_epoch_passes_through_api(mesh):

@@ -5,10 +5,12 @@ from cellmesh.protocol.effects import (
     HistoryReset,
     MessageDelivered,
     MessageExpired,
+    OwnerGone,
     ReceiptReceived,
     StoreRecord,
 )
-from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.interface import OwnerState, OwnerView
+from cellmesh.protocol.values import CellCopy, CellKind, MessageId
 from docs.examples.one_hop import OneHopNode
 
 PROTOCOL = f"{__name__}:NoticeNode"
@@ -22,6 +24,7 @@ class NoticeNode(OneHopNode):
         self._epoch += EPOCH_OFFSET
         self._stored_records = context.stored_records
         self._previous_id = None
+        self._gone_owner = None
 
     def send_message(self, now_us, recipient, text):
         message_id = super().send_message(now_us, recipient, text)
@@ -34,6 +37,10 @@ class NoticeNode(OneHopNode):
             events.append(MessageDelivered(MessageId(2, 7, 900), "ben", "#all", "undated"))
         elif text == "emit reset":
             events.append(HistoryReset(2, "ben", 8))
+        elif text == "emit last status and gone":
+            self._gone_owner = 2
+            self._effects.shown_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 900, "leaving"))
+            events.append(OwnerGone(2))
         elif text == "expire":
             events.append(MessageExpired(message_id))
         elif text == "expire previous":
@@ -44,6 +51,12 @@ class NoticeNode(OneHopNode):
             self._effects.records.append(StoreRecord(f"evicted/{message_id}", b""))
         self._previous_id = message_id
         return message_id
+
+    def get_owner(self, now_us, address):
+        view = super().get_owner(now_us, address)
+        return (
+            OwnerView(view.member, OwnerState.GONE, 0, {}) if address == self._gone_owner else view
+        )
 
     def get_message_state(self, message_id):
         if f"evicted/{message_id}" in self._stored_records:

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from typing import assert_never
 
 from cellmesh.analysis.history.recorder import NodeRecorder
@@ -30,8 +31,8 @@ from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult
 from cellmesh.protocol import effects as events
-from cellmesh.protocol.interface import MeshNode, WriteState
-from cellmesh.protocol.values import MessageId, WriteRefusedError
+from cellmesh.protocol.interface import MeshNode, OwnerState, WriteState
+from cellmesh.protocol.values import CellCopy, MessageId, WriteRefusedError
 
 # The cells that the scenario writes periodically, unless a client has set them.
 _PERIODIC_CELLS: dict[type, str] = {
@@ -65,6 +66,7 @@ class NodeApi:
         self._member = driver.host.provisioning.member
         self._cell_states = CellStates()
         self._subscribers: set[Subscriber] = set()
+        self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
         self._host.effects_observer = self._observe_effects
 
     def reconcile_message_states(self) -> None:
@@ -222,19 +224,29 @@ class NodeApi:
                 if "inbox" in subscriber.topics:
                     items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)
                     subscriber.inbox_cursor += len(items)
-                yield [*items, *changed_writes, *self._get_views(addresses)]
+                yield [*items, *changed_writes, *self._take_views(subscriber, addresses)]
                 if len(items) < requests.MAX_INBOX_PAGE_SIZE:
                     await subscriber.has_changes.wait()
         finally:
             self._subscribers.remove(subscriber)
 
+    def _take_views(self, subscriber: Subscriber, addresses: list[int]) -> Iterator[NodeView]:
+        """Coalescing must not hide an owner's last writes behind its gone report."""
+        for view in self._get_views(addresses):
+            copies = subscriber.final_copies.pop(view.address, None)
+            if copies and view.state == OwnerState.GONE:
+                yield views.create_final_view(view, copies)
+            yield view
+
     def _observe_effects(self, time_us: int, effects: events.Effects) -> None:
-        addresses = [copy.owner for copy in effects.shown_copies] if self._subscribers else []
+        for copy in effects.shown_copies:
+            self._shown_copies[copy.owner][copy.kind] = copy
+        self._notify_owners([copy.owner for copy in effects.shown_copies])
         for event in effects.events:
             match event:
                 case events.CellStored(copy):
                     self._cell_states.record_store(event)
-                    addresses.append(copy.owner)
+                    self._notify_owners([copy.owner])
                     self._notify_write(self._cell_states.describe_write(copy))
                 case events.CellAcknowledged(copy):
                     self._cell_states.record_acknowledgement(copy)
@@ -247,10 +259,14 @@ class NodeApi:
                     if self._store.expire_message(views.format_message_id(message_id)):
                         self._notify_message(message_id)
                 case events.OwnerGone(owner):
-                    addresses.append(owner)
+                    final_copies = self._shown_copies.pop(owner, {}).values()
+                    for subscriber in self._subscribers:
+                        subscriber.notify_gone_owner(owner, final_copies)
                 case events.MessageDelivered() | events.GapNoticed() | events.HistoryReset():
                     for subscriber in self._subscribers:
                         subscriber.notify_inbox()
+
+    def _notify_owners(self, addresses: list[int]) -> None:
         for subscriber in self._subscribers:
             subscriber.notify_owners(addresses)
 

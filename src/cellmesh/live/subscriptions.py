@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from cellmesh.client.model import CellWrite, SentMessage, Topic
 from cellmesh.live.node_store import MAX_SENT_MESSAGE_COUNT
+from cellmesh.protocol.values import CellCopy
 
 
 class Subscriber:
@@ -14,12 +15,18 @@ class Subscriber:
         self.changed_owners: set[int] = set()
         self.changed_cells: dict[str, CellWrite] = {}
         self.changed_messages: dict[str, SentMessage] = {}
+        self.final_copies: dict[int, Collection[CellCopy]] = {}  # Unsent, of gone owners.
         self.has_changes = asyncio.Event()
 
     def notify_owners(self, addresses: Collection[int]) -> None:
         if addresses and "nodes" in self.topics:
             self.changed_owners.update(addresses)
             self.has_changes.set()
+
+    def notify_gone_owner(self, address: int, final_copies: Collection[CellCopy]) -> None:
+        if final_copies and address in self.changed_owners:
+            self.final_copies[address] = final_copies
+        self.notify_owners([address])
 
     def notify_inbox(self) -> None:
         if "inbox" in self.topics:

@@ -1,5 +1,6 @@
 """Conversion of the protocol's values to those of the node API."""
 
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -18,7 +19,7 @@ from cellmesh.client.model import (
     Version,
 )
 from cellmesh.protocol.effects import HistoryReset, MessageDelivered
-from cellmesh.protocol.interface import CellView, OwnerView
+from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.values import (
     CellCopy,
     CellKind,
@@ -63,6 +64,12 @@ def convert_owner(owner: OwnerView) -> NodeView:
         _convert_cell(owner.cells.get(CellKind.TELEMETRY)),
         _convert_cell(owner.cells.get(CellKind.STATUS)),
     )
+
+
+def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
+    """Return `view` as it was just before its owner was gone. The cells' ages are unknown."""
+    cells = {CELL_NAMES[copy.kind]: _convert_cell(CellView(copy, None)) for copy in copies}
+    return msgspec.structs.replace(view, state=OwnerState.ALIVE, **cells)
 
 
 def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:
