@@ -1,9 +1,15 @@
 """The unmodified official CLI against a live mesh."""
 
 import pytest
+from meshtastic.tcp_interface import TCPInterface
 
 from cellmesh.client.model import InboxMessage
-from tests.support.gateways import run_gateway, run_meshtastic_cli, start_meshtastic_cli
+from tests.support.gateways import (
+    read_line_containing,
+    run_gateway,
+    run_meshtastic_cli,
+    start_meshtastic_cli,
+)
 from tests.support.live_mesh import LiveMesh, wait_until
 
 BEN_ID = "!ce110002"
@@ -25,12 +31,6 @@ def read_messages(mesh, node_name):
     with mesh.connect(node_name) as node:
         items = node.read_inbox()
     return [(item.recipient, item.text) for item in items if isinstance(item, InboxMessage)]
-
-
-def read_line_containing(process, expected_text):
-    line = next((line for line in process.stdout if expected_text in line), None)
-    assert line, f"the CLI ended without printing {expected_text!r}"
-    return line
 
 
 def test_settings_are_written_and_listed(mesh, gateway):
@@ -81,3 +81,16 @@ def test_listener_continues_after_node_is_killed(mesh, gateway):
         ben.send_message("ana", "after the kill")
         assert "before the kill" not in read_line_containing(process, "'text': 'after the kill'")
         read_line_containing(process, "Publishing meshtastic.receive.position")
+
+
+def test_official_library_sends_more_texts_than_queue_capacity(stub_node):
+    texts = [f"text {index}" for index in range(40)]
+    with (
+        run_gateway("meshtastic", stub_node.data_directory, stub_node.name) as gateway,
+        TCPInterface("127.0.0.1", portNumber=gateway.port) as interface,
+    ):
+        wait_until(lambda: interface.queueStatus)
+        for text in texts:
+            interface.sendText(text)
+        wait_until(lambda: len(stub_node.sent_messages) >= len(texts))
+    assert [message.text for message in stub_node.sent_messages] == texts

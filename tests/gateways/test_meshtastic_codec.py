@@ -54,6 +54,7 @@ def test_constants_match_official_schema():
         for member in enumeration:
             assert official_enumeration.Value(member.name) == member
     assert schema.PRIVATE_HARDWARE_MODEL == mesh_pb2.PRIVATE_HW
+    assert schema.US_REGION_CODE == config_pb2.Config.LoRaConfig.US
     assert schema.WITHOUT_NODES_CONFIG_ID == mesh_interface.NODELESS_WANT_CONFIG_ID
 
 

@@ -1,68 +1,29 @@
 """The gateway in front of a stub node, read frame by frame with the official protobuf classes."""
 
 import contextlib
-import socket
 import threading
 import time
 
 import pytest
-from meshtastic.protobuf import admin_pb2, mesh_pb2, telemetry_pb2
+from meshtastic.protobuf import mesh_pb2, telemetry_pb2
 from meshtastic.protobuf.portnums_pb2 import PortNum
 
 from cellmesh.client.model import Telemetry
 from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.meshtastic import session
-from cellmesh.gateways.meshtastic.framing import encode_frame, read_payloads
+from cellmesh.gateways.meshtastic.framing import encode_frame
 from cellmesh.gateways.meshtastic.server import MeshtasticServer
 from tests.support.live_mesh import TIMEOUT_S, wait_until
+from tests.support.meshtastic_client import (
+    ANA,
+    BASE,
+    BEN,
+    BROADCAST,
+    Client,
+    Error,
+    create_admin_packet,
+)
 from tests.support.stub_node import create_view, remove_cells
-
-BASE, ANA, BEN, RIDGE = range(0xCE110000, 0xCE110004)
-BROADCAST = 0xFFFFFFFF
-Error = mesh_pb2.Routing.Error
-
-
-class Client:
-    def __init__(self, address):
-        self.socket = socket.create_connection(address, TIMEOUT_S)
-        self._stream = self.socket.makefile("rb")
-        self.messages = map(mesh_pb2.FromRadio.FromString, read_payloads(self._stream))
-
-    def close(self):
-        self._stream.close()
-        self.socket.close()
-
-    def send_message(self, **fields):
-        self.socket.sendall(encode_frame(mesh_pb2.ToRadio(**fields).SerializeToString()))
-
-    def send_packet(self, payload, to=BROADCAST, portnum=PortNum.TEXT_MESSAGE_APP, **fields):
-        decoded = {"portnum": portnum, "payload": payload}
-        self.send_message(packet={"to": to, "decoded": decoded, "id": 77} | fields)
-
-    def read_until(self, is_last):
-        messages = []
-        for message in self.messages:
-            messages.append(message)
-            if is_last(message):
-                return messages
-        raise AssertionError(f"the connection closed after messages={messages}")
-
-    def read_handshake(self, config_id=5):
-        self.send_message(want_config_id=config_id)
-        return self.read_until(lambda message: message.config_complete_id == config_id)
-
-    def read_packet(self, portnum):
-        return self.read_until(lambda message: message.packet.decoded.portnum == portnum)[-1].packet
-
-    def read_routing(self):
-        """Return (request ID, sender, error)."""
-        packet = self.read_packet(PortNum.ROUTING_APP)
-        routing = mesh_pb2.Routing.FromString(packet.decoded.payload)
-        assert routing.HasField("error_reason")
-        return packet.decoded.request_id, getattr(packet, "from"), routing.error_reason
-
-    def read_text(self):
-        return self.read_packet(PortNum.TEXT_MESSAGE_APP).decoded.payload.decode()
 
 
 @pytest.fixture
@@ -134,11 +95,6 @@ def test_channel_message_is_acknowledged_by_local_node(client, stub_node):
     assert client.read_routing() == (77, BASE, Error.NONE)
 
 
-def create_admin_packet(to=BASE, **fields):
-    payload = admin_pb2.AdminMessage(**fields).SerializeToString()
-    return {"payload": payload, "to": to, "portnum": PortNum.ADMIN_APP}
-
-
 @pytest.mark.parametrize(
     ("packet", "expected_error", "expected_reason"),
     [
@@ -165,41 +121,10 @@ def create_admin_packet(to=BASE, **fields):
 )
 def test_invalid_packet_is_refused(client, stub_node, packet, expected_error, expected_reason):
     client.send_packet(**packet)
+    assert next(client.messages).queueStatus.mesh_packet_id == 77
     assert expected_reason in next(client.messages).clientNotification.message
     assert client.read_routing() == (77, BASE, expected_error)
     assert stub_node.sent_messages == []
-
-
-def read_first_text_and_disconnect(client):
-    client.read_handshake()
-    packet = client.read_packet(PortNum.TEXT_MESSAGE_APP)
-    client.socket.shutdown(socket.SHUT_WR)
-    list(client.messages)  # Ends when the gateway has closed the session.
-    return packet
-
-
-def test_backlog_is_forwarded_until_long_connection_reads_it(stub_node, request, monkeypatch):
-    stub_node.deliver_message(1, "#all", "before the gateway started")
-    connect_client = request.getfixturevalue("connect_client")
-    stub_node.deliver_message(1, "#all", "while no client was connected")
-    monkeypatch.setattr(session, "MIN_READER_DURATION_S", TIMEOUT_S)
-    packet = read_first_text_and_disconnect(connect_client())
-    assert packet.decoded.payload == b"while no client was connected"
-
-    monkeypatch.setattr(session, "MIN_READER_DURATION_S", 0)
-    waiting_client = connect_client()
-    waiting_client.send_packet(b"never acknowledged")
-    assert read_first_text_and_disconnect(waiting_client) == packet
-
-    client = connect_client()
-    client.read_handshake()
-    assert client.read_packet(PortNum.TEXT_MESSAGE_APP) == packet
-    stub_node.set_view(create_view(1, "ana", sequence=2))
-    client.read_packet(PortNum.POSITION_APP)  # Handled after the entry is marked as read.
-    client.socket.shutdown(socket.SHUT_WR)
-    list(client.messages)
-    stub_node.deliver_message(1, "#all", "later")
-    assert read_first_text_and_disconnect(connect_client()).decoded.payload == b"later"
 
 
 def test_inbox_entries_are_forwarded(client, stub_node):

@@ -113,3 +113,9 @@ def run_meshtastic_cli(gateway, *arguments):
         output, _ = process.communicate()
     assert process.returncode == 0, output
     return output
+
+
+def read_line_containing(process, expected_text):
+    line = next((line for line in process.stdout if expected_text in line), None)
+    assert line, f"the CLI ended without printing {expected_text!r}"
+    return line

@@ -24,21 +24,29 @@ class NodeLocator:
     data_directory: Path
     node_name: str
     address: int
+    node_names: tuple[str, ...]  # Of the whole mesh, by address.
 
     def connect(self) -> NodeClient:
         return NodeClient(self.data_directory, self.node_name)
+
+    def get_state_path(self, prefix: str, extension: str) -> Path:
+        """Return the path of a file that a gateway keeps for this node."""
+        return self.data_directory / "gateways" / f"{prefix}-{self.address}.{extension}"
 
 
 def locate_node(data_directory: Path, node_name: str) -> NodeLocator:
     """Validate `node_name` and return it in its provisioned letter case. The node may be down."""
     manifest = DataDirectory(data_directory).read_manifest()
     address = manifest.get_address(node_name)
-    return NodeLocator(data_directory, manifest.node_names[address], address)
+    return NodeLocator(data_directory, manifest.node_names[address], address, manifest.node_names)
 
 
 class InboxPosition(NamedTuple):
     inbox_id: str
     cursor: int
+
+
+INBOX_START = InboxPosition("", 0)  # Precedes every entry of any inbox.
 
 
 class NodeFollower(ABC):
@@ -54,7 +62,7 @@ class NodeFollower(ABC):
         self.locator = locator
         self._topics = topics
         self._start_delay_s = start_delay_s
-        self.inbox_position = InboxPosition("", 0)  # Of the last handled entry.
+        self.inbox_position = INBOX_START  # Of the last handled entry.
         self._stop_event = threading.Event()
         self._thread = threading.Thread(target=self._follow_node, daemon=True)
 
@@ -68,6 +76,10 @@ class NodeFollower(ABC):
     def is_running(self) -> bool:
         return self._thread.is_alive()
 
+    def get_start_position(self) -> InboxPosition:
+        """Called once, after `start_delay_s`."""
+        return INBOX_START
+
     @abstractmethod
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         """Called after each subscription starts."""
@@ -75,8 +87,7 @@ class NodeFollower(ABC):
     @abstractmethod
     def handle_change(self, node: NodeClient, change: Change) -> None: ...
 
-    @abstractmethod
-    def handle_timer(self, node: NodeClient) -> None:
+    def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
         """Called every `TIMER_INTERVAL_S` while connected."""
 
     def handle_disconnection(self, error: Exception) -> None:  # noqa: B027
@@ -84,6 +95,7 @@ class NodeFollower(ABC):
 
     def _follow_node(self) -> None:
         self._stop_event.wait(self._start_delay_s)
+        self.inbox_position = self.get_start_position()
         while not self._stop_event.is_set():
             try:
                 with self.locator.connect() as node:

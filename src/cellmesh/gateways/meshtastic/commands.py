@@ -1,12 +1,13 @@
 """Validates a client's packet and performs it as a write on the node."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 from google.protobuf.message import DecodeError
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import CellWrite, SentMessage
-from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     ConfigType,
@@ -29,19 +30,23 @@ class PacketRefusedError(Exception):
         self.routing_error = routing_error
 
 
-def execute_packet(locator: NodeLocator, packet: Any) -> Write | None:
-    """Return the write that the `MeshPacket` caused, if any, or raise `PacketRefusedError`."""
-    port_number = packet.decoded.portnum
+@contextlib.contextmanager
+def convert_errors_to_refusals() -> Iterator[None]:
     try:
-        with locator.connect() as node:
-            if port_number == PortNumber.TEXT_MESSAGE_APP:
-                return _send_text(node, packet)
-            if port_number == PortNumber.ADMIN_APP:
-                return _execute_admin_message(node, packet)
+        yield
     except UnavailableError as error:
         raise PacketRefusedError(RoutingError.NO_INTERFACE, str(error)) from error
     except (RequestRefusedError, DecodeError, UnicodeDecodeError) as error:
         raise PacketRefusedError(RoutingError.BAD_REQUEST, str(error)) from error
+
+
+def execute_packet(node: NodeClient, packet: Any) -> Write | None:
+    """Return the write that the `MeshPacket` caused, if any."""
+    port_number = packet.decoded.portnum
+    if port_number == PortNumber.TEXT_MESSAGE_APP:
+        return _send_text(node, packet)
+    if port_number == PortNumber.ADMIN_APP:
+        return _execute_admin_message(node, packet)
     raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
 
 

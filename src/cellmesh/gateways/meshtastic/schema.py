@@ -12,11 +12,23 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 PACKAGE_NAME = "cellmesh.meshtastic"
 BROADCAST_NODE_NUMBER = 0xFFFFFFFF
 WITHOUT_NODES_CONFIG_ID = 69420  # The `want_config_id` of a client that needs no node list.
+ONLY_NODES_CONFIG_ID = 69421  # The second stage of a phone app's handshake.
 PRIVATE_HARDWARE_MODEL = 255
+US_REGION_CODE = 1
 
 # Message name -> field name -> (field number, scalar type or message name).
 MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
-    "ToRadio": {"packet": (1, "MeshPacket"), "want_config_id": (3, "uint32")},
+    "ToRadio": {
+        "packet": (1, "MeshPacket"),
+        "want_config_id": (3, "uint32"),
+        "heartbeat": (7, "Heartbeat"),
+    },
+    "Heartbeat": {},
+    "QueueStatus": {
+        "free": (2, "uint32"),
+        "maxlen": (3, "uint32"),
+        "mesh_packet_id": (4, "uint32"),
+    },
     "FromRadio": {
         "packet": (2, "MeshPacket"),
         "my_info": (3, "MyNodeInfo"),
@@ -24,6 +36,7 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "config": (5, "Config"),
         "config_complete_id": (7, "uint32"),
         "channel": (10, "Channel"),
+        "queueStatus": (11, "QueueStatus"),
         "metadata": (13, "DeviceMetadata"),
         "clientNotification": (16, "ClientNotification"),
     },
@@ -34,8 +47,14 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "decoded": (4, "Data"),
         "id": (6, "fixed32"),
         "rx_time": (7, "fixed32"),
+        "want_ack": (10, "bool"),
     },
-    "Data": {"portnum": (1, "uint32"), "payload": (2, "bytes"), "request_id": (6, "fixed32")},
+    "Data": {
+        "portnum": (1, "uint32"),
+        "payload": (2, "bytes"),
+        "want_response": (3, "bool"),
+        "request_id": (6, "fixed32"),
+    },
     "MyNodeInfo": {"my_node_num": (1, "uint32"), "nodedb_count": (15, "uint32")},
     "NodeInfo": {
         "num": (1, "uint32"),
@@ -60,20 +79,29 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "time": (1, "fixed32"),
         "device_metrics": (2, "DeviceMetrics"),
         "environment_metrics": (3, "EnvironmentMetrics"),
+        "local_stats": (6, "LocalStats"),
+    },
+    "LocalStats": {
+        "uptime_seconds": (1, "uint32"),
+        "num_online_nodes": (7, "uint32"),
+        "num_total_nodes": (8, "uint32"),
     },
     "DeviceMetrics": {"battery_level": (1, "uint32")},
     "EnvironmentMetrics": {"temperature": (1, "float")},
     "Routing": {"error_reason": (3, "uint32")},
     "AdminMessage": {
+        "get_owner_request": (3, "bool"),
+        "get_owner_response": (4, "User"),
         "get_config_request": (5, "uint32"),
         "set_owner": (32, "User"),
         "set_fixed_position": (41, "Position"),
         "remove_fixed_position": (42, "bool"),
+        "set_time_only": (43, "fixed32"),
     },
     "Channel": {"index": (1, "int32"), "settings": (2, "ChannelSettings"), "role": (3, "uint32")},
     "ChannelSettings": {"name": (3, "string")},
     "Config": {"lora": (6, "LoRaConfig")},
-    "LoRaConfig": {"tx_enabled": (9, "bool")},
+    "LoRaConfig": {"use_preset": (1, "bool"), "region": (7, "uint32"), "tx_enabled": (9, "bool")},
     "DeviceMetadata": {"firmware_version": (1, "string"), "hw_model": (9, "uint32")},
     "ClientNotification": {"reply_id": (1, "uint32"), "message": (4, "string")},
 }
@@ -91,6 +119,7 @@ class RoutingError(IntEnum):
     NONE = 0
     NO_ROUTE = 1
     NO_INTERFACE = 4
+    MAX_RETRANSMIT = 5
     NO_CHANNEL = 6
     TOO_LARGE = 7
     BAD_REQUEST = 32

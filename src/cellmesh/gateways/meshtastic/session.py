@@ -13,13 +13,21 @@ import msgspec
 from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.model import CellWrite, Change, NodeInfo, NodeView, SentMessage
 from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
-from cellmesh.gateways.meshtastic.commands import PacketRefusedError, Write, execute_packet
+from cellmesh.gateways.meshtastic.backlog import Backlog
+from cellmesh.gateways.meshtastic.commands import (
+    PacketRefusedError,
+    Write,
+    convert_errors_to_refusals,
+    execute_packet,
+)
+from cellmesh.gateways.meshtastic.queries import answer_query
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
-    WITHOUT_NODES_CONFIG_ID,
+    ONLY_NODES_CONFIG_ID,
     decode_message,
 )
-from cellmesh.gateways.meshtastic.translation import Translator
+from cellmesh.gateways.meshtastic.short_names import assign_short_names
+from cellmesh.gateways.meshtastic.translation import Translator, encode_queue_status
 
 # The backlog advances only for a client that stays this long after its handshake and its last
 # acknowledgement, because `meshtastic --info` and `--sendtext --ack` print no received messages.
@@ -38,18 +46,6 @@ class UnacknowledgedPacket:
     write: Write
 
 
-@dataclass(slots=True)
-class Backlog:
-    """The inbox entries after `position`, which no client has read. Sessions share one."""
-
-    position: InboxPosition | None = None  # None until the gateway first reaches its node.
-
-    def initialize_position(self, info: NodeInfo) -> InboxPosition:
-        if self.position is None:
-            self.position = InboxPosition(info.inbox_id, info.inbox_cursor)
-        return self.position
-
-
 class Session(NodeFollower):
     """The server's thread calls `handle_payload`. The follower starts at the first handshake."""
 
@@ -59,25 +55,36 @@ class Session(NodeFollower):
         super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
         self._reader_deadline_s = math.inf
+        self._is_phone_app = False
+        self._read_position: InboxPosition | None = None  # Valid unless the connection is reset.
+        self._short_names = assign_short_names(locator.node_names)
         self._send_payloads = send_payloads
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
         with locator.connect() as node:
-            self._translator = Translator(node.get_info())
+            self._translator = Translator(node.get_info(), self._short_names)
         self._reported_views: dict[int, NodeView] = {}
         self._unacknowledged_packets: list[UnacknowledgedPacket] = []
 
     def handle_payload(self, payload: bytes) -> None:
-        """Handle one `ToRadio` message. A heartbeat or a disconnection notice needs no action."""
+        """Handle one `ToRadio` message. A disconnection notice needs no action."""
         message = decode_message("ToRadio", payload)
         with self._lock:
+            self._update_read_position()
             if message.HasField("want_config_id"):
                 self._send_handshake(message.want_config_id)
             elif message.HasField("packet"):
+                # A client that has seen one queue status waits for one after each packet.
+                self._send_payloads([encode_queue_status(message.packet.id)])
                 self._handle_packet(message.packet)
+            elif message.HasField("heartbeat"):
+                self._send_payloads([encode_queue_status()])
+
+    def get_start_position(self) -> InboxPosition:
+        return self._backlog.position
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         with self._lock:
-            self._translator = Translator(info)
+            self._translator = Translator(info, self._short_names)
             for view in node.list_nodes():
                 self._report_view(view)
             self._send_acknowledgements(node)
@@ -97,40 +104,46 @@ class Session(NodeFollower):
                     payloads.append(self._translator.encode_node_info(sender_view))
                 self._send_payloads(payloads)
 
-    def handle_timer(self, node: NodeClient) -> None:
-        self._advance_backlog()
-
     def stop(self) -> None:
-        self._advance_backlog()
         super().stop()
+        # A phone is behind a port forwarder, which reads and closes in order even if the app hangs.
+        if not self._is_phone_app:
+            self._update_read_position()
 
-    def _advance_backlog(self) -> None:
+    def advance_backlog(self) -> None:
+        """Call after `stop`, if the client closed the connection with no unread data."""
+        if self._read_position is not None:
+            self._backlog.advance_position(self._read_position)
+
+    def _update_read_position(self) -> None:
         if time.monotonic() >= self._reader_deadline_s and not self._unacknowledged_packets:
-            self._backlog.position = self.inbox_position
+            self._read_position = self.inbox_position
 
     def _send_handshake(self, config_id: int) -> None:
         with self.locator.connect() as node:
             info, views = node.get_info(), node.list_nodes()
-        backlog_position = self._backlog.initialize_position(info)
+        self._backlog.initialize_position(info)
         self._reported_views = {view.address: view for view in views}
-        if config_id == WITHOUT_NODES_CONFIG_ID:
-            views = [self._reported_views[info.address]]
+        self._is_phone_app |= config_id == ONLY_NODES_CONFIG_ID
         self._send_payloads(self._translator.encode_handshake(config_id, views))
         if not self.is_running():
-            self.inbox_position = backlog_position
             self._reader_deadline_s = time.monotonic() + MIN_READER_DURATION_S
             self.start()
 
     def _handle_packet(self, packet: Any) -> None:
         try:
-            write = execute_packet(self.locator, packet)
+            with convert_errors_to_refusals(), self.locator.connect() as node:
+                responses = answer_query(node, self._translator, packet)
+                write = execute_packet(node, packet) if responses is None else None
         except PacketRefusedError as error:
             logger.warning("Refused a packet: %s", error)
             self._send_payloads(
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
-        if write is not None:
+        if responses:
+            self._send_payloads(responses)
+        elif write is not None:
             self._acknowledge_or_retain(UnacknowledgedPacket(packet.id, packet.to, write), write)
 
     def _report_view(self, view: NodeView) -> None:

@@ -3,12 +3,15 @@
 import random
 import time
 import zlib
-from importlib.metadata import version
+from collections.abc import Sequence
 
 from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
+    ONLY_NODES_CONFIG_ID,
     PRIVATE_HARDWARE_MODEL,
+    US_REGION_CODE,
+    WITHOUT_NODES_CONFIG_ID,
     ChannelRole,
     DeviceRole,
     PortNumber,
@@ -23,9 +26,13 @@ from cellmesh.gateways.presentation import (
 from cellmesh.protocol.values import UNITS_PER_DEGREE
 
 FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest node numbers.
-SHORT_NAME_SIZE_BYTES = 4
 MAX_NOTIFICATION_SIZE_BYTES = 400
-FIRMWARE_VERSION = f"cellmesh-{version('cellmesh')}"
+# The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
+# the last component as a build hash.
+FIRMWARE_VERSION = "2.7.4.cellmesh"
+# Placeholders: without a region, the phone apps ask the user to set up the radio.
+LORA_CONFIG = {"use_preset": True, "region": US_REGION_CODE, "tx_enabled": True}
+QUEUE_CAPACITY = 16  # The queue is always empty: each packet is executed before the next is read.
 
 
 def get_node_number(address: int) -> int:
@@ -36,16 +43,27 @@ def format_node_id(node_number: int) -> str:
     return f"!{node_number:08x}"
 
 
+def encode_queue_status(packet_id: int | None = None) -> bytes:
+    status = {"free": QUEUE_CAPACITY, "maxlen": QUEUE_CAPACITY, "mesh_packet_id": packet_id}
+    return encode_message("FromRadio", queueStatus=status)
+
+
 class Translator:
     """The device that stands for the node in `info`."""
 
-    def __init__(self, info: NodeInfo) -> None:
+    def __init__(self, info: NodeInfo, short_names: Sequence[str]) -> None:
         self._info = info
+        self._short_names = short_names  # By address.
         self.node_number = get_node_number(info.address)
 
     def encode_handshake(self, config_id: int, views: list[NodeView]) -> list[bytes]:
         # Clients expect the local node first, and need a primary channel for direct messages too.
         views = sorted(views, key=lambda view: view.address != self._info.address)
+        listed_views = views[:1] if config_id == WITHOUT_NODES_CONFIG_ID else views
+        node_infos = list(map(self.encode_node_info, listed_views))
+        completion = encode_message("FromRadio", config_complete_id=config_id)
+        if config_id == ONLY_NODES_CONFIG_ID:
+            return [*node_infos, completion]
         channels = [
             {
                 "index": index,
@@ -58,33 +76,23 @@ class Translator:
         metadata = {"firmware_version": FIRMWARE_VERSION, "hw_model": PRIVATE_HARDWARE_MODEL}
         return [
             encode_message("FromRadio", my_info=my_info),
-            *map(self.encode_node_info, views),
+            *node_infos,
             *(encode_message("FromRadio", channel=channel) for channel in channels),
             encode_message("FromRadio", metadata=metadata),
-            encode_message("FromRadio", config={"lora": {"tx_enabled": True}}),
-            encode_message("FromRadio", config_complete_id=config_id),
+            encode_message("FromRadio", config={"lora": LORA_CONFIG}),
+            completion,
         ]
 
     def encode_node_info(self, view: NodeView) -> bytes:
         """An unreadable cell is an empty message, which erases the client's earlier value."""
-        node_number = get_node_number(view.address)
-        long_name = view.display_name.value if view.display_name else view.name
-        user = {
-            "id": format_node_id(node_number),
-            # The official CLI prints names to the terminal without escaping.
-            "long_name": replace_control_characters(long_name),
-            "short_name": view.name.encode()[-SHORT_NAME_SIZE_BYTES:].decode(errors="ignore"),
-            "hw_model": PRIVATE_HARDWARE_MODEL,
-            "role": DeviceRole.ROUTER if view.kind == "repeater" else DeviceRole.CLIENT,
-        }
         return encode_message(
             "FromRadio",
             node_info={
-                "num": node_number,
-                "user": user,
+                "num": get_node_number(view.address),
+                "user": self.get_user_fields(view),
                 "position": self._get_position_fields(view),
                 "last_heard": self._get_timestamp(view.last_heard_s),
-                "device_metrics": _get_device_metrics_fields(view),
+                "device_metrics": get_metrics_fields(view)["device_metrics"],
             },
         )
 
@@ -105,14 +113,11 @@ class Translator:
         ):
             timestamp = self._get_timestamp(view.telemetry.age_s)
             # The two kinds of metrics are alternatives of one `oneof`.
-            for metrics in (
-                {"device_metrics": _get_device_metrics_fields(view)},
-                {"environment_metrics": {"temperature": view.telemetry.value.temperature_c}},
-            ):
+            for kind, fields in get_metrics_fields(view).items():
                 payloads.append(
                     (
                         PortNumber.TELEMETRY_APP,
-                        encode_message("Telemetry", time=timestamp, **metrics),
+                        encode_message("Telemetry", time=timestamp, **{kind: fields}),
                     )
                 )
         sender = get_node_number(view.address)
@@ -153,6 +158,22 @@ class Translator:
             self._encode_routing(packet_id, self.node_number, error),
         ]
 
+    def encode_response(self, packet_id: int, port_number: PortNumber, payload: bytes) -> bytes:
+        return _encode_packet(
+            self.node_number, self.node_number, port_number, payload, request_id=packet_id
+        )
+
+    def get_user_fields(self, view: NodeView) -> dict[str, object]:
+        long_name = view.display_name.value if view.display_name else view.name
+        return {
+            "id": format_node_id(get_node_number(view.address)),
+            # The official CLI prints names to the terminal without escaping.
+            "long_name": replace_control_characters(long_name),
+            "short_name": self._short_names[view.address],
+            "hw_model": PRIVATE_HARDWARE_MODEL,
+            "role": DeviceRole.ROUTER if view.kind == "repeater" else DeviceRole.CLIENT,
+        }
+
     def _encode_routing(self, packet_id: int, sender: int, error: RoutingError) -> bytes:
         payload = encode_message("Routing", error_reason=error)
         return _encode_packet(
@@ -173,11 +194,15 @@ class Translator:
         return None if timestamp is None else int(timestamp)
 
 
-def _get_device_metrics_fields(view: NodeView) -> dict[str, int]:
+def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
+    """Return the fields of each kind of metrics, by its name in `Telemetry`."""
     if view.telemetry is None:
-        return {}
-    # The official CLI prints a level of 0 as "Powered".
-    return {"battery_level": max(1, view.telemetry.value.battery_percent)}
+        return {"device_metrics": {}, "environment_metrics": {}}
+    return {
+        # The official CLI prints a level of 0 as "Powered".
+        "device_metrics": {"battery_level": max(1, view.telemetry.value.battery_percent)},
+        "environment_metrics": {"temperature": view.telemetry.value.temperature_c},
+    }
 
 
 def _encode_packet(

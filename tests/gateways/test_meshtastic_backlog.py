@@ -1,0 +1,111 @@
+"""Which texts the next Meshtastic client gets, from a gateway process with its real timeouts."""
+
+import contextlib
+import signal
+import socket
+import time
+
+import pytest
+
+from cellmesh.gateways.follower import TIMER_INTERVAL_S
+from cellmesh.gateways.meshtastic.session import MIN_READER_DURATION_S
+from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
+from tests.support.meshtastic_client import open_client
+
+READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
+
+
+def start_gateway(stub_node):
+    return run_gateway("meshtastic", stub_node.data_directory, stub_node.name)
+
+
+@contextlib.contextmanager
+def open_reader(gateway, config_ids=(5,)):
+    with open_client(gateway) as client:
+        for config_id in config_ids:
+            client.read_handshake(config_id)
+        yield client
+
+
+def read_entry(client):
+    """Read a text and the sender's list entry that follows it, which leaves no unread data."""
+    text = client.read_text()
+    assert next(client.messages).HasField("node_info")
+    return text
+
+
+def read_backlog(gateway, stub_node):
+    """Return the texts that a new client gets before a new inbox entry."""
+    marker = f"marker {len(stub_node.inbox)}"
+    stub_node.deliver_message(1, "#all", marker)
+    with open_reader(gateway) as client:
+        return list(iter(lambda: read_entry(client), marker))
+
+
+def test_texts_reach_next_client_after_official_cli_hangs_and_is_killed(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with start_meshtastic_cli(gateway, "--listen") as process:
+            read_line_containing(process, "Connected to radio")
+            process.send_signal(signal.SIGSTOP)
+            stub_node.deliver_message(1, "base", "first")
+            stub_node.deliver_message(2, "#all", "second")
+            time.sleep(READER_DURATION_S)
+            assert read_backlog(gateway, stub_node) == ["first", "second"]
+        assert read_backlog(gateway, stub_node) == ["first", "second", "marker 2"]
+
+
+def test_half_close_before_reset_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            stub_node.deliver_message(1, "base", "unread")
+            time.sleep(READER_DURATION_S)
+            client.send_message(disconnect=True)
+            client.socket.shutdown(socket.SHUT_WR)
+            time.sleep(0.25)
+        assert read_backlog(gateway, stub_node) == ["unread"]
+
+
+def test_read_texts_are_consumed_and_others_survive_gateway_restart(stub_node):
+    stub_node.deliver_message(1, "#all", "before the first gateway")
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "#all", "while no client was connected")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "while no client was connected"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == []  # Too short to consume its marker.
+    stub_node.deliver_message(1, "#all", "while no gateway ran")
+    with start_gateway(stub_node) as gateway:
+        assert read_backlog(gateway, stub_node) == ["marker 2", "while no gateway ran"]
+
+
+def test_client_that_waits_for_acknowledgement_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(b"never acknowledged")
+            stub_node.deliver_message(1, "#all", "not printed")
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
+def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420, 69421)) as client:
+            stub_node.deliver_message(1, "#all", "read by the app")
+            assert read_entry(client) == "read by the app"
+            time.sleep(MIN_READER_DURATION_S)
+            client.send_message(heartbeat={})
+            assert next(client.messages).HasField("queueStatus")
+            stub_node.deliver_message(1, "#all", "read by the port forwarder")
+            assert read_entry(client) == "read by the port forwarder"
+        assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
+
+
+@pytest.mark.parametrize("contents", ["{", '{"inbox_id": "", "cursor": 1, "format_version": 9}'])
+def test_unreadable_position_forwards_whole_inbox(stub_node, contents):
+    stub_node.deliver_message(1, "#all", "first")
+    (stub_node.data_directory / "gateways").mkdir()
+    (stub_node.data_directory / "gateways" / "meshtastic-0.json").write_text(contents)
+    with start_gateway(stub_node) as gateway:
+        assert read_backlog(gateway, stub_node) == ["first"]
+        assert "forwarding the whole inbox" in gateway.log_path.read_text()
