@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from cellmesh.client import NodeClient
 from cellmesh.gateways.follower import TIMER_INTERVAL_S
 from cellmesh.gateways.meshtastic.session import MIN_READER_DURATION_S
 from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
@@ -76,6 +77,17 @@ def test_read_texts_are_consumed_and_others_survive_gateway_restart(stub_node):
     stub_node.deliver_message(1, "#all", "while no gateway ran")
     with start_gateway(stub_node) as gateway:
         assert read_backlog(gateway, stub_node) == ["marker 2", "while no gateway ran"]
+
+
+def test_expiry_notice_waits_for_next_reader(stub_node):
+    with NodeClient(stub_node.data_directory, stub_node.name) as node:
+        node.send_message("ben", "pull back")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            assert client.read_text().endswith("stopped trying: pull back")
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == []
 
 
 def test_client_that_waits_for_acknowledgement_consumes_nothing(stub_node):

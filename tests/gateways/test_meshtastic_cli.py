@@ -75,11 +75,11 @@ def test_listener_continues_after_node_is_killed(mesh, gateway):
     with start_meshtastic_cli(gateway, "--listen") as process, mesh.connect("ben") as ben:
         read_line_containing(process, "Connected to radio")
         ben.send_message("#crew", "before the kill")
-        read_line_containing(process, "'text': 'before the kill'")
+        assert "before the kill'" in read_line_containing(process, "meshtastic.receive.text")
         mesh.run_drill("kill", "ana")
         mesh.run_drill("start", "ana")
         ben.send_message("ana", "after the kill")
-        assert "before the kill" not in read_line_containing(process, "'text': 'after the kill'")
+        assert "after the kill'" in read_line_containing(process, "meshtastic.receive.text")
         read_line_containing(process, "Publishing meshtastic.receive.position")
 
 

@@ -135,10 +135,40 @@ def test_inbox_entries_are_forwarded(client, stub_node):
     assert [(getattr(p, "from"), p.to, p.channel, p.decoded.payload) for p in packets] == [
         (ANA, BROADCAST, 1, b"to the channel"),
         (BEN, BASE, 0, b"to the node"),
-        (BEN, BASE, 0, b"[cellmesh] Missed up to 6 messages from ben (numbers 4 to 9)."),
+        (
+            BEN,
+            BASE,
+            0,
+            b"[cellmesh] Missed messages from ben (numbers 4 to 9). They may still arrive.",
+        ),
     ]
     assert all(packet.rx_time for packet in packets)
     assert next(client.messages).node_info.num == BEN  # Restores the sender's `last_heard`.
+
+
+def test_delays_and_history_reset_are_stated(client, stub_node):
+    stub_node.deliver_message(1, "#all", "prompt", delay_s=59)
+    stub_node.deliver_message(1, "#all", "road is open", delay_s=240)
+    stub_node.deliver_message(1, "base", "help", delay_s=3900, is_late=True)
+    stub_node.deliver_message(1, "base", "x" * 200, sent_at=None, delay_s=None, is_late=True)
+    stub_node.deliver_reset(1)
+    assert [client.read_text() for _ in range(4)] == [
+        "prompt",
+        "[delayed 4 min] road is open",
+        "[late, delayed 1 h 5 min] help",
+        "[late, send time unknown] " + "x" * 200,
+    ]
+    assert client.read_text().startswith("[cellmesh] The message history of ana was reset.")
+
+
+def test_expired_message_gets_nak_and_one_notice(client, stub_node):
+    client.send_packet(b"pull back", to=BEN)
+    wait_until(lambda: stub_node.sent_messages)
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    assert client.read_routing() == (77, BASE, Error.MAX_RETRANSMIT)
+    assert client.read_text().endswith("your radio has stopped trying: pull back")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    assert read_packets_before_marker(client, stub_node) == []
 
 
 def test_position_is_forwarded_once_and_never_regresses(client, stub_node):

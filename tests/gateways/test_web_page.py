@@ -6,20 +6,15 @@ import json
 import re
 import threading
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from cellmesh.client.model import Telemetry
-from tests.support.gateways import open_node_page, run_gateway
+from tests.support.gateways import open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh
 from tests.support.stub_node import StubNode, create_view, remove_cells
 
 MARKUP = '<img src=x onerror="alert(1)"><b>bold</b>'
-
-
-def send_message(page, recipient, text):
-    page.get_by_label("To", exact=True).fill(recipient)
-    page.get_by_label("Message", exact=True).fill(text)
-    page.get_by_role("button", name="Send").click()
 
 
 def get_listed_names(page):
@@ -28,6 +23,7 @@ def get_listed_names(page):
 
 def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
     stub_node.set_view(create_view(2, "ben", last_heard_s=400))
+    stub_node.set_view(replace(stub_node.views[1], last_heard_s=None))
     with open_node_page(browser, stub_node.data_directory, "base") as page:
         expect(page.get_by_text("Nobody is overdue or gone.")).to_be_visible()
         stub_node.set_view(remove_cells(stub_node.views[1], "gone", 960))
@@ -43,7 +39,7 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
 
         stub_node.stop()
         expect(page.get_by_role("alert")).to_contain_text("node 'base' is not running")
-        send_message(page, "#all", "draft")
+        send_page_message(page, "#all", "draft")
         expect(page.locator("#send-error")).to_contain_text("Not confirmed")
         expect(page.locator("#text")).to_have_value("draft")
         stub_node.set_view(remove_cells(stub_node.views[1], "catching_up", None))
@@ -62,7 +58,7 @@ def test_messages_show_their_state_and_stay_text(browser, stub_node):
         stub_node.deliver_gap(2, 3, 3)
         rows = page.locator("#message-list li")
         expect(rows.locator("p")).to_have_text(
-            [MARKUP, "Missed up to 1 message from ben (numbers 3 to 3)."]
+            [MARKUP, "Missed messages from ben (numbers 3 to 3). They may still arrive."]
         )
         rows.first.get_by_role("button", name="ana").click()
         expect(page.locator("#details-name")).to_have_text(f"ana · {MARKUP}")
@@ -83,6 +79,7 @@ def test_messages_show_their_state_and_stay_text(browser, stub_node):
         expect(rows.last).to_contain_text("Acknowledged, not delivered yet")
         stub_node.set_message_state(0, "delivered")
         expect(rows.last).to_contain_text("✓ Delivered")
+        page.get_by_label("Show messages").select_option("All messages")
         expect(rows).to_have_count(3)
         page.get_by_label("Show messages").select_option("Direct messages")
         expect(rows).to_have_count(2)
@@ -109,7 +106,7 @@ def test_search_map_and_export_with_1000_radios(browser, tmp_path):
 
         page.get_by_role("button", name="1000 in contact").click()
         expect(get_listed_names(page)).to_have_count(1000)
-        page.get_by_role("searchbox").fill("Crew 04")
+        page.get_by_label("Search radios").fill("Crew 04")
         expect(get_listed_names(page)).to_have_text([f"radio-{index}" for index in range(40, 50)])
 
         # Selecting a row centres its marker, which then follows a drag of the map.
@@ -131,6 +128,79 @@ def test_search_map_and_export_with_1000_radios(browser, tmp_path):
         with page.expect_download() as download:
             page.get_by_role("link", name="GeoJSON").click()
         assert len(json.loads(download.value.path().read_text())["features"]) == 1000
+
+
+def test_search_compares_numbers_and_finds_states(browser, tmp_path):
+    views = [
+        create_view(0, "base"),
+        create_view(1, "crew01-7", channels=("#all", "#div-a", "#crew-01")),
+        create_view(2, "crew10-1", channels=("#all", "#div-b", "#crew-10"), state="gone"),
+        create_view(3, "crew07-1", channels=("#all", "#crew-07"), status="need water"),
+        create_view(4, "Núñez", channels=("#all", "#crew-07"), last_heard_s=700),
+        create_view(5, "truck-007", kind="vehicle"),
+        create_view(6, "truck-070", kind="vehicle", state="gone"),
+    ]
+    with StubNode(tmp_path, views), open_node_page(browser, tmp_path, "base") as page:
+        for query, expected_names in {
+            "crew 1": ["crew01-7"],
+            "crew 7": ["crew07-1", "Núñez"],
+            "crew10": ["crew10-1"],
+            "truck 7": ["truck-007"],
+            "gone": ["crew10-1", "truck-070"],
+            "gone truck": ["truck-070"],
+            "overdue": ["Núñez"],
+            "div a": ["crew01-7"],
+            "nunez": ["Núñez"],
+            "wat": ["crew07-1"],
+            "crew 2": [],
+        }.items():
+            page.get_by_label("Search radios").fill(query)
+            expect(get_listed_names(page)).to_have_text(expected_names)
+
+
+def test_cut_off_node_shows_banner_until_partition_heals(browser, tmp_path):
+    with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
+        expect(page.locator("#summary")).to_contain_text("4 in contact")
+        mesh.run_drill("partition", "ana")
+        expect(page.locator("#connection-banner")).to_contain_text("Cut off: your radio has heard")
+        expect(page.locator("#summary")).to_contain_text(re.compile("0 in contact.*4 unknown"))
+        mesh.run_drill("heal")
+        expect(page.locator("#connection-banner")).to_be_hidden()
+        expect(page.locator("#summary")).to_contain_text("4 in contact")
+
+
+def test_phone_shows_card_marker_and_banner_together(browser, tmp_path):
+    views = [create_view(i, f"radio-{i}", position=(39 + i / 100, -121)) for i in range(60)]
+    phone = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
+    with (
+        StubNode(tmp_path, views) as node,
+        open_node_page(browser, tmp_path, "radio-0", **phone) as page,
+    ):
+        for index in range(20):
+            node.deliver_message(1, "#all", f"message {index}")
+        expect(page.get_by_role("button", name="Messages 20")).to_be_in_viewport(ratio=1)
+        node.stop()
+        banner = page.locator("#connection-banner")
+        page.get_by_role("button", name="60 unknown").tap()
+        page.get_by_role("button", name="radio-55").scroll_into_view_if_needed()
+        expect(banner).to_be_in_viewport(ratio=1)
+        page.get_by_role("button", name="radio-55").tap()
+        expect(page.locator("#details")).to_be_in_viewport(ratio=0.99)
+        expect(banner).to_be_in_viewport(ratio=1)
+        # `tap` aims at the centre, and fails if another element covers it.
+        page.locator("#map").tap()
+        expect(page.locator("#details-name")).to_have_text("radio-55")
+        page.get_by_role("button", name="Close").tap()
+        expect(page.locator("#legend")).to_be_visible()
+        page.locator("#map").tap()
+        page.get_by_role("button", name="Message this radio").tap()
+        expect(page.get_by_role("button", name="Send to radio-55")).to_be_in_viewport(ratio=1)
+
+        page.get_by_label("Show messages").select_option("All messages")
+        send_page_message(page, "#all", "draft")
+        for locator in (page.locator("#send-error"), page.get_by_text("message 19"), banner):
+            expect(locator).to_be_in_viewport(ratio=1)
+        assert page.evaluate("document.documentElement.scrollWidth") == 390
 
 
 def test_page_of_other_origin_cannot_read_or_send(browser, stub_node, tmp_path):
@@ -163,9 +233,9 @@ def test_page_of_other_origin_cannot_read_or_send(browser, stub_node, tmp_path):
 def test_page_follows_live_node_across_kill(browser, tmp_path):
     with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
         rows = page.locator("#message-list li")
-        send_message(page, "nobody", "refused")
+        send_page_message(page, "nobody", "refused")
         expect(page.locator("#send-error")).to_contain_text(re.compile("Not sent: .*nobody"))
-        send_message(page, "ben", "before the kill")
+        send_page_message(page, "ben", "before the kill")
         expect(rows).to_have_text([re.compile("before the kill✓ Delivered")])
 
         mesh.run_drill("kill", "ana")

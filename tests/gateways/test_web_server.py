@@ -134,10 +134,48 @@ def test_exports_are_readable_and_keep_text(stub_node):
     assert features[3]["geometry"] is None
     assert [(w.name, w.latitude, w.longitude) for w in waypoints] == [
         ("base", 39.4, -121.0),
-        ("</name>&\N{REPLACEMENT CHARACTER}火", 1.5, -2.5),
+        ("ana", 1.5, -2.5),
         ("ben", -33.9, 151.2),
     ]
+    assert waypoints[1].description.startswith("</name>&\N{REPLACEMENT CHARACTER}火: alive;")
     assert round((waypoints[0].time - waypoints[2].time).total_seconds(), -2) == 3000
+
+
+def read_exported_states(gateway):
+    states = [f["properties"]["state"] for f in get_json(gateway, "/export.geojson")["features"]]
+    waypoints = gpxpy.parse(send_request(gateway, "/export.gpx")[1]).waypoints
+    assert [waypoint.description.split()[1].rstrip(";") for waypoint in waypoints] == states
+    return states
+
+
+def test_exports_call_no_radio_alive_while_node_is_down_or_cut_off(stub_node):
+    for view in stub_node.views[1:]:
+        stub_node.set_view(create_view(view.address, view.name, last_heard_s=420))
+    stub_node.set_view(create_view(3, "ridge", state="gone", last_heard_s=1000))
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        assert read_exported_states(gateway) == ["unknown"] * 3 + ["gone"]
+        stub_node.set_view(create_view(1, "ana"))
+        wait_until(lambda: get_json(gateway, "/api/radios")["silence_s"] is None)
+        assert read_exported_states(gateway) == ["alive"] * 3 + ["gone"]
+        stub_node.stop()
+        wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+        assert read_exported_states(gateway) == ["unknown"] * 3 + ["gone"]
+
+
+def test_node_restart_moves_no_time_back_and_revives_no_radio(tmp_path):
+    log = SightingLog(tmp_path / "page.sqlite")
+    gone_views = [create_view(i, f"radio-{i}", state="gone", last_heard_s=950) for i in (1, 2)]
+    log.record_views([create_view(0, "ana", last_heard_s=5, fix_age_s=20), *gone_views], speed=1)
+    expected = log.sightings
+    views = [
+        create_view(0, "ana", last_heard_s=240, fix_age_s=300),
+        remove_cells(gone_views[0], "catching_up", None),
+    ]
+    log.record_views(views, speed=1)
+    assert log.sightings == expected
+    log.record_views([create_view(1, "radio-1", last_heard_s=1)], speed=1)
+    assert log.sightings[1].state == "alive"
+    assert log.sightings[1].heard_at > expected[1].heard_at + 900
 
 
 def test_log_keeps_last_position_and_converts_ages(tmp_path):

@@ -70,13 +70,19 @@ def read_page_radios(gateway):
 
 
 @contextlib.contextmanager
-def open_node_page(browser, data_directory, node_name, *options):
+def open_node_page(browser, data_directory, node_name, *options, **context_options):
     with (
         run_gateway("web", data_directory, node_name, *options) as gateway,
-        open_page(browser, gateway.address) as page,
+        open_page(browser, gateway.address, **context_options) as page,
     ):
         expect(page.locator("#node-name")).to_have_text(node_name.lower())
         yield page
+
+
+def send_page_message(page, recipient, text):
+    page.get_by_label("To", exact=True).fill(recipient)
+    page.get_by_label("Message", exact=True).fill(text)
+    page.get_by_role("button", name="Send").click()
 
 
 @contextlib.contextmanager

@@ -102,6 +102,7 @@ class StubNode:
         sender = self.views[sender_address].name
         cursor = len(self.inbox) + 1
         message_id = f"{self.inbox_id}-{cursor}"
+        fields = {"sent_at": time.time(), "delay_s": 0} | fields
         self._append_inbox_item(
             InboxMessage(
                 cursor, time.time(), message_id, sender, sender_address, recipient, text, **fields
@@ -167,9 +168,11 @@ class StubNode:
                 return self.sent_messages
             case requests.GetSentMessage(message_id=message_id):
                 return self.sent_messages[int(message_id)]
-            case requests.SendMessage(recipient=recipient, text=text):
+            case requests.SendMessage(recipient=recipient, text=text, idempotency_key=key):
                 message_id = str(len(self.sent_messages))
-                message = SentMessage(message_id, time.time(), recipient, text, "pending")
+                message = SentMessage(
+                    message_id, time.time(), recipient, text, "pending", idempotency_key=key
+                )
                 self.sent_messages.append(message)
                 self.publish_change("writes", message)
                 return message

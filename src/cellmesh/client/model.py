@@ -89,6 +89,7 @@ class SentMessage(Struct, frozen=True, tag="sent_message"):
     text: str
     state: MessageState
     is_expired: bool = False  # A direct message that left this node's ring without a receipt.
+    idempotency_key: str | None = None
 
 
 class InboxMessage(Struct, frozen=True, tag="message"):

@@ -124,9 +124,15 @@ class NodeClient(_ConnectionOwner):
             timeout_s,
         )
 
-    def send_message(self, recipient: str, text: str) -> SentMessage:
-        """`recipient` is "#channel" or a node's provisioned name."""
-        return self._send_request(requests.SendMessage(recipient, text), SentMessage)
+    def send_message(
+        self, recipient: str, text: str, idempotency_key: str | None = None
+    ) -> SentMessage:
+        """`recipient` is "#channel" or a node's provisioned name.
+
+        If one of `list_sent_messages` has `idempotency_key`, return it and send nothing.
+        """
+        request = requests.SendMessage(recipient, text, idempotency_key)
+        return self._send_request(request, SentMessage)
 
     def get_sent_message(self, message_id: str) -> SentMessage:
         return self._send_request(requests.GetSentMessage(message_id), SentMessage)

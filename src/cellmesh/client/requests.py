@@ -10,6 +10,7 @@ MAX_REQUEST_SIZE_BYTES = 256 * 1024
 MAX_INBOX_PAGE_SIZE = 1000
 
 Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
+IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=64)]
 
 
 class Request(Struct, tag_field="method", forbid_unknown_fields=True, omit_defaults=True):
@@ -58,6 +59,7 @@ class GetCellState(Request, tag="get_cell_state"):
 class SendMessage(Request, tag="send_message"):
     recipient: str
     text: str
+    idempotency_key: IdempotencyKey | None = None
 
 
 class GetSentMessage(Request, tag="get_sent_message"):

@@ -24,6 +24,7 @@ class NodeLocator:
     data_directory: Path
     node_name: str
     address: int
+    mesh_id: str
     node_names: tuple[str, ...]  # Of the whole mesh, by address.
 
     def connect(self) -> NodeClient:
@@ -38,7 +39,9 @@ def locate_node(data_directory: Path, node_name: str) -> NodeLocator:
     """Validate `node_name` and return it in its provisioned letter case. The node may be down."""
     manifest = DataDirectory(data_directory).read_manifest()
     address = manifest.get_address(node_name)
-    return NodeLocator(data_directory, manifest.node_names[address], address, manifest.node_names)
+    return NodeLocator(
+        data_directory, manifest.node_names[address], address, manifest.mesh_id, manifest.node_names
+    )
 
 
 class InboxPosition(NamedTuple):
@@ -122,6 +125,8 @@ class NodeFollower(ABC):
                     return
                 if change is not None:
                     self.handle_change(node, change)
+                    if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
+                        return
                     if isinstance(change, InboxMessage | InboxGap):
                         self.inbox_position = InboxPosition(info.inbox_id, change.cursor)
                 if time.monotonic() >= deadline_s:

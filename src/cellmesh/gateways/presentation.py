@@ -3,14 +3,19 @@
 import re
 import time
 
-from cellmesh.client.model import InboxGap
+from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
+MIN_REPORTED_DELAY_S = 60
 
 
 def replace_control_characters(text: str) -> str:
     return CONTROL_CHARACTER_PATTERN.sub("\N{REPLACEMENT CHARACTER}", text)
+
+
+def truncate_text(text: str, max_size_bytes: int) -> str:
+    return text.encode()[:max_size_bytes].decode(errors="ignore")
 
 
 def convert_age_to_timestamp(age_s: float | None, speed: float) -> float | None:
@@ -18,10 +23,31 @@ def convert_age_to_timestamp(age_s: float | None, speed: float) -> float | None:
     return None if age_s is None else time.time() - age_s / speed
 
 
+def get_inbox_key(item: InboxItem) -> str:
+    """Return an identifier that, unlike the cursor, is the same on any disk of the reader."""
+    if isinstance(item, InboxMessage):
+        return item.message_id
+    return f"gap/{item.sender_address}/{item.session_id}/{item.first_number}/{item.last_number}"
+
+
 def describe_gap(gap: InboxGap) -> str:
-    """The range counts all the sender's messages, including those to other recipients."""
-    message_count = gap.last_number - gap.first_number + 1
+    if gap.is_reset:
+        return (
+            f"The message history of {gap.sender} was reset. "
+            "Its earlier messages may be missing or arrive out of order."
+        )
     return (
-        f"Missed up to {message_count} message{'' if message_count == 1 else 's'} from "
-        f"{gap.sender} (numbers {gap.first_number} to {gap.last_number})."
+        f"Missed messages from {gap.sender} (numbers {gap.first_number} to {gap.last_number}). "
+        "They may still arrive."
     )
+
+
+def describe_delay(message: InboxMessage) -> str | None:
+    """Return a warning, unless `message` is known to have arrived promptly and in order."""
+    warnings = ["late"] if message.is_late else []
+    if message.delay_s is None:
+        warnings.append("send time unknown")
+    elif message.delay_s >= MIN_REPORTED_DELAY_S:
+        hours, minutes = divmod(round(message.delay_s / 60), 60)
+        warnings.append(f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min")
+    return ", ".join(warnings) or None

@@ -105,11 +105,8 @@ class NodeApi:
                 return await self._write(writes.StatusWrite(text))
             case requests.SetDisplayName(text):
                 return await self._write(writes.DisplayNameWrite(text))
-            case requests.SendMessage(recipient, text):
-                if not text.strip():
-                    raise InputError("text is empty")
-                recipient = self._resolve_recipient(recipient)
-                return await self._write(writes.MessageSend(recipient, text))
+            case requests.SendMessage(recipient, text, idempotency_key):
+                return await self._send_message(recipient, text, idempotency_key)
             case requests.ReleaseCell(cell):
                 self._set_cell_manual(cell, False)
                 return None
@@ -187,6 +184,23 @@ class NodeApi:
     def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
         self._store.publish_newest_cursor()
         return list(map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit)))
+
+    async def _send_message(
+        self, recipient: str, text: str, idempotency_key: str | None
+    ) -> CellWrite | SentMessage:
+        if not text.strip():
+            raise InputError("text is empty")
+        recipient = self._resolve_recipient(recipient)
+        if idempotency_key and (message := self._store.find_sent_message(idempotency_key)):
+            if (message.recipient, message.text) != (recipient, text):
+                raise InputError(f"{idempotency_key=} was used with another recipient or text")
+            return message
+        # A live host stores a write before `_write` first awaits, so no other send takes the key.
+        self._store.next_idempotency_key = idempotency_key
+        try:
+            return await self._write(writes.MessageSend(recipient, text))
+        finally:
+            self._store.next_idempotency_key = None
 
     async def _write(self, write: writes.Write) -> CellWrite | SentMessage:
         future: asyncio.Future[WriteResult] = asyncio.Future()

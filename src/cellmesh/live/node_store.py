@@ -34,6 +34,7 @@ class NodeStore(SqliteStore):
 
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
+    next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     _sent_indexes: dict[str, int]
     _watermark: InboxWatermark
 
@@ -77,7 +78,12 @@ class NodeStore(SqliteStore):
             self.settings.manual_cells ^= {cell}
             self._write_value(_SETTINGS_KEY, self.settings)
 
+    def find_sent_message(self, idempotency_key: str) -> SentMessage | None:
+        messages = self.sent_messages.values()
+        return next((m for m in messages if m.idempotency_key == idempotency_key), None)
+
     def add_sent_message(self, message: SentMessage) -> None:
+        message = msgspec.structs.replace(message, idempotency_key=self.next_idempotency_key)
         self._sent_indexes[message.message_id] = next(reversed(self._sent_indexes.values()), 0) + 1
         self._write_sent_message(message)
         if len(self.sent_messages) > MAX_SENT_MESSAGE_COUNT:

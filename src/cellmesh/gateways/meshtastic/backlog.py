@@ -1,4 +1,4 @@
-"""The inbox entries that no Meshtastic client is known to have read."""
+"""The inbox entries and expiry notices that no Meshtastic client is known to have read."""
 
 import logging
 import threading
@@ -14,24 +14,24 @@ from cellmesh.storage.files import create_private_directory, write_private_file
 logger = logging.getLogger(__name__)
 
 
-class _StoredPosition(msgspec.Struct):
-    inbox_id: str
-    cursor: int
+class ReadState(msgspec.Struct, frozen=True):
+    position: InboxPosition = INBOX_START  # Of the last entry that was read.
+    expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
     format_version: Literal[1] = 1
 
 
 class Backlog:
-    """The entries after `position`. Sessions share one, and it survives the gateway's restarts."""
+    """Whatever `read_state` lacks. Sessions share one, and it survives the gateway's restarts."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._lock = threading.Lock()
-        self.position = INBOX_START
+        self.closing_lock = threading.Lock()  # Held while a session finds out what its client read.
+        self.read_state = ReadState()
         self._is_initialized = path.exists()
         if self._is_initialized:
             try:
-                stored = msgspec.json.decode(path.read_bytes(), type=_StoredPosition)
-                self.position = InboxPosition(stored.inbox_id, stored.cursor)
+                self.read_state = msgspec.json.decode(path.read_bytes(), type=ReadState)
             except (OSError, msgspec.DecodeError) as error:
                 logger.warning("Cannot read %s; forwarding the whole inbox: %s", path, error)
 
@@ -40,17 +40,18 @@ class Backlog:
         with self._lock:
             if not self._is_initialized:
                 self._is_initialized = True
-                self._store_position(InboxPosition(info.inbox_id, info.inbox_cursor))
+                self._store_state(ReadState(InboxPosition(info.inbox_id, info.inbox_cursor)))
 
-    def advance_position(self, position: InboxPosition) -> None:
+    def advance_state(self, state: ReadState) -> None:
         with self._lock:
-            if position.inbox_id != self.position.inbox_id or position > self.position:
-                self._store_position(position)
+            inbox_id, cursor = self.read_state.position
+            if state.position.inbox_id != inbox_id or state.position.cursor >= cursor:
+                self._store_state(state)
 
-    def _store_position(self, position: InboxPosition) -> None:
-        self.position = position
+    def _store_state(self, state: ReadState) -> None:
+        self.read_state = state
         try:
             create_private_directory(self._path.parent)
-            write_private_file(self._path, msgspec.json.encode(_StoredPosition(*position)))
+            write_private_file(self._path, msgspec.json.encode(state))
         except OSError as error:
             logger.warning("Cannot write %s: %s", self._path, error)

@@ -3,6 +3,8 @@
 import re
 from collections.abc import Sequence
 
+from cellmesh.gateways.presentation import truncate_text
+
 SHORT_NAME_SIZE_BYTES = 4
 
 
@@ -28,7 +30,4 @@ def _list_abbreviations(name: str) -> list[str]:
         abbreviations = [text[0] + digits[-digit_count:]]
     else:
         abbreviations = [words[0][:2] + words[-1], text] if len(words) > 1 else [text]
-    return [
-        abbreviation.encode()[:SHORT_NAME_SIZE_BYTES].decode(errors="ignore")
-        for abbreviation in abbreviations
-    ]
+    return [truncate_text(abbreviation, SHORT_NAME_SIZE_BYTES) for abbreviation in abbreviations]

@@ -5,7 +5,7 @@ import time
 import zlib
 from collections.abc import Sequence
 
-from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView
+from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView, SentMessage
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     ONLY_NODES_CONFIG_ID,
@@ -20,13 +20,18 @@ from cellmesh.gateways.meshtastic.schema import (
 )
 from cellmesh.gateways.presentation import (
     convert_age_to_timestamp,
+    describe_delay,
     describe_gap,
+    get_inbox_key,
     replace_control_characters,
+    truncate_text,
 )
 from cellmesh.protocol.values import UNITS_PER_DEGREE
 
 FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest node numbers.
 MAX_NOTIFICATION_SIZE_BYTES = 400
+MAX_TEXT_SIZE_BYTES = 233
+NOTICE_PREFIX = "[cellmesh]"
 # The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
 # the last component as a build hash.
 FIRMWARE_VERSION = "2.7.4.cellmesh"
@@ -129,9 +134,10 @@ class Translator:
     def encode_inbox_item(self, item: InboxItem) -> bytes:
         recipient, channel_index = self.node_number, 0
         if isinstance(item, InboxGap):
-            text = f"[cellmesh] {describe_gap(item)}"
+            text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
-            text = item.text
+            warning = describe_delay(item)
+            text = f"[{warning}] {item.text}" if warning else item.text
             if item.recipient in self._info.channels:
                 recipient = BROADCAST_NODE_NUMBER
                 channel_index = self._info.channels.index(item.recipient)
@@ -142,8 +148,19 @@ class Translator:
             text.encode(),
             channel_index=channel_index,
             # Equal each time that the entry is forwarded, so a client can detect the repetition.
-            packet_id=zlib.crc32(f"{self._info.inbox_id}/{item.cursor}".encode()),
+            packet_id=zlib.crc32(get_inbox_key(item).encode()),
             timestamp=item.received_at,
+        )
+
+    def encode_expiry_notice(self, message: SentMessage, recipient_address: int) -> bytes:
+        """The notice comes from the recipient, so that apps show it in that conversation."""
+        text = f"{NOTICE_PREFIX} No receipt, and your radio has stopped trying: {message.text}"
+        return _encode_packet(
+            get_node_number(recipient_address),
+            self.node_number,
+            PortNumber.TEXT_MESSAGE_APP,
+            truncate_text(text, MAX_TEXT_SIZE_BYTES).encode(),
+            packet_id=zlib.crc32(f"expired/{message.message_id}".encode()),
         )
 
     def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
@@ -151,7 +168,7 @@ class Translator:
         return self._encode_routing(packet_id, sender, RoutingError.NONE)
 
     def encode_refusal(self, packet_id: int, error: RoutingError, reason: str) -> list[bytes]:
-        message = reason.encode()[:MAX_NOTIFICATION_SIZE_BYTES].decode(errors="ignore")
+        message = truncate_text(reason, MAX_NOTIFICATION_SIZE_BYTES)
         notification = {"reply_id": packet_id, "message": message}
         return [
             encode_message("FromRadio", clientNotification=notification),

@@ -7,9 +7,20 @@ from xml.etree import ElementTree
 import msgspec
 
 from cellmesh.gateways.presentation import replace_control_characters
+from cellmesh.gateways.web.mirror import RadioSnapshot
 from cellmesh.gateways.web.sightings import Sighting
 
 GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
+
+
+def list_exported_sightings(snapshot: RadioSnapshot) -> list[Sighting]:
+    """While the node is down or cut off, no radio is known to be alive."""
+    return [
+        msgspec.structs.replace(sighting, state="unknown")
+        if sighting.state == "alive" and not snapshot.is_live()
+        else sighting
+        for sighting in snapshot.radios
+    ]
 
 
 def encode_geojson(sightings: Iterable[Sighting]) -> bytes:
@@ -47,12 +58,13 @@ def encode_gpx(sightings: Iterable[Sighting]) -> bytes:
         waypoint = ElementTree.SubElement(
             root, "wpt", lat=f"{sighting.latitude:.7f}", lon=f"{sighting.longitude:.7f}"
         )
+        display_name = sighting.display_name or sighting.name
         heard_time = _format_timestamp(sighting.heard_at) or "unknown"
         for tag, text in (  # In the order that the GPX schema requires.
             ("time", _format_timestamp(sighting.fix_at)),
-            ("name", sighting.display_name or sighting.name),
+            ("name", sighting.name),
             ("cmt", sighting.status),
-            ("desc", f"{sighting.name}: {sighting.state}; last heard {heard_time}"),
+            ("desc", f"{display_name}: {sighting.state}; last heard {heard_time}"),
             ("type", sighting.kind),
         ):
             if text:

@@ -11,13 +11,14 @@ from yarl import URL
 
 from cellmesh.client import UnavailableError
 from cellmesh.client.model import SentMessage
+from cellmesh.client.requests import IdempotencyKey
 from cellmesh.errors import InputError
 from cellmesh.gateways.web.access import (
     AccessPolicy,
     add_security_headers,
     create_access_middleware,
 )
-from cellmesh.gateways.web.export import encode_geojson, encode_gpx
+from cellmesh.gateways.web.export import encode_geojson, encode_gpx, list_exported_sightings
 from cellmesh.gateways.web.mirror import NodeMirror
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
@@ -32,6 +33,7 @@ MIRROR_KEY = web.AppKey("mirror", NodeMirror)
 class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
     recipient: str
     text: str
+    idempotency_key: IdempotencyKey | None = None
 
 
 async def serve_page(
@@ -100,7 +102,7 @@ async def send_message(request: web.Request) -> web.Response:
 
     def write_message(body: SendRequest) -> SentMessage:
         with request.app[MIRROR_KEY].locator.connect() as node:
-            return node.send_message(body.recipient, body.text)
+            return node.send_message(body.recipient, body.text, body.idempotency_key)
 
     try:
         body = msgspec.json.decode(await request.read(), type=SendRequest)
@@ -116,7 +118,9 @@ async def export_positions(request: web.Request) -> web.Response:
     content_type, encode_sightings = EXPORT_FORMATS[extension]
     file_name = f"radios-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.{extension}"
     return web.Response(
-        body=encode_sightings(request.app[MIRROR_KEY].get_radio_snapshot().radios),
+        body=encode_sightings(
+            list_exported_sightings(request.app[MIRROR_KEY].get_radio_snapshot())
+        ),
         content_type=content_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name}"'},
     )

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import sqlite3
+import time
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 
 FORMAT_VERSION = 1
+MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 
 logger = logging.getLogger(__name__)
 
@@ -42,15 +44,17 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
     )
     if view.last_heard_s is not None:
         sighting.heard_at = _merge_timestamp(previous.heard_at, view.last_heard_s, speed)
+    if (previous.state, view.state) == ("gone", "catching_up") and view.last_heard_s is None:
+        sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
     if view.state == "alive":  # Nothing on the page shows the age of these two values.
         sighting.display_name = view.display_name.value if view.display_name else None
         sighting.status = view.status.value if view.status else None
     if view.position:
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
-        if view.position.age_s is not None:
-            sighting.fix_at = _merge_timestamp(previous.fix_at, view.position.age_s, speed)
-        elif (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
+        if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
             sighting.fix_at = None
+        if view.position.age_s is not None:
+            sighting.fix_at = _merge_timestamp(sighting.fix_at, view.position.age_s, speed)
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
@@ -58,11 +62,11 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
 
 
 def _merge_timestamp(previous: float | None, age_s: float, speed: float) -> float | None:
-    """Keep `previous` if it differs only by the request's latency, which saves a disk write."""
+    """Return the later timestamp: an age is an upper bound, and is looser after a restart."""
     timestamp = convert_age_to_timestamp(age_s, speed)
-    if previous is not None and timestamp is not None and abs(timestamp - previous) < 0.25:
-        return previous
-    return timestamp
+    if previous is None or timestamp is None or previous > time.time():  # The clock was set back.
+        return timestamp
+    return timestamp if timestamp > previous + MAX_REQUEST_LATENCY_S else previous
 
 
 class SightingLog:
@@ -82,7 +86,9 @@ class SightingLog:
     def record_views(self, views: list[NodeView], speed: float) -> None:
         # A restarted node does not list a walk-in radio until it hears from it again.
         sightings = {
-            address: msgspec.structs.replace(sighting, state="catching_up")
+            address: sighting
+            if sighting.state == "gone"
+            else msgspec.structs.replace(sighting, state="catching_up")
             for address, sighting in self.sightings.items()
         }
         for view in views:

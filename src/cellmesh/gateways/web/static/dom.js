@@ -11,6 +11,22 @@ export function createElement(tagName, properties = {}, ...children) {
 export const createBadge = (text, severity = "") =>
   createElement("span", { className: `badge ${severity}` }, text);
 
+/** One listener on the container serves all its present and future buttons. */
+export function addButtonListener(containerId, handleClick) {
+  getElement(containerId).addEventListener("click", ({ target }) => {
+    const button = target.closest("button");
+    if (button) handleClick(button);
+  });
+}
+
+/** Hide the element if `text` is falsy. Equal text is kept, so an alert is announced once. */
+export function renderText(id, text) {
+  const element = getElement(id);
+  const content = String(text || "");
+  element.hidden = !content;
+  if (element.textContent !== content) element.textContent = content;
+}
+
 /** Make `target` equal to `source`, keeping each descendant that has the same tag and index. */
 function patchNode(target, source) {
   if (target.isEqualNode(source)) return;

@@ -177,6 +177,7 @@ export class RadioMap {
   #drawMap() {
     const [canvas, viewport] = [this.#canvas, this.#viewport];
     const [width, height] = [canvas.clientWidth, canvas.clientHeight];
+    if (!width || !height) return; // Another panel is shown.
     Object.assign(viewport, { width, height });
     if (this.#isFitting) {
       viewport.fitPositions(

@@ -1,85 +1,71 @@
-// The message list and the form that sends a message.
+// The message list: the selected conversation or search, its scroll position, and what is read.
 
 import { requestJson } from "./api.js";
-import { createBadge, createElement, getElement, renderList } from "./dom.js";
-import { formatTimestamp } from "./format.js";
+import { Composer } from "./composer.js";
+import { renderConversations, renderUnreadTotal } from "./conversation-list.js";
+import {
+  createEntryFilter,
+  getConversationId,
+  getRecipient,
+  isIncomingDirect,
+} from "./conversations.js";
+import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
+import { createMessageRow } from "./message-row.js";
+import { ReadMarks } from "./read-marks.js";
+import { createMatcher } from "./search.js";
+import { StoredValue } from "./stored-value.js";
 
-const MAX_MESSAGE_SIZE_BYTES = 200;
 const PAGE_SIZE = 100;
-const ALL_FILTER = "All messages";
-const DIRECT_FILTER = "Direct messages";
-
-const isChannel = (recipient) => recipient.startsWith("#");
-
-function createStateBadge({ state, recipient }) {
-  switch (state) {
-    case "pending":
-      return createBadge("Pending: no other radio has it yet", "warning");
-    case "acknowledged":
-      return isChannel(recipient)
-        ? createBadge("Acknowledged: another radio has it")
-        : createBadge("Acknowledged, not delivered yet", "warning");
-    case "delivered":
-      return createBadge("✓ Delivered", "success");
-    case "gap":
-      return createBadge("Gap notice: ask the sender to repeat", "warning");
-    default:
-      return null;
-  }
-}
-
-function createMessageRow(entry) {
-  const isOutgoing = entry.state !== "received" && entry.state !== "gap";
-  const isDirect = !isChannel(entry.recipient);
-  const className =
-    entry.state === "gap" ? "gap" : isOutgoing ? "outgoing" : isDirect ? "direct" : "";
-  const heading = createElement(
-    "div",
-    { className: "row" },
-    createElement(
-      "button",
-      { value: entry.sender, title: "Show on the map" },
-      isOutgoing ? "You" : entry.sender,
-    ),
-    createElement("span", {}, `to ${isDirect && !isOutgoing ? "you" : entry.recipient}`),
-    createElement("time", {}, formatTimestamp(entry.timestamp)),
-  );
-  const text = createElement("p", { dir: "auto" }, entry.text);
-  return createElement("li", { className }, heading, text, createStateBadge(entry));
-}
+const END_TOLERANCE_PX = 40;
 
 export class MessagePanel {
+  #scroller = getElement("message-scroll");
+  #list = getElement("message-list");
   #entries = new Map();
+  #listedEntries = []; // Of the conversation or the search, in order of arrival.
+  #rowCount = PAGE_SIZE;
+  #isFollowingEnd = true;
+  #radios = [];
   #mirrorId = "";
   #nextIndex = 0;
-  #visibleCount = PAGE_SIZE;
-  #hasDefaultRecipient = false;
-  #isSending = false;
+  #nodeName;
+  #conversationId;
+  #readMarks;
+  #composer;
 
-  constructor(selectRadio) {
-    getElement("message-list").addEventListener("click", ({ target }) => {
-      if (target.matches("button")) selectRadio(target.value);
+  constructor(meshId, nodeName, showRadio) {
+    const storagePrefix = `cellmesh/1/${meshId}/${nodeName}`;
+    this.#nodeName = nodeName;
+    this.#conversationId = new StoredValue(`${storagePrefix}/conversation`, "all");
+    this.#readMarks = new ReadMarks(`${storagePrefix}/read`, () => this.#renderMessages());
+    this.#composer = new Composer(storagePrefix, (message) => this.#showSentMessage(message));
+
+    this.#list.addEventListener("click", ({ target }) => {
+      const entry = this.#entries.get(target.closest("li")?.dataset.key);
+      if (!entry) return;
+      const buttonName = target.name;
+      this.#markRead([entry]);
+      if (buttonName === "sender") showRadio(entry.sender);
+      if (buttonName === "reply") this.composeMessage(entry.sender);
     });
-    getElement("message-filter").addEventListener("change", () => this.#showNewest());
+    addButtonListener("unread-conversations", (button) => this.#openConversation(button.value));
+    getElement("conversation").addEventListener("change", ({ target }) =>
+      this.#openConversation(target.value),
+    );
+    getElement("mark-read").addEventListener("click", () => this.#markRead(this.#listedEntries));
+    getElement("message-search").addEventListener("input", () => this.#showNewest());
     getElement("show-newest").addEventListener("click", () => this.#showNewest());
     getElement("show-earlier").addEventListener("click", () => {
-      this.#visibleCount += PAGE_SIZE;
+      this.#isFollowingEnd = false;
+      this.#rowCount += PAGE_SIZE;
       this.#renderMessages();
     });
-    getElement("message-scroll").addEventListener("scroll", () => {
-      if (this.#isScrolledToEnd()) getElement("show-newest").hidden = true;
-    });
-    getElement("text").addEventListener("input", () => this.#renderComposer());
-    getElement("text").addEventListener("keydown", (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-      event.preventDefault();
-      getElement("send").click();
-    });
-    getElement("composer").addEventListener("submit", (event) => {
-      event.preventDefault();
-      this.#sendMessage();
-    });
-    this.#renderComposer();
+    // An open page is no evidence of a reader, so only the user's input marks a message as read.
+    for (const type of ["wheel", "touchend"]) {
+      this.#scroller.addEventListener(type, () => this.#markVisibleRead(), { passive: true });
+    }
+    getElement("text").addEventListener("input", () => this.#markVisibleRead());
+    this.#observeScrolling();
   }
 
   async fetchMessages() {
@@ -90,103 +76,127 @@ export class MessagePanel {
     this.#mirrorId = page.mirror_id;
     this.#nextIndex = page.next_index;
     if (!page.entries.length) return;
-    const previousCount = this.#entries.size;
-    for (const entry of page.entries) this.#entries.set(entry.key, entry);
-    if (this.#isScrolledToEnd()) {
-      this.#showNewest();
-    } else {
-      const addedCount = this.#entries.size - previousCount;
-      this.#visibleCount += addedCount;
-      if (addedCount) getElement("show-newest").hidden = false;
-      this.#renderMessages();
+    const addedEntries = page.entries.filter((entry) => !this.#entries.has(entry.key));
+    for (const entry of page.entries) {
+      this.#entries.set(entry.key, entry);
+      this.#composer.confirmRequest(entry.idempotency_key);
     }
+    const addedCount = addedEntries.filter(this.#createListFilter()).length;
+    if (addedCount && !this.#isFollowingEnd) {
+      this.#rowCount += addedCount;
+      getElement("show-newest").hidden = false;
+    }
+    this.#renderMessages();
   }
 
-  renderRecipients(radios) {
-    const channels = radios.find((radio) => radio.isLocal)?.channels ?? [];
-    const renderOptions = (id, values) =>
-      renderList(
-        getElement(id),
-        values.map((key) => ({ key })),
-        ({ key }) => new Option(key, key),
-      );
-    const allChannels = new Set([...channels, ...radios.flatMap((radio) => radio.channels).sort()]);
-    const names = radios.filter((radio) => !radio.isLocal).map((radio) => radio.name);
-    renderOptions("recipients", [...allChannels, ...names]);
-    renderOptions("message-filter", [ALL_FILTER, DIRECT_FILTER, ...channels]);
-    if (!this.#hasDefaultRecipient && channels.length) {
-      this.#hasDefaultRecipient = true;
-      getElement("recipient").value ||= channels[0];
-    }
+  renderRadios(radios) {
+    const hasNewRadios = radios.length !== this.#radios.length; // Channels never change.
+    this.#radios = radios;
+    if (!hasNewRadios) return;
+    this.#composer.renderRecipients(radios);
+    this.#renderMessages();
   }
 
   composeMessage(recipient) {
-    getElement("recipient").value = recipient;
+    this.#openConversation(getConversationId(recipient));
     getElement("text").focus();
   }
 
-  #isScrolledToEnd() {
-    const { scrollHeight, scrollTop, clientHeight } = getElement("message-scroll");
-    return scrollHeight - scrollTop - clientHeight < 40;
+  /** Address the composer to the conversation, and show it from its first unread entry. */
+  #openConversation(id) {
+    this.#conversationId.value = id;
+    getElement("message-search").value = "";
+    this.#showNewest();
+    const entries = this.#listedEntries;
+    const lastSender = id === "direct" ? entries.findLast(isIncomingDirect)?.sender : null;
+    this.#composer.selectRecipient(getRecipient(id) ?? lastSender ?? "");
+    if (id === "all") return;
+    const [firstUnread] = this.#readMarks.filterUnread(entries);
+    if (!firstUnread) return;
+    this.#rowCount = Math.max(PAGE_SIZE, entries.length - entries.indexOf(firstUnread));
+    this.#renderMessages();
+    [...this.#list.children].find((row) => row.dataset.key === firstUnread.key).scrollIntoView();
+    this.#isFollowingEnd = this.#isScrolledToEnd();
+    this.#markVisibleRead();
+  }
+
+  #showSentMessage(message) {
+    if (this.#createListFilter()(message)) this.#showNewest();
+    else this.#openConversation(getConversationId(message.recipient));
   }
 
   #showNewest() {
-    this.#visibleCount = PAGE_SIZE;
+    this.#rowCount = PAGE_SIZE;
+    this.#isFollowingEnd = true;
     this.#renderMessages();
+  }
+
+  #observeScrolling() {
+    let previousTopPx = 0;
+    this.#scroller.addEventListener("scroll", () => {
+      if (this.#isScrolledToEnd()) {
+        this.#isFollowingEnd = true;
+        getElement("show-newest").hidden = true;
+      } else if (this.#scroller.scrollTop < previousTopPx) {
+        this.#isFollowingEnd = false;
+      }
+      previousTopPx = this.#scroller.scrollTop;
+    });
+    // A banner or an error makes the list shorter, which must not hide the newest message.
+    new ResizeObserver(() => this.#followEnd()).observe(this.#scroller);
+  }
+
+  #isScrolledToEnd() {
+    const { scrollHeight, scrollTop, clientHeight } = this.#scroller;
+    return scrollHeight - scrollTop - clientHeight < END_TOLERANCE_PX;
+  }
+
+  #followEnd() {
+    if (!this.#isFollowingEnd) return;
     getElement("show-newest").hidden = true;
-    getElement("message-scroll").scrollTop = getElement("message-scroll").scrollHeight;
+    this.#scroller.scrollTop = this.#scroller.scrollHeight;
+  }
+
+  /** "All messages" is exempt: a direct message is easy to overlook among the others. */
+  #markVisibleRead() {
+    if (this.#conversationId.value === "all" || getElement("message-search").value) return;
+    const bounds = this.#scroller.getBoundingClientRect();
+    const rows = [...this.#list.children].filter((row) => {
+      const { top, bottom } = row.querySelector("p").getBoundingClientRect();
+      return top >= bounds.top && bottom <= bounds.bottom && bottom > top;
+    });
+    this.#markRead(rows.map((row) => this.#entries.get(row.dataset.key)));
+  }
+
+  #markRead(entries) {
+    if (this.#readMarks.markRead(entries)) this.#renderMessages();
+  }
+
+  /** A search covers every conversation. */
+  #createListFilter() {
+    const query = getElement("message-search").value;
+    if (!query) return createEntryFilter(this.#conversationId.value, this.#radios);
+    const isMatch = createMatcher(query);
+    return ({ sender, recipient, text }) => isMatch([sender, recipient, text]);
   }
 
   #renderMessages() {
-    const filter = getElement("message-filter").value || ALL_FILTER;
-    // A gap may cover any channel, so every filter shows it.
-    const isShown = ({ recipient, state }) =>
-      filter === ALL_FILTER ||
-      state === "gap" ||
-      (filter === DIRECT_FILTER ? !isChannel(recipient) : recipient === filter);
-    const entries = [...this.#entries.values()]
-      .filter(isShown)
-      .sort((a, b) => a.timestamp - b.timestamp);
-    renderList(getElement("message-list"), entries.slice(-this.#visibleCount), createMessageRow);
-    getElement("show-earlier").hidden = entries.length <= this.#visibleCount;
-    getElement("message-list-empty").hidden = entries.length > 0;
-  }
+    const entries = [...this.#entries.values()].sort((a, b) => a.timestamp - b.timestamp);
+    const unreadEntries = this.#readMarks.filterUnread(entries);
+    renderConversations(entries, unreadEntries, this.#radios, this.#conversationId.value);
+    renderUnreadTotal(unreadEntries, this.#nodeName);
 
-  #renderComposer() {
-    const sizeBytes = new TextEncoder().encode(getElement("text").value).length;
-    const isTooLong = sizeBytes > MAX_MESSAGE_SIZE_BYTES;
-    Object.assign(getElement("text-size"), {
-      className: isTooLong ? "danger" : "",
-      textContent: `${isTooLong ? "Too long: " : ""}${sizeBytes} of ${MAX_MESSAGE_SIZE_BYTES} bytes`,
-    });
-    getElement("text").readOnly = this.#isSending;
-    getElement("send").disabled = isTooLong || this.#isSending || !getElement("text").value.trim();
-  }
-
-  async #sendMessage() {
-    const body = {
-      recipient: getElement("recipient").value.trim(),
-      text: getElement("text").value,
-    };
-    const errorElement = getElement("send-error");
-    errorElement.hidden = true;
-    this.#isSending = true;
-    this.#renderComposer();
-    try {
-      const headers = { "Content-Type": "application/json" };
-      await requestJson("/api/messages", { method: "POST", headers, body: JSON.stringify(body) });
-      getElement("text").value = "";
-      getElement("message-filter").value = ALL_FILTER;
-      this.#showNewest();
-    } catch (error) {
-      // Without a refusal, the node may have stored the message before the connection ended.
-      errorElement.textContent =
-        error.status < 500
-          ? `Not sent: ${error.message}`
-          : `Not confirmed: ${error.message}. Send it again unless it appears above.`;
-      errorElement.hidden = false;
-    }
-    this.#isSending = false;
-    this.#renderComposer();
+    this.#listedEntries = entries.filter(this.#createListFilter());
+    const listedUnreadEntries = new Set(this.#readMarks.filterUnread(this.#listedEntries));
+    const models = this.#listedEntries
+      .slice(-this.#rowCount)
+      .map((entry) => ({ ...entry, isUnread: listedUnreadEntries.has(entry) }));
+    renderList(this.#list, models, createMessageRow);
+    renderText("mark-read", listedUnreadEntries.size && `Mark ${listedUnreadEntries.size} read`);
+    getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;
+    const isSearching = getElement("message-search").value;
+    const emptyText = isSearching ? "No message matches the search." : "No messages yet.";
+    renderText("message-list-empty", !models.length && emptyText);
+    this.#followEnd();
   }
 }

@@ -4,7 +4,8 @@ import { createBadge, createElement, getElement, renderList } from "./dom.js";
 import { formatAge, formatCoordinates, formatTimestamp } from "./format.js";
 import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
 
-const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp"];
+const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown"];
+const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone"]);
 const collator = new Intl.Collator(undefined, { numeric: true });
 const compareNames = (a, b) => collator.compare(a.name, b.name);
 const isRepeater = (radio) => radio.kind === "repeater";
@@ -109,7 +110,8 @@ export function renderSummary(radios) {
     severity: "warning",
     tabName: "repeaters",
   });
-  renderList(getElement("summary"), models, ({ key, count, severity, tabName }) => {
+  const shownModels = models.filter(({ key, count }) => count || PERMANENT_SUMMARY_KEYS.has(key));
+  renderList(getElement("summary"), shownModels, ({ key, count, severity, tabName }) => {
     const properties = { className: count ? severity : "", value: tabName };
     const button = createElement("button", properties, createElement("b", {}, count), ` ${key}`);
     return createElement("li", {}, button);

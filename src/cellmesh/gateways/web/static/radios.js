@@ -1,5 +1,7 @@
 // What the page derives from the gateway's list of radios.
 
+import { createMatcher } from "./search.js";
+
 export const LOW_BATTERY_PERCENT = 25;
 
 export const CONDITIONS = {
@@ -7,6 +9,7 @@ export const CONDITIONS = {
   overdue: { label: "Overdue", severity: "warning" },
   gone: { label: "Gone", severity: "danger" },
   catchingUp: { label: "Catching up", severity: "" },
+  unknown: { label: "Unknown", severity: "warning" },
 };
 
 // The colours differ in lightness too, for readers with a colour vision deficiency.
@@ -20,17 +23,13 @@ export const AGE_CLASSES = [
 export const getAgeColour = (ageS) =>
   AGE_CLASSES.find(({ maxAgeS }) => (ageS ?? Infinity) <= maxAgeS).colour;
 
-/** Fold case and accents, and drop separators: "crew 07", "#crew-07" and "Crew07" are equal. */
-export const normalizeSearchText = (text) =>
-  text
-    .normalize("NFKD")
-    .toLowerCase()
-    .replace(/[\p{M}\s#_-]/gu, "");
+const isLive = (snapshot) => snapshot.connection_error === null && snapshot.silence_s === null;
 
-function getCondition(state, heardAgeS, overdueThresholdS) {
+function getCondition(state, isCurrent, heardAgeS, overdueThresholdS) {
   if (state === "gone") return "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
-  return state === "alive" ? "alive" : "catchingUp";
+  if (state !== "alive") return "catchingUp";
+  return isCurrent ? "alive" : "unknown";
 }
 
 export function deriveRadios(snapshot, overdueThresholdS) {
@@ -38,6 +37,7 @@ export function deriveRadios(snapshot, overdueThresholdS) {
     timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed;
   return snapshot.radios.map((radio) => {
     const heardAgeS = getAge(radio.heard_at);
+    const isCurrent = radio.state === "alive" && isLive(snapshot);
     const isRenamed = radio.display_name && radio.display_name !== radio.name;
     return {
       ...radio,
@@ -45,20 +45,17 @@ export function deriveRadios(snapshot, overdueThresholdS) {
       label: isRenamed ? `${radio.name} · ${radio.display_name}` : radio.name,
       heardAgeS,
       fixAgeS: getAge(radio.fix_at),
-      condition: getCondition(radio.state, heardAgeS, overdueThresholdS),
+      condition: getCondition(radio.state, isCurrent, heardAgeS, overdueThresholdS),
       isLocal: radio.name === snapshot.node_name,
-      isCurrent: radio.state === "alive" && snapshot.connection_error === null,
+      isCurrent,
     };
   });
 }
 
 export function filterRadios(radios, query) {
-  const normalizedQuery = normalizeSearchText(query);
-  if (!normalizedQuery) return radios;
-  return radios.filter((radio) =>
-    [radio.label, radio.status ?? "", ...radio.channels].some((text) =>
-      normalizeSearchText(text).includes(normalizedQuery),
-    ),
+  const isMatch = createMatcher(query);
+  return radios.filter(({ name, display_name, status, kind, condition, channels }) =>
+    isMatch([name, display_name, status, kind, CONDITIONS[condition].label, ...channels]),
   );
 }
 

@@ -1,0 +1,34 @@
+"""The sending side of a client's socket, and what TCP reveals about the client's reads."""
+
+import contextlib
+import select
+import socket
+
+from cellmesh.gateways.meshtastic.framing import encode_frame
+
+# The official library closes its socket up to 0.25 s after it shuts down the sending side.
+RESET_TIMEOUT_MS = 1000
+
+
+class ClientConnection:
+    def __init__(self, client_socket: socket.socket) -> None:
+        self._socket = client_socket
+
+    def send_payloads(self, payloads: list[bytes]) -> None:
+        """Never raises: a client's last packet must be executed even if it has disconnected."""
+        with contextlib.suppress(OSError):
+            self._socket.sendall(b"".join(map(encode_frame, payloads)))
+
+    def has_ended(self) -> bool:
+        try:
+            return not self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return False
+        except OSError:
+            return True
+
+    def wait_for_reset(self) -> bool:
+        """Return whether the client closed with unread data, which TCP reports by a reset."""
+        poller = select.poll()
+        poller.register(self._socket, select.POLLHUP)
+        return bool(poller.poll(RESET_TIMEOUT_MS))

@@ -1,0 +1,64 @@
+// One message or notice in the list.
+
+import { isChannel, isInboxNotice, isIncomingDirect, isOutgoing } from "./conversations.js";
+import { createBadge, createElement } from "./dom.js";
+import { formatTimestamp } from "./format.js";
+
+function createStateBadge({ state, recipient, delay_warning }) {
+  switch (state) {
+    case "pending":
+      return createBadge("Pending: no other radio has it yet", "warning");
+    case "acknowledged":
+      return isChannel(recipient)
+        ? createBadge("Acknowledged: another radio has it")
+        : createBadge("Acknowledged, not delivered yet", "warning");
+    case "delivered":
+      return createBadge("✓ Delivered", "success");
+    case "expired":
+      return createBadge("Expired: no receipt, and your radio has stopped trying", "danger");
+    case "gap":
+    case "reset":
+      return createBadge("Ask the sender to repeat", "warning");
+    default:
+      return delay_warning && createBadge(delay_warning, "warning");
+  }
+}
+
+function getClassName(entry) {
+  if (isInboxNotice(entry)) return "notice";
+  if (isOutgoing(entry)) return "outgoing";
+  return isIncomingDirect(entry) ? "direct" : "";
+}
+
+export function createMessageRow(entry) {
+  const arrival = `arrived ${formatTimestamp(entry.timestamp)}`;
+  const isToLocalRadio = !isOutgoing(entry) && !isChannel(entry.recipient);
+  const heading = createElement(
+    "div",
+    { className: "row" },
+    createElement(
+      "button",
+      { name: "sender", title: "Show on the map" },
+      isOutgoing(entry) ? "You" : entry.sender,
+    ),
+    createElement("span", {}, `to ${isToLocalRadio ? "you" : entry.recipient}`),
+    createElement(
+      "time",
+      { title: isOutgoing(entry) ? "" : arrival },
+      entry.sent_at === null ? arrival : `sent ${formatTimestamp(entry.sent_at)}`,
+    ),
+  );
+  const row = createElement(
+    "li",
+    { className: getClassName(entry) },
+    heading,
+    createElement("p", { dir: "auto" }, entry.text),
+    entry.isUnread ? createBadge("Unread", "unread") : null,
+    createStateBadge(entry),
+    isOutgoing(entry)
+      ? null
+      : createElement("button", { name: "reply", className: "reply" }, "Reply"),
+  );
+  row.dataset.key = entry.key;
+  return row;
+}
