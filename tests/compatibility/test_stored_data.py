@@ -19,7 +19,7 @@ ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {"sent_at": None, "delay_s": None, "is_late": False}
-ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False}
+ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False, "idempotency_key": None}
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name.removesuffix(".tar.xz"))

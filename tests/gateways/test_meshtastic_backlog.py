@@ -1,6 +1,7 @@
 """Which texts the next Meshtastic client gets, from a gateway process with its real timeouts."""
 
 import contextlib
+import shutil
 import signal
 import socket
 import time
@@ -11,6 +12,7 @@ from cellmesh.client import NodeClient
 from cellmesh.gateways.follower import TIMER_INTERVAL_S
 from cellmesh.gateways.meshtastic.session import MIN_READER_DURATION_S
 from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh
 from tests.support.meshtastic_client import open_client
 
 READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
@@ -113,7 +115,40 @@ def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
 
 
-@pytest.mark.parametrize("contents", ["{", '{"inbox_id": "", "cursor": 1, "format_version": 9}'])
+def test_text_that_reuses_a_read_cursor_after_restore_is_forwarded(tmp_path):
+    def send_text(sender, text):
+        with mesh.connect(sender) as node:
+            message = node.send_message("ana", text)
+            assert (
+                node.wait_for_message(message.message_id, "delivered", TIMEOUT_S).state
+                == "delivered"
+            )
+
+    with (
+        LiveMesh(tmp_path) as mesh,
+        run_gateway("meshtastic", mesh.data_directory, "ana") as gateway,
+    ):
+        mesh.stop()
+        shutil.copytree(
+            mesh.data_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock")
+        )
+        mesh.start()
+        with open_reader(gateway, (69420, 69421)) as client:
+            send_text("ben", "before the restore")
+            assert client.read_text().endswith("before the restore")
+            gateway.process.send_signal(signal.SIGSTOP)  # Until the new entry has the cursor.
+            try:
+                mesh.stop()
+                shutil.rmtree(mesh.data_directory)
+                (tmp_path / "backup").rename(mesh.data_directory)
+                mesh.start()
+                send_text("cho", "after the restore")
+            finally:
+                gateway.process.send_signal(signal.SIGCONT)
+            assert client.read_text().endswith("after the restore")
+
+
+@pytest.mark.parametrize("contents", ["{", '{"format_version": 9}'])
 def test_unreadable_position_forwards_whole_inbox(stub_node, contents):
     stub_node.deliver_message(1, "#all", "first")
     (stub_node.data_directory / "gateways").mkdir()

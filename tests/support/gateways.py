@@ -24,6 +24,7 @@ CLIENT_TIMEOUT_S = 180
 class Gateway:
     address: str  # HOST:PORT of a Meshtastic gateway, or the URL of a page.
     log_path: Path
+    process: subprocess.Popen
 
     @property
     def port(self):
@@ -43,7 +44,7 @@ def run_gateway(kind, data_directory, node_name, *options):
         try:
             first_line = process.stdout.readline()
             assert first_line, log_path.read_text()
-            yield Gateway(first_line.split()[-1], log_path)
+            yield Gateway(first_line.split()[-1], log_path, process)
         finally:
             process.send_signal(signal.SIGTERM)
         assert process.wait(CLIENT_TIMEOUT_S) == 0, log_path.read_text()

@@ -1,5 +1,6 @@
 """A subscription to one node that continues across the node's restarts."""
 
+import contextlib
 import logging
 import threading
 import time
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from cellmesh.client import NodeClient
+from cellmesh.client import NodeClient, RequestRefusedError, Subscription
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import Change, InboxGap, InboxMessage, NodeInfo, Topic
 from cellmesh.errors import InputError
@@ -47,6 +48,7 @@ def locate_node(data_directory: Path, node_name: str) -> NodeLocator:
 class InboxPosition(NamedTuple):
     inbox_id: str
     cursor: int
+    received_at: float | None = None  # Of the entry at `cursor`, if known.
 
 
 INBOX_START = InboxPosition("", 0)  # Precedes every entry of any inbox.
@@ -110,13 +112,18 @@ class NodeFollower(ABC):
                 self.handle_disconnection(error)
                 self._stop_event.wait(RECONNECT_INTERVAL_S)
 
+    def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
+        """Continue after `inbox_position`, or from the start if the node's disk was replaced."""
+        inbox_id, cursor, received_at = self.inbox_position
+        if inbox_id == info.inbox_id:
+            with contextlib.suppress(RequestRefusedError):
+                return node.subscribe(self._topics, cursor, received_at)
+        self.inbox_position = InboxPosition(info.inbox_id, 0)
+        return node.subscribe(self._topics, 0)
+
     def _follow_connection(self, node: NodeClient) -> None:
         info = node.get_info()
-        inbox_id, cursor = self.inbox_position
-        # A wiped disk has a new inbox, and a restored disk has a shorter one.
-        cursor = min(cursor, info.inbox_cursor) if inbox_id == info.inbox_id else 0
-        self.inbox_position = InboxPosition(info.inbox_id, cursor)
-        with node.subscribe(self._topics, cursor) as subscription:
+        with self._resume_subscription(node, info) as subscription:
             self.handle_connection(node, info)
             deadline_s = time.monotonic() + TIMER_INTERVAL_S
             while True:
@@ -128,7 +135,9 @@ class NodeFollower(ABC):
                     if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
                         return
                     if isinstance(change, InboxMessage | InboxGap):
-                        self.inbox_position = InboxPosition(info.inbox_id, change.cursor)
+                        self.inbox_position = InboxPosition(
+                            info.inbox_id, change.cursor, change.received_at
+                        )
                 if time.monotonic() >= deadline_s:
                     self.handle_timer(node)
                     deadline_s = time.monotonic() + TIMER_INTERVAL_S

@@ -42,11 +42,9 @@ class Backlog:
                 self._is_initialized = True
                 self._store_state(ReadState(InboxPosition(info.inbox_id, info.inbox_cursor)))
 
-    def advance_state(self, state: ReadState) -> None:
+    def set_state(self, state: ReadState) -> None:
         with self._lock:
-            inbox_id, cursor = self.read_state.position
-            if state.position.inbox_id != inbox_id or state.position.cursor >= cursor:
-                self._store_state(state)
+            self._store_state(state)
 
     def _store_state(self, state: ReadState) -> None:
         self.read_state = state

@@ -125,7 +125,7 @@ class Session(NodeFollower):
         if self._read_state is not None:
             with self._backlog.closing_lock:
                 if not self._connection.wait_for_reset():
-                    self._backlog.advance_state(self._read_state)
+                    self._backlog.set_state(self._read_state)
 
     def _update_read_state(self) -> None:
         if time.monotonic() >= self._reader_deadline_s and not self._unacknowledged_packets:
