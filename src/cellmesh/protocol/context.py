@@ -6,7 +6,6 @@ import msgspec
 
 from cellmesh.protocol.effects import Effects, Event, StoreRecord
 from cellmesh.protocol.interface import BootContext
-from cellmesh.protocol.options import parse_options
 from cellmesh.protocol.provisioning import NodeKind
 from cellmesh.protocol.values import CellCopy, MessageId
 
@@ -15,40 +14,34 @@ NEVER_US = 1 << 62
 DISTANT_PAST_US = -NEVER_US
 SYNC_DURATION_US = 10_000
 
-REPORT_SIZE_BYTES = 22  # A frame with its sender's position and telemetry.
-NOMINAL_REPORT_AIRTIME_US = 329_728  # Of such a frame at spreading factor 11 and 250 kHz.
-RECORD_FORMAT_KEY = "format"
-RECORD_FORMAT_VERSION = 1
-
 
 class NodeContext:
     def __init__(self, boot: BootContext) -> None:
+        if boot.options:
+            raise ValueError(f"invalid protocol option: unknown key {next(iter(boot.options))!r}")
         self.provisioning = boot.provisioning
         self.network = boot.provisioning.network
         self.radio = self.network.radio
         self.member = boot.provisioning.member
         self.address = self.member.address
         self.is_repeater = self.member.kind is NodeKind.REPEATER
-        self.options = parse_options(boot.options)
         self.rng = boot.rng
+        self.boot_wall_clock_s = boot.wall_clock_s
         self.effects = Effects()
-        self._time_scale = self.radio.airtime_us[REPORT_SIZE_BYTES] / NOMINAL_REPORT_AIRTIME_US
-        self._stored_records = boot.stored_records
+        self._stored_records = dict(boot.stored_records)
         self._deferred_records: dict[str, Any] = {}
-        for _, version in self.load_records(RECORD_FORMAT_KEY):
-            if version != RECORD_FORMAT_VERSION:
-                raise ValueError(
-                    f"record_format_version={version}; this release reads {RECORD_FORMAT_VERSION}"
-                )
-        self.store_record(RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION)
 
-    def load_records(self, prefix: str) -> list[tuple[str, Any]]:
+    def load_records(self, prefix: str, value_type: Any = Any) -> list[tuple[str, Any]]:
         """Return (key without `prefix`, value) for the records found at boot, in key order."""
         return [
-            (key.removeprefix(prefix), msgspec.msgpack.decode(self._stored_records[key]))
-            for key in sorted(self._stored_records)
+            (key.removeprefix(prefix), msgspec.msgpack.decode(data, type=value_type))
+            for key, data in sorted(self._stored_records.items())
             if key.startswith(prefix)
         ]
+
+    def load_record(self, key: str, default: Any, value_type: Any = Any) -> Any:
+        data = self._stored_records.get(key)
+        return default if data is None else msgspec.msgpack.decode(data, type=value_type)
 
     def store_record(
         self, key: str, value: Any, subject: MessageId | CellCopy | None = None
@@ -57,6 +50,14 @@ class NodeContext:
         self._deferred_records.pop(key, None)
         data = None if value is None else msgspec.msgpack.encode(value)
         self.effects.records.append(StoreRecord(key, data, subject))
+
+    def migrate_record(self, key: str, value: Any) -> None:
+        """Like `store_record`, and as if the record had been found at boot."""
+        self.store_record(key, value)
+        if (data := self.effects.records[-1].value) is None:
+            del self._stored_records[key]
+        else:
+            self._stored_records[key] = data
 
     def defer_record(self, key: str, value: Any) -> None:
         """Store `value` with the next sync. It is for data that can be fetched again."""
@@ -74,19 +75,8 @@ class NodeContext:
         if effects.records:
             self.flush_deferred_records()
         elif not (
-            effects.shown_copies
-            or effects.events
-            or effects.held_copies
-            or effects.transmission
-            or effects.sense_carrier
+            effects.shown_copies or effects.events or effects.held_copies or effects.transmission
         ):
             return None
         self.effects = Effects()
         return effects
-
-    def scale_delay_us(self, nominal_s: float) -> int:
-        """Convert a delay that suits the nominal modem setting to the one in use."""
-        return int(nominal_s * self._time_scale * SECOND_US)
-
-    def draw_delay_us(self, minimum_s: float, maximum_s: float) -> int:
-        return self.scale_delay_us(self.rng.uniform(minimum_s, maximum_s))

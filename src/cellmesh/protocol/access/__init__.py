@@ -1,1 +1,1 @@
-"""Who transmits when: carrier sense, or rounds timed from the root."""
+"""Who may transmit when: the slot grid, the choice of relays, their turns and the duty cycle."""

@@ -1,128 +1,175 @@
 """The node's own session and cells."""
 
+from collections.abc import Callable
 from typing import Any
 
-from cellmesh.protocol.cells.grid import is_within_tolerance, quantize_position
+import msgspec
+
+from cellmesh.protocol.cells.grid import GridPoint, is_within_tolerance, quantize_position
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
-    NO_CELLS,
     POSITION,
+    ROW_KINDS,
     SUBTICK_BITS,
+    TELEMETRY,
+    TEXT_KINDS,
     TICK_US,
     Cell,
-    Row,
-    Stamp,
-    create_copy,
-    create_row,
-    update_row,
 )
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
+from cellmesh.protocol.entries import (
+    SESSION_ID_MODULUS,
+    CellWrite,
+    Entry,
+    Session,
+    SessionEnd,
+    create_copy,
+    get_short_id,
+)
 from cellmesh.protocol.values import CellCopy
-from cellmesh.protocol.wire.value_codec import SESSION_ID_BITS
 
-EPOCH_KEY = "epoch"
-CELL_KEY_PREFIX = "cell/"
-MAX_EPOCH = (1 << 31) - 1
+SESSION_KEY = "session"
+WRITE_KEY_PREFIX = "write/"
+MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
+MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
 
 
 class Owner:
-    row: Row
-    session_start_us: int
-
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self, context: NodeContext, clock: MeshClock, publish_entry: Callable[[Entry, int], None]
+    ) -> None:
         self._context = context
-        self._acknowledged_sequences: list[int] = []
-        stored_epoch = max((epoch for _, epoch in context.load_records(EPOCH_KEY)), default=0)
-        self._open_session(0, stored_epoch + 1)
-        for key, (stamp, value) in context.load_records(CELL_KEY_PREFIX):
-            kind = int(key)
-            self._store_cell(0, kind, tuple(value) if kind == POSITION else value, Stamp(*stamp))
+        self._clock = clock
+        self._publish_entry = publish_entry
+        self.session: Session = context.load_record(
+            SESSION_KEY, Session(context.address, 0, 0), Session
+        )
+        self._writes: dict[int, CellWrite] = {
+            write.kind: write for _, write in context.load_records(WRITE_KEY_PREFIX, CellWrite)
+        }
+        self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
+        self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
+        self.is_ended = False
+        self._acknowledged_sequences: dict[int, int] = {}
 
-    def get_tick_age_us(self, now_us: int) -> int:
-        return now_us - self.session_start_us - self.row.tick * TICK_US
+    @property
+    def text_sequences(self) -> tuple[int, ...]:
+        return tuple(cell.sequence if (cell := self.cells[kind]) else 0 for kind in TEXT_KINDS)
+
+    def start_session(self) -> None:
+        stored = self.session
+        self._open_session(stored.epoch + 1, stored.history_id if stored.epoch else 0, 0)
+
+    def end_session(self, now_us: int) -> None:
+        self.is_ended = True
+        cells = self.cells[POSITION], self.cells[TELEMETRY]
+        self._publish_entry(SessionEnd(self.session, *cells, self.text_sequences), now_us)
 
     def write_position(self, now_us: int, latitude: float, longitude: float) -> CellCopy:
-        network, cell = self._context.network, self.row.cells[POSITION]
+        network, cell = self._context.network, self.cells[POSITION]
         if cell is not None and is_within_tolerance(network, cell.value, latitude, longitude):
             return self.write_cell(now_us, POSITION, cell.value)
         return self.write_cell(now_us, POSITION, quantize_position(network, latitude, longitude))
 
-    def write_cell(self, now_us: int, kind: int, value: Any) -> CellCopy:
+    def write_cell(self, now_us: int, kind: int, value: int | str | GridPoint) -> CellCopy:
         """Keep the version if the value is equal, unless a later write could displace it."""
-        cell, copy = self.row.cells[kind], self.row.copies[kind]
-        if cell and copy and cell.value == value and cell.origin is None:
-            return copy
-        return self._store_cell(now_us, kind, value, None)
+        previous = self._writes.get(kind)
+        if previous is not None and previous.value == value and kind in self.written_us:
+            return self._create_copy(previous)
+        self.written_us[kind] = now_us
+        clockless_ids = () if previous is None else previous.clockless_ids
+        if kind in ROW_KINDS:
+            stamp = self._get_tick_stamp(now_us)
+        elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
+            stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
+            clockless_ids = ()
+        else:
+            stamp = 1
+            short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
+            clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
+        if previous is not None:
+            stamp = max(stamp, previous.stamp + 1)
+        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
+        return self._store_write(write, None, now_us)
 
-    def advance_tick(self, now_us: int) -> None:
-        row = self.row
-        if (tick := self._get_tick(now_us)) > row.tick:
-            self.row = update_row(self._context.network, row, tick, row.cells, row.is_ended)
+    def note_clock_jump(self, now_us: int) -> None:
+        """Give this boot's row cells the stamps that they would have on the new clock."""
+        for kind in ROW_KINDS:
+            if kind in self.written_us and not self.is_ended:
+                write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
+                if stamp > write.stamp:
+                    self._republish_write(write, now_us, stamp=stamp)
 
-    def end_session(self, now_us: int) -> None:
-        tick = self._get_tick(now_us)
-        self.row = update_row(self._context.network, self.row, tick, self.row.cells, True)
+    def note_other_session(self, other: Session, now_us: int) -> None:
+        """Raise the epoch above that of a session which this disk does not know of."""
+        if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
+            is_fork = other.history_id == self.session.history_id
+            self._open_session(other.epoch + 1, 0 if is_fork else self.session.history_id, now_us)
 
-    def note_session(self, now_us: int, epoch: int, session_id: int) -> None:
-        """Raise the epoch above that of another session of this node."""
-        if session_id != self.row.session_id and epoch >= self.row.epoch:
-            self.renew_session(now_us, epoch + 1)
-
-    def renew_session(self, now_us: int, epoch: int) -> None:
-        previous = self.row
-        if previous.is_ended or epoch > MAX_EPOCH:
+    def note_other_write(self, other: CellWrite, now_us: int) -> None:
+        """Take a write from a lost disk: adopt it, or stamp the present value above it."""
+        own = self._writes.get(other.kind)
+        if self.is_ended or (own is not None and own.order >= other.order):
             return
-        self._open_session(now_us, epoch)
-        for kind, cell in enumerate(previous.cells):
-            if cell is not None:
-                self._store_cell(now_us, kind, cell.value, cell.origin)
+        if own is None or not self._is_own_write_later(own, other):
+            self.written_us.pop(other.kind, None)
+            self._republish_write(other, now_us)
+        else:
+            self._republish_write(own, now_us, stamp=other.stamp + 1)
 
-    def adopt_write(self, now_us: int, kind: int, stamp: Stamp, value: Any) -> None:
-        """Take back a write of an earlier session that this disk lacks."""
-        cell = self.row.cells[kind]
-        if cell is None or cell.yields_to(stamp):
-            self._store_cell(now_us, kind, value, stamp)
-
-    def note_other_session(self, now_us: int, row: Row) -> None:
-        """Take a row of another session of this node."""
-        self.note_session(now_us, row.epoch, row.session_id)
-        for kind, cell in enumerate(row.cells):
-            if cell is not None:
-                self.adopt_write(now_us, kind, row.get_stamp(cell), cell.value)
-
-    def acknowledge_copy(self, copy: CellCopy | None) -> None:
-        """Take proof that another node holds `copy`, of the current session."""
-        if copy is not None and copy.sequence > self._acknowledged_sequences[copy.kind]:
-            self._acknowledged_sequences[copy.kind] = copy.sequence
+    def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
+        """Take proof that another node holds `cell`, of the current session."""
+        if cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):
+            self._acknowledged_sequences[kind] = cell.sequence
+            copy = create_copy(self._context.network, self.session, kind, cell)
             self._context.emit_event(CellAcknowledged(copy))
 
-    def _get_tick(self, now_us: int) -> int:
-        return max(self.row.tick, (now_us - self.session_start_us) // TICK_US)
+    def _is_own_write_later(self, own: CellWrite, other: CellWrite) -> bool:
+        """`other` has the higher stamp, which proves nothing if `own` had no wall clock."""
+        if own.kind in self.written_us:
+            return True
+        if not own.clockless_ids or len(other.clockless_ids) == MAX_CLOCKLESS_ID_COUNT:
+            return False
+        return own.clockless_ids[-1] not in other.clockless_ids
 
-    def _open_session(self, now_us: int, epoch: int) -> None:
+    def _get_tick_stamp(self, time_us: int) -> int:
+        return (time_us + self._clock.offset_us) // TICK_US << SUBTICK_BITS
+
+    def _open_session(self, epoch: int, inherited_history_id: int, now_us: int) -> None:
         context = self._context
-        session_id = context.rng.getrandbits(SESSION_ID_BITS)
-        member = None if context.address in context.network.roster else context.member
-        self.session_start_us = now_us
-        self.row = create_row(
-            context.network, context.address, epoch, session_id, 0, NO_CELLS, member=member
-        )
-        self._acknowledged_sequences = [-1] * len(CELL_KINDS)
-        context.store_record(EPOCH_KEY, epoch)
+        session_id = context.rng.randrange(SESSION_ID_MODULUS)
+        self.session = Session(context.address, epoch, session_id, inherited_history_id)
+        self._acknowledged_sequences.clear()
+        self.cells = [None] * len(CELL_KINDS)
+        context.store_record(SESSION_KEY, self.session)
         context.emit_event(SessionStarted(epoch, session_id))
+        self._publish_entry(self.session, now_us)
+        for write in list(self._writes.values()):
+            self._republish_write(write, now_us)
 
-    def _store_cell(self, now_us: int, kind: int, value: Any, origin: Stamp | None) -> CellCopy:
-        context, row = self._context, self.row
-        previous = row.cells[kind]
-        tick = self._get_tick(now_us)
-        sequence = max(tick << SUBTICK_BITS, 0 if previous is None else previous.sequence + 1)
-        cell = Cell(sequence, value, origin)
-        cells = (*row.cells[:kind], cell, *row.cells[kind + 1 :])
-        self.row = update_row(context.network, row, sequence >> SUBTICK_BITS, cells, row.is_ended)
-        copy = self.row.copies[kind]
-        assert copy is not None
-        context.store_record(f"{CELL_KEY_PREFIX}{kind}", (self.row.get_stamp(cell), value), copy)
-        original = origin and create_copy(context.network, context.address, kind, origin, value)
-        context.emit_event(CellStored(copy, original))
+    def _republish_write(self, write: CellWrite, now_us: int, **changes: Any) -> None:
+        origin = self._create_copy(write)
+        self._store_write(msgspec.structs.replace(write, **changes), origin, now_us)
+
+    def _store_write(self, write: CellWrite, origin: CellCopy | None, now_us: int) -> CellCopy:
+        """Store the value and stamp of `write` as the next version of the current session."""
+        kind, previous = write.kind, self.cells[write.kind]
+        if kind in ROW_KINDS:
+            sequence = write.stamp
+            self._clock.advance_to((sequence >> SUBTICK_BITS) * TICK_US, now_us)
+        else:
+            sequence = 1 if previous is None else previous.sequence + 1
+        write = msgspec.structs.replace(write, session=self.session, sequence=sequence)
+        self._writes[kind], self.cells[kind] = write, Cell(sequence, write.value)
+        copy = self._create_copy(write)
+        self._context.store_record(f"{WRITE_KEY_PREFIX}{kind}", write, copy)
+        self._context.emit_event(CellStored(copy, origin))
+        if kind in TEXT_KINDS:
+            self._publish_entry(write, now_us)
         return copy
+
+    def _create_copy(self, write: CellWrite) -> CellCopy:
+        cell = Cell(write.sequence, write.value)
+        return create_copy(self._context.network, write.session, write.kind, cell)

@@ -1,263 +1,325 @@
-"""The reader's copies of all other owners' rows. Every safety rule for cells is here.
+"""The reader's copies of all other owners' cells. Every rule for what a client sees is here.
 
-Evidence is a lower bound, on this node's clock, of a time at which the owner was running. Two
-sessions of one owner never overlap, so a session with evidence from after another one's start
-is the later of the two, whatever their epochs say.
+Evidence is a lower bound, on this node's monotonic clock, of a time at which an owner was running.
+The node holds the session with the highest epoch, but shows a cell of it only if:
+
+- the session has evidence from after this node learned of the session that it showed before.
+  Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs;
+- the cell was current at some time since this node's boot, so it is not older than what the node
+  showed before; and
+- the node knows of no later write, which the owner's disk may have lost.
 """
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import (
-    MAX_TICK_US,
-    MIN_TICK_US,
+    CELL_KINDS,
+    POSITION,
+    ROW_KINDS,
     SUBTICK_BITS,
+    TELEMETRY,
+    TEXT_KINDS,
+    TICK_US,
+    Cell,
+    Form,
     Row,
-    Stamp,
-    keep_later_fix,
 )
+from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import OwnerGone
+from cellmesh.protocol.entries import CellWrite, Session, SessionEnd, create_copy
 from cellmesh.protocol.interface import CellView, OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.values import CellCopy, CellKind
-from cellmesh.protocol.wire.frames import Correction, EpochFloor
+from cellmesh.protocol.values import CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
-MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US
-CATCH_UP_TIMEOUT_US = 240 * SECOND_US
+MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a report may be late.
+# How long after a shutdown a reader waits for the last text cells; it must report within 120 s.
+LAST_WRITES_TIMEOUT_US = 100 * SECOND_US
+GONE_KEY_PREFIX = "gone/"
 
 
-class RetainedWrite(NamedTuple):
-    """A write of an earlier session that the current session has not yet replaced."""
-
-    stamp: Stamp
-    value: Any
-    readable_copy: CellCopy | None
+class ShownCell(NamedTuple):
+    session: Session
+    cell: Cell
+    written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
 
 
 @dataclass(slots=True)
 class OwnerRecord:
-    row: Row  # The newest version of each cell: `whole_row`, perhaps with a later position.
-    whole_row: Row  # The newest row that the owner had at one instant.
-    evidence_us: int  # A lower bound of the start of `row.tick`.
-    started_by_us: int  # An upper bound of the start of the session.
-    is_shown: bool = False
-    retained: dict[int, RetainedWrite] = field(default_factory=dict)
-
-    @property
-    def whole_evidence_us(self) -> int:
-        return self.evidence_us - (self.row.tick - self.whole_row.tick) * MAX_TICK_US
-
-    def is_same_session(self, tick: int, evidence_us: int, now_us: int) -> bool:
-        """Return whether a session that reached `tick` after `evidence_us` must be this one.
-
-        It started before this one was last running, and was running after this one started. The
-        bounds of the two starts must overlap too, because a replayed frame overstates evidence.
-        """
-        started_by_us = now_us - tick * MIN_TICK_US
-        return (
-            self.evidence_us - self.row.tick * MAX_TICK_US <= started_by_us <= self.evidence_us
-            and evidence_us > self.started_by_us
-            and evidence_us - tick * MAX_TICK_US <= self.started_by_us
-        )
-
-
-def get_cell_views(row: Row, tick_age_us: int) -> dict[CellKind, CellView]:
-    views = {}
-    for kind, (cell, copy) in enumerate(zip(row.cells, row.copies, strict=True)):
-        if cell is not None and copy is not None:
-            tick_offset = row.tick - (cell.sequence >> SUBTICK_BITS)
-            age_us = None if cell.origin else tick_age_us + tick_offset * MAX_TICK_US
-            views[CellKind(kind)] = CellView(copy, age_us)
-    return views
+    session: Session
+    learned_us: int  # When this node first held `session`, which had started by then.
+    required_evidence_us: int = 0  # `session` is shown once `evidence_us` reaches this.
+    evidence_us: int = DISTANT_PAST_US  # Of `session`.
+    full_row_us: int = DISTANT_PAST_US  # The evidence of the newest full row.
+    text_sequences: tuple[int, ...] = (0,) * len(TEXT_KINDS)  # Of that row.
+    cells: list[Cell | None] = field(default_factory=lambda: [None] * len(CELL_KINDS))
+    written_us: list[int] = field(default_factory=lambda: [DISTANT_PAST_US] * len(CELL_KINDS))
+    # What a client last saw, perhaps of an earlier session. It stays while the owner is gone.
+    shown_cells: dict[int, ShownCell] = field(default_factory=dict)
+    ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
 
 
 class Replica:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, clock: MeshClock) -> None:
         self._context = context
+        self._clock = clock
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
-        self.known_records: list[OwnerRecord] = []
-        self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
-        self._ended_ids: dict[int, int] = {}  # By address: the session of the last notice.
-        self.next_expiry_us = NEVER_US
-        self.epoch_floors: dict[int, EpochFloor] = {}  # To be sent to their owners.
+        self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT  # The evidence of any session.
+        self.next_expiry_us = GONE_TIMEOUT_US
+        self.lost_writes: list[CellWrite] = []  # To be returned to their owners.
+        self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
+        self._member_addresses = set(context.network.roster) - {context.address}
+        self._alive_addresses: set[int] = set()
+        self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
+        self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
+        for address in sorted(self._gone_addresses):
+            context.emit_event(OwnerGone(address, is_restored=True))
 
-    def merge_row(self, row: Row, evidence_us: int, now_us: int, is_whole: bool = True) -> bool:
-        """Return whether `row` is new. Unless `is_whole`, it is the held row with a later fix."""
-        record = self.records[row.address]
-        previous = None
-        if record is None:
-            record = self.records[row.address] = OwnerRecord(row, row, evidence_us, NEVER_US)
-            self.known_records.append(record)
-        elif record.row.session_id == row.session_id:
-            previous = record.row
-            if row.order <= (record.whole_row if is_whole else previous).order:
-                return False
-            if is_whole:
-                has_fix, record.whole_row = previous is not record.whole_row, row
-                if has_fix:
-                    row = keep_later_fix(self._context.network, row, previous)
-            predicted_us = record.evidence_us + (row.tick - previous.tick) * MIN_TICK_US
-            if predicted_us > evidence_us:
-                evidence_us = min(predicted_us, now_us)
-        elif self._is_later_session(record, row, evidence_us):
-            evidence_us = max(evidence_us, record.evidence_us)
-            self._retain_writes(record)
-            record.whole_row = row
-            record.started_by_us = NEVER_US
-        else:
-            return False
-        record.row = row
-        record.evidence_us = evidence_us
-        started_by_us = now_us - row.tick * MIN_TICK_US
-        if started_by_us < record.started_by_us:
-            record.started_by_us = started_by_us
-        if evidence_us > self.heard_us[row.address]:
-            self.heard_us[row.address] = evidence_us
-        if record.is_shown and previous is not None and not (record.retained or row.is_ended):
-            shown_copies = self._context.effects.shown_copies
-            for old, new in zip(previous.copies, row.copies, strict=True):
-                if new is not old and new != old and new is not None:
-                    shown_copies.append(new)
-        else:
-            self._report_row(record, previous, now_us)
-        return True
+    def add_member(self, address: int, now_us: int) -> None:
+        self._member_addresses.add(address)
+        self._update_view(address, now_us)
+        self.next_expiry_us = min(self.next_expiry_us, now_us + GONE_TIMEOUT_US)
 
-    def note_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
-        """Take proof that an owner was running, in whichever session."""
-        if evidence_us > self.heard_us[address]:
-            self.heard_us[address] = evidence_us
-            record = self.records[address]
-            if record is not None and not record.is_shown and self._is_readable(record, now_us):
-                self._report_row(record, None, now_us)
+    def set_session(self, session: Session, now_us: int) -> None:
+        previous = self.records[session.owner]
+        record = self.records[session.owner] = OwnerRecord(session, now_us)
+        if previous is not None:
+            record.shown_cells = previous.shown_cells
+            was_proven = previous.evidence_us >= previous.required_evidence_us
+            record.required_evidence_us = (
+                previous.learned_us if was_proven else previous.required_evidence_us
+            )
 
-    def end_session(self, address: int, session_id: int) -> bool:
-        """Take a shutdown notice, which may precede any row. Return whether it is new."""
+    def note_evidence(self, addresses: Iterable[int], evidence_us: int, now_us: int) -> None:
+        """Take proof that the owners were running, in whichever session."""
+        heard_us = self.heard_us
+        for address in [address for address in addresses if heard_us[address] < evidence_us]:
+            heard_us[address] = evidence_us
+            if address in self._gone_addresses:
+                self._update_view(address, now_us)
+
+    def note_session_evidence(self, session: Session, evidence_us: int, now_us: int) -> None:
+        self.note_evidence((session.owner,), evidence_us, now_us)
+        record = self.records[session.owner]
+        if record is not None and evidence_us > record.evidence_us and record.session == session:
+            was_proven = record.evidence_us >= record.required_evidence_us
+            record.evidence_us = evidence_us
+            if not was_proven:
+                self._update_view(session.owner, now_us)
+
+    def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
+        """Take rows whose cells are of the held sessions; return those with anything new."""
+        new_rows = []
+        records, heard_us, offset_us = self.records, self.heard_us, self._clock.offset_us
+        for row in rows:
+            address, form, tick, position, _, _ = row
+            evidence_us, record = tick * TICK_US - offset_us, records[address]
+            if evidence_us > heard_us[address]:
+                heard_us[address] = evidence_us
+                if address in self._gone_addresses:
+                    self._update_view(address, now_us)
+            if record is None:
+                continue
+            if form is Form.FULL:
+                if self._merge_full_row(record, row, evidence_us):
+                    self._update_view(address, now_us)
+                    new_rows.append(row)
+            elif position is not None and position != record.cells[POSITION]:
+                record.evidence_us = max(record.evidence_us, evidence_us)
+                if self._merge_cell(record, POSITION, position, evidence_us):
+                    self._update_view(address, now_us, (POSITION,))
+                    new_rows.append(row)
+        return new_rows
+
+    def merge_cells(
+        self, address: int, position: Cell | None, telemetry: Cell | None, now_us: int
+    ) -> None:
+        """Take cells of the held session that come without evidence."""
         record = self.records[address]
-        is_held = record is not None and record.row.session_id == session_id
-        if self._ended_ids.get(address) == session_id or (self.has_ended(address) and not is_held):
-            return False
-        self._ended_ids[address] = session_id
-        if record is not None and is_held and record.is_shown:
-            self._hide_owner(record)
-        return True
+        if record is not None and self._merge_row_cells(record, position, telemetry):
+            self._update_view(address, now_us, ROW_KINDS)
 
-    def has_ended(self, address: int) -> bool:
-        """Return whether a notice has ended the held session. Its row may not say so."""
-        record = self.records[address]
-        return record is not None and self._ended_ids.get(address) == record.row.session_id
+    def merge_write(self, write: CellWrite, created_us: int, now_us: int) -> None:
+        """Take the write with the highest stamp that this node knows for its cell."""
+        record = self.records[write.owner]
+        if write.kind in ROW_KINDS:
+            self._lost_stamps[write.owner, write.kind] = write.stamp
+        elif record is not None and record.session != write.session:
+            record.cells[write.kind] = None
+        elif record is not None:
+            self._merge_cell(record, write.kind, Cell(write.sequence, write.value), created_us)
+            self._update_view(write.owner, now_us)
+
+    def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
+        record = self.records[end.owner]
+        if record is not None and record.session == end.session:
+            position, telemetry = (cell and Cell(*cell) for cell in (end.position, end.telemetry))
+            row = Row(end.owner, Form.FULL, 0, position, telemetry, end.text_sequences)
+            self._merge_full_row(record, row, created_us)
+            record.ended_us = created_us
+            self._update_view(end.owner, now_us)
 
     def expire_owners(self, now_us: int) -> None:
         self.next_expiry_us = NEVER_US
-        for record in self.known_records:
-            if record.is_shown:
-                heard_us = self.heard_us[record.row.address]
-                if heard_us + GONE_TIMEOUT_US <= now_us:
-                    self._hide_owner(record)
-                else:
-                    self.next_expiry_us = min(self.next_expiry_us, heard_us + GONE_TIMEOUT_US)
+        for address in sorted(self._member_addresses - self._gone_addresses):
+            if (expiry_us := self._get_expiry_us(address)) <= now_us:
+                self._report_gone(address)
+            else:
+                self.next_expiry_us = min(self.next_expiry_us, expiry_us)
         self.next_expiry_us = max(self.next_expiry_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
-    def is_alive(self, address: int) -> bool:
-        record = self.records[address]
-        return record is not None and record.is_shown
+    def count_overdue_owners(self, since_us: int) -> int:
+        """Return how many owners that are not gone have no evidence from after `since_us`."""
+        addresses = self._member_addresses - self._gone_addresses
+        return sum(self.heard_us[address] < since_us for address in addresses)
 
-    def list_corrections(self, address: int) -> list[Correction]:
-        record = self.records[address]
-        if record is None or not record.is_shown:
-            return []
-        return [
-            Correction(address, kind, write.stamp, write.value)
-            for kind, write in record.retained.items()
-        ]
-
-    def get_state(self, address: int, now_us: int) -> OwnerState:
-        record = self.records[address]
-        if record is not None and record.is_shown:
+    def get_state(self, address: int) -> OwnerState:
+        if address in self._alive_addresses:
             return OwnerState.ALIVE
-        is_ended = (
-            record is not None
-            and (record.row.is_ended or self.has_ended(address))
-            and record.evidence_us >= 0
-        )
-        # Evidence from before the boot counts once newer evidence has had time to arrive.
-        is_informed = record is not None and now_us >= CATCH_UP_TIMEOUT_US
-        heard_us = self.heard_us[address] if is_informed else max(self.heard_us[address], 0)
-        if is_ended or now_us - heard_us >= GONE_TIMEOUT_US:
-            return OwnerState.GONE
-        return OwnerState.CATCHING_UP
+        return OwnerState.GONE if address in self._gone_addresses else OwnerState.CATCHING_UP
 
     def get_cells(self, address: int, now_us: int) -> dict[CellKind, CellView]:
         record = self.records[address]
-        if record is None or not record.is_shown:
+        if record is None or address not in self._alive_addresses:
             return {}
-        views = get_cell_views(record.row, now_us - record.evidence_us)
-        for kind, write in record.retained.items():
-            views.pop(CellKind(kind), None)
-            if write.readable_copy is not None:
-                views[CellKind(kind)] = CellView(write.readable_copy, None)
-        return views
+        return {
+            CellKind(kind): CellView(
+                create_copy(self._context.network, session, kind, cell),
+                None if written_us == DISTANT_PAST_US else now_us - written_us,
+            )
+            for kind, (session, cell, written_us) in sorted(record.shown_cells.items())
+        }
 
-    def _is_later_session(self, record: OwnerRecord, row: Row, evidence_us: int) -> bool:
-        """Require both proof of order and a higher epoch. If they disagree, tell the owner."""
-        held = record.row
-        is_proven_later = evidence_us > record.started_by_us
-        if is_proven_later and row.epoch > held.epoch:
-            return True
-        if is_proven_later or row.epoch >= held.epoch:
-            highest = held if is_proven_later else row
-            floor = EpochFloor(row.address, highest.epoch, highest.session_id)
-            self.epoch_floors[row.address] = floor
-        return False
+    def _merge_cell(self, record: OwnerRecord, kind: int, cell: Cell, written_us: int) -> bool:
+        held = record.cells[kind]
+        if held is not None and held.sequence >= cell.sequence:
+            return False
+        record.cells[kind], record.written_us[kind] = cell, written_us
+        if record.session.owner not in self._alive_addresses or not self._may_show(record, kind):
+            copy = create_copy(self._context.network, record.session, kind, cell)
+            self._context.effects.held_copies.append(copy)
+        return True
+
+    def _merge_row_cells(
+        self, record: OwnerRecord, position: Cell | None, telemetry: Cell | None
+    ) -> bool:
+        is_new = False
+        for kind, cell in (POSITION, position), (TELEMETRY, telemetry):
+            if cell is not None and cell != record.cells[kind]:
+                written_us = (cell.sequence >> SUBTICK_BITS) * TICK_US - self._clock.offset_us
+                is_new |= self._merge_cell(record, kind, cell, min(written_us, record.evidence_us))
+        return is_new
+
+    def _merge_full_row(self, record: OwnerRecord, row: Row, evidence_us: int) -> bool:
+        is_new = evidence_us > record.full_row_us
+        if is_new:
+            record.full_row_us = evidence_us
+            record.evidence_us = max(record.evidence_us, evidence_us)
+        if row.text_sequences != record.text_sequences:
+            record.text_sequences = tuple(map(max, record.text_sequences, row.text_sequences))
+        if is_new := self._merge_row_cells(record, row.position, row.telemetry) or is_new:
+            self._find_lost_writes(record)
+            if not self._has_text_cells(record) or row.address not in self._member_addresses:
+                self.incomplete_owners.add(row.address)
+        return is_new
+
+    def _find_lost_writes(self, record: OwnerRecord) -> None:
+        for kind in ROW_KINDS:
+            shown, cell = record.shown_cells.get(kind), record.cells[kind]
+            if shown is not None and (cell is None or cell.sequence < shown.cell.sequence):
+                self.lost_writes.append(
+                    CellWrite(shown.session, kind, *shown.cell, shown.cell.sequence)
+                )
 
     @staticmethod
-    def _retain_writes(record: OwnerRecord) -> None:
-        row = record.row
-        for kind, cell in enumerate(row.cells):
-            if cell is not None and kind not in record.retained:
-                copy = row.copies[kind] if record.is_shown else None
-                record.retained[kind] = RetainedWrite(row.get_stamp(cell), cell.value, copy)
+    def _has_text_cells(record: OwnerRecord, kinds: Sequence[int] = TEXT_KINDS) -> bool:
+        """Return whether the text cells among `kinds` are as new as the full row says."""
+        for kind, sequence in zip(TEXT_KINDS, record.text_sequences, strict=True):
+            if sequence and kind in kinds and (record.cells[kind] or (0,))[0] < sequence:
+                return False
+        return True
 
-    def _is_readable(self, record: OwnerRecord, now_us: int) -> bool:
-        """A row made after this reader's boot is not older than anything it showed before."""
-        return (
-            record.whole_evidence_us >= 0
-            and not (record.row.is_ended or self.has_ended(record.row.address))
-            and now_us - self.heard_us[record.row.address] < GONE_TIMEOUT_US
+    def _may_show(self, record: OwnerRecord, kind: int) -> bool:
+        cell, shown = record.cells[kind], record.shown_cells.get(kind)
+        if cell is None or record.evidence_us < record.required_evidence_us:
+            return False
+        if shown is not None and shown.session is record.session:
+            return True
+        if kind in ROW_KINDS:
+            lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
+            if cell.sequence < max(lost_stamp, 0 if shown is None else shown.cell.sequence):
+                return False
+        return record.written_us[kind] >= 0 or (
+            record.full_row_us >= 0 and self._has_text_cells(record, (kind,))
         )
 
-    def _report_row(self, record: OwnerRecord, previous: Row | None, now_us: int) -> None:
-        row, effects = record.row, self._context.effects
-        was_shown = record.is_shown
-        if self._is_readable(record, now_us):
-            record.is_shown = True
-            expiry_us = self.heard_us[row.address] + GONE_TIMEOUT_US
-            self.next_expiry_us = min(self.next_expiry_us, expiry_us)
-            self._cancel_gone_event(row.address)
-        elif was_shown:
-            self._hide_owner(record)
-        for kind, (cell, copy) in enumerate(zip(row.cells, row.copies, strict=True)):
-            if cell is None or copy is None:
-                continue
-            write = record.retained.get(kind)
-            if write is not None and not cell.yields_to(write.stamp):
-                del record.retained[kind]
-            is_new = previous is None or previous.copies[kind] != copy
-            if record.is_shown and kind not in record.retained:
-                if is_new or not was_shown:
-                    effects.shown_copies.append(copy)
-            elif is_new:
-                effects.held_copies.append(copy)
+    def _get_expiry_us(self, address: int) -> int:
+        record, heard_us = self.records[address], self.heard_us[address]
+        if record and record.ended_us is not None:
+            is_proven = record.evidence_us >= record.required_evidence_us
+            if is_proven and self._has_text_cells(record):
+                return record.ended_us
+            if is_proven:
+                return record.ended_us + LAST_WRITES_TIMEOUT_US
+        return max(heard_us, 0) + GONE_TIMEOUT_US
 
-    def _cancel_gone_event(self, address: int) -> None:
-        """The host reports events after copies, so an unreported one would hide the new copies."""
-        events = self._context.effects.events
-        if events and OwnerGone(address) in events:
-            events.remove(OwnerGone(address))
+    def _update_view(self, address: int, now_us: int, kinds: Sequence[int] = CELL_KINDS) -> None:
+        record = self.records[address]
+        if record is None:
+            return
+        changed_kinds = []
+        for kind in kinds:
+            cell, shown = record.cells[kind], record.shown_cells.get(kind)
+            is_shown = shown is not None and shown.cell is cell and shown.session is record.session
+            if cell is not None and not is_shown and self._may_show(record, kind):
+                changed_kinds.append(kind)
+                # A later session's first version may be a republished value of any age.
+                is_dated = record.session.epoch == 1 or (
+                    shown is not None and shown.session is record.session
+                )
+                written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
+                record.shown_cells[kind] = ShownCell(record.session, cell, written_us)
+        if address not in self._alive_addresses:
+            if not self._report_alive(record, now_us):
+                return
+            changed_kinds = sorted(record.shown_cells)
+        context = self._context
+        for kind in changed_kinds:
+            session, cell, _ = record.shown_cells[kind]
+            context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
+        if record.ended_us is not None:
+            if (expiry_us := self._get_expiry_us(address)) <= now_us:
+                self._report_gone(address)
+            else:
+                self.next_expiry_us = min(self.next_expiry_us, expiry_us)
 
-    def _hide_owner(self, record: OwnerRecord) -> None:
-        record.is_shown = False
-        for kind, write in record.retained.items():
-            record.retained[kind] = write._replace(readable_copy=None)
-        self._context.emit_event(OwnerGone(record.row.address))
+    def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
+        """Make the owner's cells readable, if that is allowed; return whether it is."""
+        address, context = record.session.owner, self._context
+        is_gone = address in self._gone_addresses
+        if (
+            record.evidence_us < record.required_evidence_us
+            or not (record.shown_cells or record.full_row_us >= 0)
+            or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
+            or address not in self._member_addresses
+            or (is_gone and record.ended_us is not None)
+        ):
+            return False
+        self._alive_addresses.add(address)
+        self.next_expiry_us = min(self.next_expiry_us, self.heard_us[address] + GONE_TIMEOUT_US)
+        if is_gone:
+            self._gone_addresses.remove(address)
+            context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
+            # The host reports events after copies, so an unreported one would hide the new copies.
+            if OwnerGone(address) in context.effects.events:
+                context.effects.events.remove(OwnerGone(address))
+        return True
+
+    def _report_gone(self, address: int) -> None:
+        self._alive_addresses.discard(address)
+        self._gone_addresses.add(address)
+        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", True)
+        self._context.emit_event(OwnerGone(address))

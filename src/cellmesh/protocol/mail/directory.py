@@ -2,33 +2,18 @@
 
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
-from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.protocol.wire.crypto import derive_pairwise_key
-
-MEMBER_KEY_PREFIX = "member/"
 
 
 class Directory:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._walk_ins = {
-            address: Member(address, name, NodeKind(kind), tuple(channels), public_key)
-            for _, (address, name, kind, channels, public_key) in context.load_records(
-                MEMBER_KEY_PREFIX
-            )
-        }
-        if context.address not in context.network.roster:
-            self._walk_ins[context.address] = context.member
+        self._walk_ins: dict[int, Member] = {}
 
     def add_member(self, member: Member) -> None:
-        address = member.address
-        if address in self._context.network.roster or address == self._context.address:
-            return
-        if self._walk_ins.get(address) != member:
-            self._walk_ins[address] = member
-            fields = (address, member.name, member.kind, member.channels, member.public_key)
-            self._context.store_record(f"{MEMBER_KEY_PREFIX}{address}", fields)
+        self._walk_ins[member.address] = member
 
     def get_member(self, address: int) -> Member | None:
         return self._context.network.roster.get(address) or self._walk_ins.get(address)
@@ -36,10 +21,6 @@ class Directory:
     def list_members(self) -> list[Member]:
         members = {**self._context.network.roster, **self._walk_ins}
         return [members[address] for address in sorted(members)]
-
-    def is_repeater(self, address: int) -> bool:
-        member = self.get_member(address)
-        return member is not None and member.kind is NodeKind.REPEATER
 
     def get_name(self, address: int) -> str:
         member = self.get_member(address)
@@ -64,12 +45,9 @@ class Directory:
         """Return whether `address` is, or for lack of knowledge may be, among the recipients."""
         if is_direct(recipient):
             return recipient == address
-        network = self._context.network
-        if address not in network.roster:
-            return True
-        return any(
-            get_channel_code(network, channel) == recipient
-            for channel in network.roster[address].channels
+        network, member = self._context.network, self.get_member(address)
+        return member is None or any(
+            get_channel_code(network, channel) == recipient for channel in member.channels
         )
 
     def get_pairwise_key(self, address: int) -> bytes:

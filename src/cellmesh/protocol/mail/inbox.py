@@ -1,234 +1,186 @@
-"""Delivery of each sender's messages in order, once each, with notices for the gaps."""
+"""Delivery of each sender's messages in order, once each, with notices for gaps and resets."""
 
-from cellmesh.protocol.context import SECOND_US, NodeContext
-from cellmesh.protocol.effects import GapNoticed, MessageDelivered
+from typing import NamedTuple
+
+import msgspec
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
+from cellmesh.protocol.entries import Link, Message, Receipt, Session
 from cellmesh.protocol.mail.directory import Directory
-from cellmesh.protocol.mail.missing import MissingEntry
 from cellmesh.protocol.mail.recipients import get_channel_code
-from cellmesh.protocol.mail.rings import Rings, Stream
-from cellmesh.protocol.mesh_size import is_large_mesh
 from cellmesh.protocol.text import decompress_text
-from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.crypto import decrypt_data
-from cellmesh.protocol.wire.frames import Entry, Notice, NoticeKind
 
-# How long a holder may take to answer a MISSING notice. Its backoff grows with the mesh.
-MIN_SUPPLY_TIMEOUT_US = 50 * SECOND_US
-SUPPLY_TIMEOUT_US = 30 * SECOND_US
-SUPPLY_TIMEOUT_PER_OWNER_US = SECOND_US // 2
-MAX_SUPPLY_TIMEOUT_US = 300 * SECOND_US
-# How long a stream waits for a relay to name its unlinked predecessors.
-RELAY_ORDER_TIMEOUT_S = 15
-LEAF_ORDER_TIMEOUT_S = 40
-MAX_ORDER_DELAY_S = 150
+SENDER_KEY_PREFIX = "inbox/"
+
+
+class SenderState(msgspec.Struct, array_like=True):
+    cursors: dict[int, int] = {}  # By session id: the last number delivered or gap-noticed.
+    last_gap_numbers: dict[int, int] = {}  # By session id.
+    last_session: Session | None = None  # Of the last delivery in order.
+    unordered_ids: list[int] = []  # Sessions that are known to be separated by a lost disk.
+    is_reset_due: bool = False
+    has_reset: bool = False
+
+
+class ReceivedMessage(NamedTuple):
+    message: Message
+    sent_us: int  # A lower bound; DISTANT_PAST_US if unknown.
+    received_us: int
 
 
 class Inbox:
-    def __init__(self, context: NodeContext, directory: Directory, rings: Rings) -> None:
+    def __init__(self, context: NodeContext, directory: Directory) -> None:
         self._context = context
         self._directory = directory
-        self._rings = rings
-        self._recipient_names = {context.address: context.member.name} | {
+        self.recipient_names = {context.address: context.member.name} | {
             get_channel_code(context.network, channel): channel
             for channel in context.member.channels
         }
-        timeout_us = SUPPLY_TIMEOUT_US + SUPPLY_TIMEOUT_PER_OWNER_US * len(context.network.roster)
-        self._supply_timeout_us = min(max(MIN_SUPPLY_TIMEOUT_US, timeout_us), MAX_SUPPLY_TIMEOUT_US)
-        self.missing_entries: dict[MessageId, MissingEntry] = {}
-        self._missing_ids: dict[int, list[MessageId]] = {}  # By sender.
-        # (deadline, its limit) by the id of a stream's entry 1
-        self._order_deadlines_us: dict[MessageId, tuple[int, int]] = {}
-        self.receipts: list[Notice] = []  # To be sent.
-        for sender in list(rings.streams):
-            self.deliver_entries(sender, 0)
-        self.track_own_entries(0)
+        self._senders: dict[int, SenderState] = {
+            int(sender): state
+            for sender, state in context.load_records(SENDER_KEY_PREFIX, SenderState)
+        }
+        self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
+        self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
+        self.receipts: list[Receipt] = []  # To be published.
 
-    def repeat_receipt(self, message_id: MessageId) -> None:
-        """Queue a receipt if the message is a direct one in this inbox."""
-        stream, entry = self._rings.get_stream(message_id), self._rings.get_whole_entry(message_id)
-        if (
-            stream is not None
-            and entry is not None
-            and entry.recipient == self._context.address
-            and stream.last_gap_number < message_id.number <= stream.cursor
-        ):
-            self.receipts.append(Notice(NoticeKind.RECEIPT, message_id))
+    def add_message(self, message: Message, sent_us: int, now_us: int) -> None:
+        """Take a message that has just been stored."""
+        if self._is_addressed(message):
+            messages = self.blocked_messages.setdefault(message.owner, [])
+            messages.append(ReceivedMessage(message, sent_us, now_us))
+            messages.sort(key=lambda each: (each.message.session.epoch, each.message.number))
+            self.deliver_messages(message.owner, now_us)
 
-    def deliver_entries(self, sender: int, now_us: int) -> None:
-        if sender == self._context.address:
-            return
-        event_count = len(self._context.effects.events)
-        streams = self._rings.list_streams(sender)
-        if not all(map(self._advance_cursor, streams)) or sender in self._missing_ids:
-            self._update_missing_entries(sender, streams, now_us)
-        self._rings.save_streams(sender, len(self._context.effects.events) == event_count)
+    def restore_message(self, message: Message) -> None:
+        """Take a message that was found on the disk."""
+        if self._is_addressed(message):
+            cursors = self._get_state(message.owner).cursors
+            if message.number > cursors.get(message.session.session_id, 0):
+                self.add_message(message, DISTANT_PAST_US, 0)
 
-    def defer_stream(self, first_id: MessageId, is_relay: bool, now_us: int) -> None:
-        """Deliver nothing of a new stream until `release_stream` or a timeout.
+    def note_unordered_sessions(self, first: Session, second: Session) -> None:
+        state = self._get_state(first.owner)
+        if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
+            state.unordered_ids += sorted(new_ids)
+            state.is_reset_due = True
+            self._context.store_record(f"{SENDER_KEY_PREFIX}{first.owner}", state)
 
-        A sender's retry shows that no relay has the entry yet, so it restarts the timeout.
-        """
-        stream, scale_delay_us = self._rings.get_stream(first_id), self._context.scale_delay_us
-        if first_id in self._order_deadlines_us:
-            _, limit_us = self._order_deadlines_us[first_id]
-        elif stream is None or stream.preface is None:
-            limit_us = now_us + scale_delay_us(MAX_ORDER_DELAY_S)
-        else:
-            return
-        timeout_us = scale_delay_us(RELAY_ORDER_TIMEOUT_S if is_relay else LEAF_ORDER_TIMEOUT_S)
-        self._order_deadlines_us[first_id] = (min(now_us + timeout_us, limit_us), limit_us)
+    def list_missing_links(self, message: Message) -> list[Link]:
+        cursors = self._get_state(message.owner).cursors
+        return [
+            link
+            for link in message.links
+            if link.recipient in self.recipient_names
+            and link.number > cursors.get(link.session_id, 0)
+        ]
 
-    def release_stream(self, first_id: MessageId, now_us: int) -> None:
-        if self._order_deadlines_us.pop(first_id, None) is not None:
-            self.deliver_entries(first_id.sender, now_us)
-
-    def release_overdue_streams(self, now_us: int) -> None:
-        for first_id, (deadline_us, _) in list(self._order_deadlines_us.items()):
-            if deadline_us <= now_us:
-                self.release_stream(first_id, now_us)
-
-    def track_own_entries(self, now_us: int) -> None:
-        """A node that lost its disk fetches its own entries again, to pass them on."""
-        address = self._context.address
-        if not is_large_mesh(self._context.network):
-            self._update_missing_entries(address, self._rings.list_streams(address), now_us)
-
-    def note_found_entry(self, message_id: MessageId) -> None:
-        """Start the timeouts of the ranges that may include the entry again."""
-        for key in self._missing_ids.get(message_id.sender, ()):
-            if key.session_id == message_id.session_id and key.number <= message_id.number:
-                missing = self.missing_entries[key]
-                if not missing.entry_count or message_id.number < key.number + missing.entry_count:
-                    missing.forget_announcements()
-
-    def note_announcement(
-        self, notice: Notice, latest_session_id: int | None, extension_us: int, now_us: int
-    ) -> None:
-        """Take a MISSING or LOST notice.
-
-        `latest_session_id` is that of its sender's row, and `extension_us` is added to the timeout.
-        """
-        missing = self.missing_entries.get(notice.id)
-        if missing is not None:
-            missing.announced_us = now_us
-            is_lost = notice.kind is NoticeKind.LOST
-            missing.note_announcement(is_lost, self._supply_timeout_us + extension_us, now_us)
-            stream = self._rings.get_stream(notice.id)
-            if missing.is_lost and stream is not None and notice.id.number == 1:
-                self._rings.postpone_stream(stream)
-                for latest in self._rings.list_streams(stream.sender):
-                    if latest.session_id == latest_session_id:
-                        self._rings.postpone_stream(latest)
-            self.deliver_entries(notice.id.sender, now_us)
-
-    def forget_announcements(self) -> None:
-        """Start all timeouts again, because this node may have missed the answers."""
-        for missing in self.missing_entries.values():
-            missing.forget_announcements()
-
-    def _update_missing_entries(self, sender: int, streams: list[Stream], now_us: int) -> None:
-        """Track every missing range at once, so that their timeouts run concurrently."""
-        previous = {key: self.missing_entries.pop(key) for key in self._missing_ids.pop(sender, ())}
-        ranges: list[MissingEntry] = []
-        blocking_count, is_own = 0, sender == self._context.address
-        for stream in streams:
-            expected_number = stream.cursor + 1
-            for number in (*self._list_sufficient_numbers(stream), stream.entry_count + 1):
-                if expected_number > 1 or stream.preface == b"":
-                    expected_number = max(expected_number, stream.last_evictable_number + 1)
-                if expected_number < number:
-                    message_id = stream.get_id(expected_number)
-                    missing = previous.get(message_id) or MissingEntry(message_id, now_us)
-                    is_bounded = number <= stream.entry_count
-                    missing.entry_count = number - expected_number if is_bounded else 0
-                    if stream.early_entries and expected_number == 1:
-                        missing.entry_count = (
-                            min(each.id.number for each in stream.early_entries) - 1
-                        )
-                    ranges.append(missing)
-                expected_number = number + 1
-                entry = stream.entries.get(number)
-                if entry and entry.recipient in self._recipient_names and not is_own:
-                    blocking_count = len(ranges)
-        has_loss = any(missing.is_lost for missing in ranges)
-        for index, missing in enumerate(ranges):
-            missing.is_beside_loss = has_loss
-            missing.is_blocking = index < blocking_count
-            missing.is_announceable = (
-                index == 0 or ranges[0].announcement_count >= 2 or missing.is_lost
-            )
-            self.missing_entries[missing.id] = missing
-        if ranges:
-            self._missing_ids[sender] = [missing.id for missing in ranges]
-
-    def _list_sufficient_numbers(self, stream: Stream) -> list[int]:
-        """Return the numbers after the cursor that need not be fetched, in order."""
-        if stream.cursor >= stream.entry_count:
-            return []
-        return sorted(
-            number
-            for number in {1, *stream.entries}
-            if number > stream.cursor and self._get_sufficient_entry(stream, number)
+    def is_beyond_ring(self, sender: int) -> bool:
+        """Return whether the first blocked message waits only for messages that left the ring."""
+        messages = [each.message for each in self.blocked_messages[sender]]
+        newest_numbers = {message.session.session_id: message.number for message in messages}
+        links = self.list_missing_links(messages[0])
+        return bool(links) and all(
+            link.number <= newest_numbers.get(link.session_id, 0) - RING_SIZE for link in links
         )
 
-    def _get_sufficient_entry(self, stream: Stream, number: int) -> Entry | None:
-        """Return the entry unless it is a stub whose body is needed. Repeaters need all bodies."""
-        entry = stream.get_entry(number)
-        if entry is None or entry.body is not None:
-            return entry
-        needs_body = self._context.is_repeater or entry.recipient in self._recipient_names
-        return None if needs_body else entry
+    def deliver_messages(self, sender: int, now_us: int) -> None:
+        messages = self.blocked_messages.get(sender, [])
+        while self._directory.get_member(sender) and (
+            ready := [each for each in messages if not self.list_missing_links(each.message)]
+        ):
+            messages.remove(ready[0])
+            self._deliver_message(ready[0].message, ready[0].sent_us, now_us)
+        if not messages:
+            self.blocked_messages.pop(sender, None)
 
-    def _advance_cursor(self, stream: Stream) -> bool:
-        """Return whether the cursor has reached the end of the stream."""
-        if not stream.cursor and stream.get_id(1) in self._order_deadlines_us:
-            return False
-        while stream.cursor < stream.entry_count:
-            number = stream.cursor + 1
-            if (entry := self._get_sufficient_entry(stream, number)) is not None:
-                self._deliver_entry(stream, entry)
-                continue
-            missing = self.missing_entries.get(stream.get_id(number))
-            if missing is not None and missing.is_abandoned:
-                last_number = stream.entry_count
-            elif number <= stream.last_evictable_number and (number > 1 or stream.preface == b""):
-                last_number = stream.last_evictable_number
-            else:
-                return False
-            held_numbers = self._list_sufficient_numbers(stream)
-            self._notice_gap(stream, min([last_number, *(held - 1 for held in held_numbers)]))
-        return True
+    def skip_gap(self, sender: int, now_us: int) -> None:
+        """Deliver the first blocked message, after notices for whatever it waits for."""
+        message, sent_us, _ = self.blocked_messages[sender].pop(0)
+        while links := self.list_missing_links(message):
+            self._notice_gap(sender, links[-1].session_id, links[-1].number)
+        self._deliver_message(message, sent_us, now_us)
+        self.deliver_messages(sender, now_us)
 
-    def _deliver_entry(self, stream: Stream, entry: Entry) -> None:
-        context = self._context
-        if entry.recipient in self._recipient_names:
-            try:
-                text = self._read_text(entry)
-            except ValueError:
-                self._notice_gap(stream, entry.id.number)
-                return
-            sender_name = self._directory.get_name(stream.sender)
-            recipient_name = self._recipient_names[entry.recipient]
-            context.emit_event(MessageDelivered(entry.id, sender_name, recipient_name, text))
-            self._rings.store_body(stream, entry)  # It shares the sync of the inbox entry.
-            if entry.recipient == context.address:
-                self.receipts.append(Notice(NoticeKind.RECEIPT, entry.id))
-        stream.cursor = entry.id.number
+    def _is_addressed(self, message: Message) -> bool:
+        return message.recipient in self.recipient_names and message.owner != self._context.address
 
-    def _read_text(self, entry: Entry) -> str:
-        body = entry.body
-        if body is not None and entry.recipient == self._context.address:
-            key = self._directory.get_pairwise_key(entry.id.sender)
-            body = decrypt_data(key, *entry.id, body, b"")
+    def _get_state(self, sender: int) -> SenderState:
+        if sender not in self._senders:
+            self._senders[sender] = SenderState()
+        return self._senders[sender]
+
+    def _deliver_message(self, message: Message, sent_us: int, now_us: int) -> None:
+        context, (sender, session_id, number) = self._context, message.id
+        state = self._get_state(sender)
+        is_late = number <= state.cursors.get(session_id, 0)
+        try:
+            text = self._read_text(message)
+        except ValueError:
+            if not is_late:
+                self._notice_gap(sender, session_id, number)
+            return
+        if message.recipient == context.address:
+            self.receipts.append(Receipt(message.id))
+            is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
+            if is_late and message.session.epoch and not is_noticed:
+                return  # Its successor has no link to it, so this node's earlier disk had it.
+        if not is_late:
+            self._notice_reset(state, message)
+            state.cursors[session_id], state.last_session = number, message.session
+        is_late |= state.has_reset and any(
+            other_id != session_id and self._delivered_us.get((sender, other_id), 0) > sent_us
+            for other_id in state.cursors
+        )
+        self._delivered_us[sender, session_id] = now_us
+        context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
+        context.emit_event(
+            MessageDelivered(
+                message.id,
+                self._directory.get_name(sender),
+                self.recipient_names[message.recipient],
+                text,
+                None if sent_us == DISTANT_PAST_US else now_us - sent_us,
+                is_late,
+            )
+        )
+
+    def _notice_reset(self, state: SenderState, message: Message) -> None:
+        """Report a lost disk, unless `message` provably follows the last delivered message."""
+        session, last = message.session, state.last_session
+        if session == last or (state.has_reset and session.session_id in state.cursors):
+            return
+        is_successor = last is None or (
+            session.history_id == last.history_id
+            and any(
+                link.number <= state.last_gap_numbers.get(link.session_id, 0)
+                or (link.session_id, link.number)
+                == (last.session_id, state.cursors[last.session_id])
+                for link in message.links
+            )
+        )
+        if state.is_reset_due or not is_successor:
+            state.is_reset_due, state.has_reset = False, True
+            sender_name = self._directory.get_name(message.owner)
+            self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
+
+    def _read_text(self, message: Message) -> str:
+        body: bytes | None = message.body
+        if message.recipient == self._context.address:
+            key = self._directory.get_pairwise_key(message.owner)
+            body = decrypt_data(key, *message.id, message.body, b"")
         if body is None:
-            raise ValueError(f"cannot decrypt message {entry.id}")
+            raise ValueError(f"cannot decrypt message {message.id}")
         return decompress_text(body)
 
-    def _notice_gap(self, stream: Stream, last_number: int) -> None:
-        sender_name = self._directory.get_name(stream.sender)
+    def _notice_gap(self, sender: int, session_id: int, last_number: int) -> None:
+        state, sender_name = self._get_state(sender), self._directory.get_name(sender)
+        first_number = state.cursors.get(session_id, 0) + 1
         self._context.emit_event(
-            GapNoticed(
-                stream.sender, sender_name, stream.session_id, stream.cursor + 1, last_number
-            )
+            GapNoticed(sender, sender_name, session_id, first_number, last_number)
         )
-        stream.cursor = stream.last_gap_number = last_number
+        state.cursors[session_id] = state.last_gap_numbers[session_id] = last_number
+        self._context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)

@@ -1,137 +1,124 @@
 """This node's own ring: sending, acknowledgements and receipts."""
 
-from cellmesh.protocol.cells.owner import Owner
-from cellmesh.protocol.context import SECOND_US, NodeContext
-from cellmesh.protocol.effects import MessageAcknowledged, ReceiptReceived
+import msgspec
+
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.entries import Link, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import is_direct
-from cellmesh.protocol.mail.rings import Rings
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
-from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 from cellmesh.protocol.wire.crypto import encrypt_data
-from cellmesh.protocol.wire.frames import MAX_HEAD_COUNT, PREFACE_RECIPIENT, Entry, Preface
-from cellmesh.protocol.wire.item_codec import encode_preface
 
-STATE_KEY_PREFIX = "sent/"
-QUERY_BACKOFF = 1.5
-MAX_QUERY_FACTOR = 10
-MAX_QUERY_DELAY_US = 600 * SECOND_US
+SENT_KEY_PREFIX = "outbox/"
+
+
+class SentMessage(msgspec.Struct, array_like=True):
+    index: int  # Counts the messages sent from this disk.
+    link: Link
+    state: WriteState
 
 
 class Outbox:
-    def __init__(
-        self, context: NodeContext, owner: Owner, directory: Directory, rings: Rings
-    ) -> None:
+    def __init__(self, context: NodeContext, directory: Directory) -> None:
         self._context = context
-        self._owner = owner
         self._directory = directory
-        self._rings = rings
-        self.states = {
-            MessageId(context.address, *map(int, key.split("/"))): WriteState(state)
-            for key, state in context.load_records(STATE_KEY_PREFIX)
-        }
-        # (start of the wait for the receipt, factor of its timeout)
-        self._query_times_us: dict[MessageId, tuple[int, float]] = {}
+        stored = sorted(
+            (sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)),
+            key=lambda sent: sent.index,
+        )
+        # Both are in send order. A recipient's newest message stays on disk after it leaves the ring.
+        self._ring = {self._get_id(sent): sent for sent in stored[-RING_SIZE:]}
+        self._newest_by_recipient: dict[int, SentMessage] = {}
+        for sent in stored:
+            self._set_newest(sent)
 
-    def send_message(self, now_us: int, recipient_name: str, text: str) -> list[Entry]:
-        """Return the new entries: the message, after a preface if it opens a stream."""
-        context = self._context
+    def get_state(self, message_id: MessageId) -> WriteState | None:
+        sent = self._ring.get(message_id)
+        return None if sent is None else sent.state
+
+    def list_pending_ids(self) -> list[MessageId]:
+        return [key for key, sent in self._ring.items() if sent.state is WriteState.PENDING]
+
+    def create_message(self, session: Session, recipient_name: str, text: str) -> Message:
+        """Append to the ring. The caller stores the message in the same sync."""
         recipient = self._directory.resolve_recipient(recipient_name)
         key = self._get_key(recipient) if is_direct(recipient) else None
-        self._require_space()
-        self._renew_unlinked_session(now_us)
-        row = self._owner.row
-        stream = self._rings.get_stream(MessageId(context.address, row.session_id, 1))
-        entries = []
-        if stream is None:
-            preface = Preface(self._rings.list_links(context.address, MAX_HEAD_COUNT), row.member)
-            if preface != Preface():
-                preface_id = MessageId(context.address, row.session_id, 1)
-                body = encode_preface(context.network, preface)
-                entries.append(Entry(preface_id, PREFACE_RECIPIENT, body))
-        number = (len(entries) if stream is None else stream.entry_count) + 1
-        message_id = MessageId(context.address, row.session_id, number)
+        newest = next(reversed(self._ring.values()), None)
+        if len(self._ring) == RING_SIZE:
+            self._evict_oldest()
+        is_continued = newest is not None and newest.link.session_id == session.session_id
+        number = newest.link.number + 1 if newest and is_continued else 1
+        link = Link(recipient, session.session_id, number)
+        sent = SentMessage(newest.index + 1 if newest else 0, link, WriteState.PENDING)
         body = compress_text(text)
         if key is not None:
-            body = encrypt_data(key, *message_id, body, b"")
-        entries.append(Entry(message_id, recipient, body))
-        self._rings.open_own_stream(row.session_id)
-        for entry in entries:
-            self._rings.add_entry(entry)
-            self._rings.sync_entry(entry.id)
-            self._set_state(entry.id, WriteState.PENDING)
-        self.evict_entries()
-        return entries
+            body = encrypt_data(key, *self._get_id(sent), body, b"")
+        message = Message(session, number, recipient, self._list_links(link), body)
+        self._ring[message.id] = sent
+        self._delete_if_unused(self._set_newest(sent))
+        self._set_state(sent, WriteState.PENDING)
+        return message
 
-    def evict_entries(self) -> None:
-        for message_id in self._rings.evict_entries(self._context.address):
-            self._query_times_us.pop(message_id, None)
-            if message_id in self.states:
-                self._set_state(message_id, None)
-
-    def is_pending(self, message_id: MessageId) -> bool:
-        return self.states.get(message_id) is WriteState.PENDING
-
-    def list_pending_entries(self) -> list[Entry]:
-        """Return the unacknowledged entries in ring order."""
-        return [
-            entry
-            for stream in self._rings.list_streams(self._context.address)
-            for number in sorted({1, *stream.entries})
-            if self.is_pending(stream.get_id(number)) and (entry := stream.get_entry(number))
-        ]
-
-    def acknowledge_entry(self, message_id: MessageId) -> None:
-        entry = self._rings.get_whole_entry(message_id)
-        if entry is None or not self.is_pending(message_id):
-            return
-        if entry.recipient == PREFACE_RECIPIENT:
-            self._set_state(message_id, None)
-        else:
-            self._set_state(message_id, WriteState.ACKNOWLEDGED)
+    def acknowledge_message(self, message_id: MessageId) -> None:
+        if self.get_state(message_id) is WriteState.PENDING:
+            self._set_state(self._ring[message_id], WriteState.ACKNOWLEDGED)
             self._context.emit_event(MessageAcknowledged(message_id))
 
     def confirm_delivery(self, message_id: MessageId) -> None:
-        self.acknowledge_entry(message_id)
-        if self.states.get(message_id) is WriteState.ACKNOWLEDGED:
-            self._set_state(message_id, WriteState.DELIVERED)
+        self.acknowledge_message(message_id)
+        if self.get_state(message_id) is WriteState.ACKNOWLEDGED:
+            self._set_state(self._ring[message_id], WriteState.DELIVERED)
             self._context.emit_event(ReceiptReceived(message_id))
 
-    def list_unconfirmed_entries(self, timeout_us: int, now_us: int) -> list[Entry]:
-        """Return the acknowledged direct messages whose receipt is overdue, longest first."""
-        entries = []
-        for message_id, state in self.states.items():
-            if state is not WriteState.ACKNOWLEDGED:
+    def _list_links(self, new: Link) -> tuple[Link, ...]:
+        """Name, for every reader of `new`, the newest earlier message that is addressed to it."""
+        is_addressed_to, links = self._directory.is_addressed_to, []
+        for recipient, sent in reversed(self._newest_by_recipient.items()):
+            if recipient == new.recipient or (
+                is_direct(new.recipient) and is_addressed_to(recipient, new.recipient)
+            ):
+                return (*links, sent.link)  # Its own links name the rest.
+            if is_direct(new.recipient):
                 continue
-            entry = self._rings.get_whole_entry(message_id)
-            if entry is not None and is_direct(entry.recipient):
-                since_us, factor = self._query_times_us.setdefault(message_id, (now_us, 1))
-                if now_us >= since_us + min(factor * timeout_us, MAX_QUERY_DELAY_US):
-                    entries.append(entry)
-        return sorted(entries, key=lambda entry: self._query_times_us[entry.id])
+            # Any two channels may share a walk-in that this node has not heard of.
+            if not is_direct(recipient) or (
+                is_addressed_to(new.recipient, recipient) and not self._is_redundant(sent, new)
+            ):
+                links.append(sent.link)
+        return tuple(links)
 
-    def await_receipt(self, message_id: MessageId, since_us: int) -> None:
-        if self.states.get(message_id) is WriteState.ACKNOWLEDGED:
-            self._query_times_us[message_id] = (since_us, 1)
+    def _is_redundant(self, sent: SentMessage, new: Link) -> bool:
+        """A link to a delivered message only shows that a later session has the same disk."""
+        return sent.state is WriteState.DELIVERED and (
+            sent.link.session_id == new.session_id or self._get_id(sent) not in self._ring
+        )
 
-    def note_query(self, message_id: MessageId, now_us: int) -> None:
-        if message_id in self._query_times_us:
-            factor = min(self._query_times_us[message_id][1] * QUERY_BACKOFF, MAX_QUERY_FACTOR)
-            self._query_times_us[message_id] = (now_us, factor)
+    def _evict_oldest(self) -> None:
+        message_id, oldest = next(iter(self._ring.items()))
+        if oldest.state is WriteState.PENDING:
+            raise WriteRefusedError(
+                f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
+            )
+        if oldest.state is WriteState.ACKNOWLEDGED and is_direct(oldest.link.recipient):
+            self._context.emit_event(MessageExpired(message_id))
+        self._delete_if_unused(self._ring.pop(message_id))
 
-    def _renew_unlinked_session(self, now_us: int) -> None:
-        """Only a new stream can link to own entries that came back after a wipe or restore.
+    def _set_newest(self, sent: SentMessage) -> SentMessage | None:
+        previous = self._newest_by_recipient.pop(sent.link.recipient, None)
+        self._newest_by_recipient[sent.link.recipient] = sent
+        return previous
 
-        A stream that has used all its entry numbers needs a successor too.
-        """
-        row = self._owner.row
-        session_ids = [head.session_id for head in self._rings.list_heads(row.address)]
-        stream = self._rings.get_stream(MessageId(row.address, row.session_id, 1))
-        is_full = stream is not None and stream.entry_count >= MAX_UNSIGNED
-        if is_full or (row.session_id in session_ids and len(session_ids) > 1):
-            self._owner.renew_session(now_us, row.epoch + 1)
+    def _delete_if_unused(self, sent: SentMessage | None) -> None:
+        if sent is None or self._get_id(sent) in self._ring:
+            return
+        if self._newest_by_recipient[sent.link.recipient] is not sent:
+            self._context.store_record(f"{SENT_KEY_PREFIX}{sent.index}", None)
+
+    def _get_id(self, sent: SentMessage) -> MessageId:
+        return MessageId(self._context.address, sent.link.session_id, sent.link.number)
 
     def _get_key(self, address: int) -> bytes:
         try:
@@ -139,19 +126,6 @@ class Outbox:
         except ValueError as error:
             raise WriteRefusedError(f"cannot encrypt for address={address}: {error}") from error
 
-    def _require_space(self) -> None:
-        """Refuse a message that would move an unacknowledged one out of the ring."""
-        for stream in self._rings.list_streams(self._context.address):
-            last_number = stream.entry_count + stream.later_count + 1 - RING_SIZE
-            if any(n <= last_number and self.is_pending(stream.get_id(n)) for n in stream.entries):
-                raise WriteRefusedError(
-                    f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
-                )
-
-    def _set_state(self, message_id: MessageId, state: WriteState | None) -> None:
-        if state is None:
-            del self.states[message_id]
-        else:
-            self.states[message_id] = state
-        key = f"{STATE_KEY_PREFIX}{message_id.session_id}/{message_id.number}"
-        self._context.store_record(key, state)
+    def _set_state(self, sent: SentMessage, state: WriteState) -> None:
+        sent.state = state
+        self._context.store_record(f"{SENT_KEY_PREFIX}{sent.index}", sent)

@@ -14,6 +14,15 @@ def count_bytes(size_bits: int) -> int:
     return (size_bits + 7) // 8
 
 
+def fold_signed(value: int) -> int:
+    """Map 0, -1, 1, -2, ... to 0, 1, 2, 3, ..."""
+    return 2 * value if value >= 0 else -2 * value - 1
+
+
+def unfold_signed(folded: int) -> int:
+    return -(folded + 1 >> 1) if folded & 1 else folded >> 1
+
+
 class BitWriter:
     __slots__ = ("purpose_sizes_bits", "size_bits", "value")
 
@@ -37,7 +46,7 @@ class BitWriter:
         self.write_bits(shifted, 2 * shifted.bit_length() - 1 - order)
 
     def write_signed(self, value: int, order: int = 0) -> None:
-        self.write_unsigned(2 * value if value >= 0 else -2 * value - 1, order)
+        self.write_unsigned(fold_signed(value), order)
 
     def write_rice(self, value: int, order: int) -> None:
         self.write_bits(1, (value >> order) + 1)
@@ -102,8 +111,7 @@ class BitReader:
         return value
 
     def read_signed(self, order: int = 0) -> int:
-        folded = self.read_unsigned(order)
-        return -(folded + 1 >> 1) if folded & 1 else folded >> 1
+        return unfold_signed(self.read_unsigned(order))
 
     def read_rice(self, order: int) -> int:
         zero_count = self.remaining_bits - self.value.bit_length()

@@ -21,23 +21,33 @@ def _get_cipher(key: bytes) -> AESCCM:
     return AESCCM(key, TAG_SIZE_BYTES)
 
 
-def encrypt_data(
-    key: bytes, address: int, session_id: int, counter: int, plaintext: bytes, associated: bytes
-) -> bytes:
-    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
+def encrypt_with_nonce(key: bytes, nonce: bytes, plaintext: bytes, associated: bytes) -> bytes:
     return _get_cipher(key).encrypt(nonce, plaintext, associated)
 
 
-@lru_cache(maxsize=64)
-def decrypt_data(
-    key: bytes, address: int, session_id: int, counter: int, ciphertext: bytes, associated: bytes
+@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
+def decrypt_with_nonce(
+    key: bytes, nonce: bytes, ciphertext: bytes, associated: bytes
 ) -> bytes | None:
     """Return None if authentication fails."""
-    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
     try:
         return _get_cipher(key).decrypt(nonce, ciphertext, associated)
     except InvalidTag:
         return None
+
+
+def encrypt_data(
+    key: bytes, address: int, session_id: int, counter: int, plaintext: bytes, associated: bytes
+) -> bytes:
+    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
+    return encrypt_with_nonce(key, nonce, plaintext, associated)
+
+
+def decrypt_data(
+    key: bytes, address: int, session_id: int, counter: int, ciphertext: bytes, associated: bytes
+) -> bytes | None:
+    nonce = NONCE_FORMAT.pack(NONCE_PREFIX, address, session_id, counter)
+    return decrypt_with_nonce(key, nonce, ciphertext, associated)
 
 
 def derive_pairwise_key(private_key: bytes, public_key: bytes) -> bytes:

@@ -1,135 +1,126 @@
-"""Frame envelopes, nonces and replay protection.
+"""Frame headers, nonces and replay protection.
 
-The envelope names the sender, its session and a counter, so any node can open any frame. The
-counter is the session's uptime in seconds, or one more than the last if that is larger.
+A frame's nonce is its sender's address, its session id and its slot number. A header spells out
+only as much of it as the receivers may lack. Slot numbers never decrease, so a frame of a past
+slot is a replay, or from a node whose clock is behind.
 """
 
+import struct
+from enum import IntEnum
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.owner import Owner
-from cellmesh.protocol.cells.replica import Replica
-from cellmesh.protocol.cells.rows import TICK_US
-from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.cells.rows import Form
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.effects import Purpose, Transmission
-from cellmesh.protocol.wire.bits import BitWriter, count_bytes
-from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_data, encrypt_data
-from cellmesh.protocol.wire.frame_codec import Author, decode_body, encode_content
-from cellmesh.protocol.wire.frames import Content, EpochFloor, Header
-from cellmesh.protocol.wire.header_codec import encode_header
-from cellmesh.protocol.wire.value_codec import SESSION_ID_BITS
+from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, encrypt_with_nonce
+from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
+from cellmesh.protocol.wire.frames import FrameOrigin, Item, Rows
 
-WIRE_VERSION = 3
-ASSOCIATED_DATA = bytes([WIRE_VERSION])  # The nonce already binds every field of the envelope.
-COUNTER_BITS = 22
-ENVELOPE_SIZE_BYTES = 8
-OVERHEAD_SIZE_BYTES = ENVELOPE_SIZE_BYTES + TAG_SIZE_BYTES
-# The session is renewed at this counter, after 36 days.
-MAX_SESSION_COUNTER = 3 << COUNTER_BITS - 2
-COUNTERS_PER_TICK = TICK_US // SECOND_US
-MAX_COUNTER_SKEW = 8
+WIRE_VERSION = 4
+ASSOCIATED_DATA = bytes([WIRE_VERSION])
+NONCE_FORMAT = struct.Struct(">HII")  # A header is a prefix of the nonce.
+LOW_SLOT_BITS = 4  # They share the first field with the address and the header form.
+LOW_SLOT_COUNT = 1 << LOW_SLOT_BITS
+FORM_SHIFT = ADDRESS_BITS + LOW_SLOT_BITS
 
 
-class Peer(NamedTuple):
-    """The last frame accepted from a sender."""
+class HeaderForm(IntEnum):
+    SHORT = 0  # For receivers that have the mesh clock and the sender's session.
+    WITH_SESSION = 1
+    WITH_CLOCK = 2  # And the session.
 
-    epoch: int
-    session_id: int
-    counter: int
-    arrival_us: int
+    @property
+    def size_bytes(self) -> int:
+        return 2 + 4 * self
 
 
 class Frame(NamedTuple):
-    sender: int
-    session: tuple[int, int]  # Epoch and session id.
-    counter: int
-    header: Header
-    content: Content
-    is_on_time: bool  # It arrived when its counter and the sender's previous frame say it should.
+    origin: FrameOrigin
+    slot: int
+    items: tuple[Item, ...]
+
+
+def _create_nonce(form: int, sender: int, session_id: int, slot: int) -> bytes:
+    high_slot, low_slot = divmod(slot, LOW_SLOT_COUNT)
+    first_field = form << FORM_SHIFT | sender << LOW_SLOT_BITS | low_slot
+    return NONCE_FORMAT.pack(first_field, session_id, high_slot)
 
 
 class Envelope:
-    def __init__(self, context: NodeContext, owner: Owner, replica: Replica) -> None:
+    def __init__(
+        self, context: NodeContext, grid: SlotGrid, clock: MeshClock, state: ReplicatedState
+    ) -> None:
         self._context = context
-        self._owner = owner
-        self._replica = replica
-        self._peers: dict[int, Peer] = {}
-        self._session_id = owner.row.session_id
-        self._counter = -1
+        self._grid = grid
+        self._clock = clock
+        self._state = state
+        self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
+        self.has_lagging_neighbour = False  # Until this node next sends its clock.
 
-    def is_session_exhausted(self, now_us: int) -> bool:
-        return self._get_next_counter(now_us) >= MAX_SESSION_COUNTER
+    def create_body(self, form: HeaderForm, slot: int) -> FrameBody:
+        context = self._context
+        origin = self._create_origin(context.address, self._state.owner.session.session_id, slot)
+        size_bytes = self._grid.get_size_bytes(slot) - form.size_bytes - TAG_SIZE_BYTES
+        return FrameBody(context.network, origin, size_bytes)
 
-    def encode_body(self, now_us: int, header: Header, content: Content) -> BitWriter:
-        network, row = self._context.network, self._owner.row
-        writer = BitWriter()
-        writer.write_unsigned(row.epoch, 1)
-        writer.append_writer(encode_header(network, header))
-        author = None
-        if header.role.is_downlink:
-            writer.write_bits(0, -writer.size_bits % 8)
-        else:
-            tick = self._get_next_counter(now_us) // COUNTERS_PER_TICK
-            author = Author(row.address, row.session_id, tick)
-        writer.append_writer(encode_content(network, content, author))
-        return writer
-
-    def seal_frame(self, now_us: int, header: Header, content: Content) -> Transmission:
-        context, body = self._context, self.encode_body(now_us, header, content)
-        self._counter = counter = self._get_next_counter(now_us)
-        self._session_id = session_id = self._owner.row.session_id
-        envelope = (context.address << COUNTER_BITS | counter) << SESSION_ID_BITS | session_id
-        payload = envelope.to_bytes(ENVELOPE_SIZE_BYTES) + encrypt_data(
-            context.network.key,
-            context.address,
-            session_id,
-            counter,
-            body.to_bytes(),
-            ASSOCIATED_DATA,
+    def seal_frame(
+        self, form: HeaderForm, slot: int, body: FrameBody, message_ids: tuple[MessageId, ...]
+    ) -> Transmission:
+        context = self._context
+        self.has_lagging_neighbour &= form is not HeaderForm.WITH_CLOCK
+        nonce = _create_nonce(form, context.address, body.origin.session_id, slot)
+        payload = nonce[: form.size_bytes] + encrypt_with_nonce(
+            context.network.key, nonce, body.writer.to_bytes(), ASSOCIATED_DATA
         )
         sizes_bytes = {purpose: bits // 8 for purpose, bits in body.purpose_sizes_bits.items()}
-        largest = max(sizes_bytes, key=body.purpose_sizes_bits.__getitem__)
-        attributed_bytes = count_bytes(sum(body.purpose_sizes_bits.values()))
-        sizes_bytes[largest] += attributed_bytes - sum(sizes_bytes.values())
         sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
-        power_dbm = context.provisioning.max_tx_power_dbm - header.power_reduction_db
-        return Transmission(payload, power_dbm, sizes_bytes)
+        rows = [row for item in body.items if isinstance(item, Rows) for row in item.rows]
+        row_owners = tuple(row.address for row in rows if row.form is not Form.HEARTBEAT)
+        power_dbm = context.provisioning.max_tx_power_dbm
+        return Transmission(payload, power_dbm, sizes_bytes, message_ids, row_owners)
 
-    def open_frame(self, arrival_us: int, payload: bytes) -> Frame | None:
-        """Accept the frame if it is authentic and follows all accepted from its sender.
+    def open_frame(self, request_us: int, payload: bytes) -> Frame | None:
+        """Return an authentic frame that is not of a past slot. Raises MalformedFrameError.
 
-        An authentic frame of a session whose epoch is too low is refused. It is a replay, or its
-        sender lost its disk, so the sender is told the epoch that it must exceed.
-
-        Raises MalformedFrameError.
+        `request_us` is when the sender must have requested the transmission.
         """
-        network = self._context.network
-        prefix, session_id = divmod(
-            int.from_bytes(payload[:ENVELOPE_SIZE_BYTES]), 1 << SESSION_ID_BITS
-        )
-        sender, counter = divmod(prefix, 1 << COUNTER_BITS)
-        if len(payload) <= OVERHEAD_SIZE_BYTES or sender == self._context.address:
+        network, first_field = self._context.network, int.from_bytes(payload[:2])
+        form, sender = divmod(first_field >> LOW_SLOT_BITS, 1 << ADDRESS_BITS)
+        if form > HeaderForm.WITH_CLOCK or sender == self._context.address:
             return None
-        data = decrypt_data(
-            network.key, sender, session_id, counter, payload[ENVELOPE_SIZE_BYTES:], ASSOCIATED_DATA
-        )
-        if data is None:
-            return None
-        author = Author(sender, session_id, counter // COUNTERS_PER_TICK)
-        epoch, header, content = decode_body(network, author, data)
-        peer, record = self._peers.get(sender), self._replica.records[sender]
-        known = peer if record is None or (peer and peer.epoch >= record.row.epoch) else record.row
-        if known is not None and session_id != known.session_id and epoch <= known.epoch:
-            self._replica.epoch_floors[sender] = EpochFloor(sender, known.epoch, known.session_id)
-            return None
-        is_on_time = False
-        if peer is not None and peer.session_id == session_id:
-            if counter <= peer.counter:
+        header_size_bytes = 2 + 4 * form
+        slot = current_slot = self._grid.find_next_slot(request_us + self._clock.offset_us) - 1
+        if form == HeaderForm.WITH_CLOCK:
+            slot = int.from_bytes(payload[6:10]) * LOW_SLOT_COUNT
+        slot += (first_field - slot) % LOW_SLOT_COUNT
+        last_session_id, last_slot = self._last_frames.get(sender, (None, -1))
+        if form:
+            session_ids: tuple[int | None, ...] = (int.from_bytes(payload[2:6]),)
+        else:
+            session_ids = (last_session_id, self._state.sessions.get_session_id(sender))
+        for session_id in session_ids:
+            if session_id is None or slot < 0:
+                continue
+            nonce = _create_nonce(form, sender, session_id, slot)
+            body = decrypt_with_nonce(
+                network.key, nonce, payload[header_size_bytes:], ASSOCIATED_DATA
+            )
+            if body is None:
+                continue
+            if slot < current_slot or slot <= last_slot:
+                self.has_lagging_neighbour |= session_id != last_session_id or slot > last_slot
                 return None
-            skew = counter - peer.counter - (arrival_us - peer.arrival_us) // SECOND_US
-            is_on_time = abs(skew) <= MAX_COUNTER_SKEW
-        self._peers[sender] = Peer(epoch, session_id, counter, arrival_us)
-        return Frame(sender, (epoch, session_id), counter, header, content, is_on_time)
+            origin = self._create_origin(sender, session_id, slot)
+            items = decode_items(network, origin, body)
+            self._last_frames[sender] = (session_id, slot)
+            return Frame(origin, slot, items)
+        return None
 
-    def _get_next_counter(self, now_us: int) -> int:
-        previous = self._counter if self._session_id == self._owner.row.session_id else -1
-        return max(previous + 1, (now_us - self._owner.session_start_us) // SECOND_US)
+    def _create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
+        is_turn = self._grid.get_kind(slot) is SlotKind.TURN
+        return FrameOrigin(sender, session_id, self._grid.get_deadline_us(slot), is_turn)

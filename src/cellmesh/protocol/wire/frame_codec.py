@@ -1,263 +1,310 @@
-"""Bit coding of a frame's body: the sender's epoch, a header and the content.
+"""A frame's body: a sequence of items, each after its type code, and then zero bits."""
 
-Decoders are pure and return immutable values, so their caches never change a result.
-"""
-
+from collections import Counter
 from functools import lru_cache
-from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import TICK_US
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.entries import (
+    FINGERPRINT_BITS,
+    CellWrite,
+    Entry,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    WalkIn,
+)
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
-from cellmesh.protocol.wire.bits import BitReader, BitWriter
+from cellmesh.protocol.store import (
+    CELLS_TOPIC,
+    INDEX_BITS,
+    UNDELIVERED_TOPIC,
+    Scope,
+    get_bucket_depth,
+)
+from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.entry_codec import (
+    read_entry,
+    read_recipient,
+    write_entry,
+    write_recipient,
+)
 from cellmesh.protocol.wire.frames import (
-    BUCKET_HASH_BITS,
-    DIGEST_BITS,
-    HEAD_CODE_BITS,
-    SALT_BITS,
-    SESSION_TAG_BITS,
-    Content,
-    EndedSession,
-    Header,
-    HeadVector,
-    Interval,
-    Liveness,
-    MissingRange,
-    Request,
-    Summary,
-    Topic,
+    SKETCH_CHECK_BITS,
+    Claim,
+    Digest,
+    Fragment,
+    FrameOrigin,
+    Item,
+    LivenessSet,
+    Route,
+    Rows,
+    Sketch,
+    TurnUsage,
+    Update,
 )
-from cellmesh.protocol.wire.header_codec import read_header
-from cellmesh.protocol.wire.item_codec import (
-    END_CODE,
-    ImpliedStream,
-    encode_item,
-    get_next_implied_stream,
-    read_item,
+from cellmesh.protocol.wire.reed_solomon import LOCATOR_MODULUS, get_value_modulus
+from cellmesh.protocol.wire.row_codec import (
+    read_address_set,
+    read_liveness_set,
+    read_rows,
+    write_address_set,
+    write_liveness_set,
+    write_rows,
 )
-from cellmesh.protocol.wire.record_codec import (
-    encode_own_record,
-    encode_records,
-    get_gap_order,
-    read_address,
-    read_own_record,
-    read_records,
-)
-from cellmesh.protocol.wire.value_codec import MAX_WIRE_EPOCH, SESSION_ID_BITS, read_age, write_age
 
-MAX_BUCKET_COUNT = 128
-MAX_INTERVAL_COUNT = 4
-INTERVAL_UNIT_US = 2 * SECOND_US
-SPAN_ORDER = 4  # Of the lengths, or in a sparse list of the gaps. The other order is 0.
-SPARSE_SPAN_SIZE = 10
-
-
-class Author(NamedTuple):
-    """What the envelope tells about a frame's sender, so that its content can omit it."""
-
-    address: int
-    session_id: int
-    tick: int
-
-
-class Body(NamedTuple):
-    epoch: int
-    header: Header
-    content: Content
+# In order of type code. The most frequent come first, because they get the shortest codes.
+PURPOSES: dict[type, Purpose] = {
+    Rows: Purpose.POSITIONS,
+    Session: Purpose.LIVENESS,
+    Digest: Purpose.SUMMARIES,
+    Message: Purpose.MESSAGES,
+    LivenessSet: Purpose.LIVENESS,
+    Receipt: Purpose.MESSAGES,
+    CellWrite: Purpose.TELEMETRY,
+    Fragment: Purpose.MESSAGES,
+    Route: Purpose.SCHEDULING,
+    TurnUsage: Purpose.SCHEDULING,
+    SessionEnd: Purpose.LIVENESS,
+    WalkIn: Purpose.LIVENESS,
+    Sketch: Purpose.REPAIR,
+}
+ITEM_TYPES = tuple(PURPOSES)
+AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
+TYPICAL_TX_POWER_DBM = 22
+MAX_FIELD_BITS = 32
+ENTRY_HASH_BITS = 20  # A wrong reassembly needs two collisions of this many bits.
 
 
-def encode_request(network: Network, request: Request) -> BitWriter:
+def _write_type(writer: BitWriter, item_type: type) -> None:
+    writer.write_unsigned(ITEM_TYPES.index(item_type), 1)
+
+
+def _read_type(reader: BitReader) -> type:
+    return ITEM_TYPES[reader.read_unsigned(1, len(ITEM_TYPES) - 1)]
+
+
+@lru_cache(maxsize=256)
+def encode_entry(network: Network, entry: Entry) -> bytes:
+    """Return a code that depends on no frame, for fragmentation."""
     writer = BitWriter()
-    writer.write_bits(request.server, ADDRESS_BITS)
-    writer.write_unsigned(len(request.addresses))
-    previous = 0
-    for address in request.addresses:
-        writer.write_unsigned(address - previous, get_gap_order(network, len(request.addresses)))
-        previous = address
-    writer.write_unsigned(len(request.ranges))
-    for missing in request.ranges:
-        writer.write_bits(missing.sender, ADDRESS_BITS)
-        writer.write_bits(missing.session_tag, SESSION_TAG_BITS)
-        writer.write_unsigned(missing.first_number - 1)
-        writer.write_unsigned(missing.entry_count)
-    writer.write_unsigned(len(request.summaries))
-    for summary in request.summaries:
-        writer.write_bits(summary.topic, 1)
-        writer.write_bits(summary.salt, SALT_BITS)
-        writer.write_unsigned(len(summary.hashes) - 1, 3)
-        for value in summary.hashes:
-            writer.write_bits(value, BUCKET_HASH_BITS)
-    writer.write_flag(request.is_mutual)
-    writer.write_unsigned(len(request.intervals))
-    for interval in request.intervals:
-        writer.write_bits(interval.topic, 1)
-        write_age(writer, interval.start_age_us, INTERVAL_UNIT_US)
-        write_age(writer, interval.end_age_us, INTERVAL_UNIT_US)
-    if writer.write_flag(request.heads is not None) and request.heads:
-        _write_head_vector(writer, request.heads)
-    writer.attribute_bits(Purpose.REPAIR, writer.size_bits)
-    return writer
+    _write_type(writer, type(entry))
+    write_entry(writer, network, entry, None)
+    return writer.to_bytes()
 
 
-def _write_head_vector(writer: BitWriter, vector: HeadVector) -> None:
-    writer.write_bits(vector.first_address, ADDRESS_BITS)
-    writer.write_bits(vector.address_count - 1, ADDRESS_BITS)
-    writer.write_bits(vector.salt, SALT_BITS)
-    writer.write_unsigned(len(vector.codes), 4)
-    end = 0
-    for offset, code in vector.codes:
-        writer.write_unsigned(offset - end, 1)
-        writer.write_bits(code, HEAD_CODE_BITS)
-        end = offset + 1
-
-
-def _read_head_vector(reader: BitReader) -> HeadVector:
-    first, address_count = reader.read_bits(ADDRESS_BITS), reader.read_bits(ADDRESS_BITS) + 1
-    salt, offset, codes = reader.read_bits(SALT_BITS), -1, []
-    for _ in range(reader.read_unsigned(4, address_count)):
-        offset += 1 + reader.read_unsigned(1, address_count - 2 - offset)
-        codes.append((offset, reader.read_bits(HEAD_CODE_BITS)))
-    return HeadVector(first, address_count, salt, tuple(codes))
-
-
-def _read_summary(reader: BitReader) -> Summary:
-    topic, salt = Topic(reader.read_bits(1)), reader.read_bits(SALT_BITS)
-    bucket_count = reader.read_unsigned(3, MAX_BUCKET_COUNT - 1) + 1
-    return Summary(
-        topic, salt, tuple(reader.read_bits(BUCKET_HASH_BITS) for _ in range(bucket_count))
-    )
-
-
-def _read_request(reader: BitReader, network: Network) -> Request:
-    server, address_count = reader.read_bits(ADDRESS_BITS), reader.read_unsigned(0, MAX_NODE_COUNT)
-    addresses = [0]
-    for _ in range(address_count):
-        addresses.append(read_address(reader, addresses[-1], get_gap_order(network, address_count)))
-    ranges = tuple(
-        MissingRange(
-            reader.read_bits(ADDRESS_BITS),
-            reader.read_bits(SESSION_TAG_BITS),
-            reader.read_unsigned() + 1,
-            reader.read_unsigned(),
-        )
-        for _ in range(reader.read_unsigned(0, MAX_NODE_COUNT))
-    )
-    summaries = tuple(_read_summary(reader) for _ in range(reader.read_unsigned(0, len(Topic))))
-    is_mutual = reader.read_flag()
-    intervals = tuple(
-        Interval(
-            Topic(reader.read_bits(1)),
-            read_age(reader, INTERVAL_UNIT_US),
-            read_age(reader, INTERVAL_UNIT_US),
-        )
-        for _ in range(reader.read_unsigned(0, MAX_INTERVAL_COUNT))
-    )
-    heads = _read_head_vector(reader) if reader.read_flag() else None
-    return Request(server, tuple(addresses[1:]), ranges, summaries, is_mutual, intervals, heads)
-
-
-def _write_liveness(writer: BitWriter, liveness: Liveness) -> None:
-    start_bits = writer.size_bits
-    write_age(writer, liveness.age_us, TICK_US)
-    writer.write_unsigned(len(liveness.spans))
-    is_sparse = all(len(span) <= SPARSE_SPAN_SIZE for span in liveness.spans)
-    gap_order = SPAN_ORDER * writer.write_flag(is_sparse)
-    end = 0
-    for span in liveness.spans:
-        writer.write_unsigned(span.start - end, gap_order)
-        writer.write_unsigned(len(span) - 1, SPAN_ORDER - gap_order)
-        end = span.stop
-    writer.attribute_bits(Purpose.LIVENESS, writer.size_bits - start_bits)
-
-
-def _read_liveness(reader: BitReader) -> Liveness:
-    age_us, end, spans = read_age(reader, TICK_US), 0, []
-    span_count = reader.read_unsigned(0, MAX_NODE_COUNT)
-    gap_order = SPAN_ORDER * reader.read_flag()
-    for _ in range(span_count):
-        start = end + reader.read_unsigned(gap_order, MAX_NODE_COUNT - 1 - end)
-        end = start + 1 + reader.read_unsigned(SPAN_ORDER - gap_order, MAX_NODE_COUNT - 1 - start)
-        spans.append(range(start, end))
-    return Liveness(age_us, tuple(spans))
-
-
-def encode_content(network: Network, content: Content, author: Author | None) -> BitWriter:
-    """`author` is None in a broadcast and its pass, whose content has more than one sender."""
-    writer = BitWriter()
-    if author is not None:
-        writer.write_flag(content.own_record is not None)
-        if content.own_record is not None:
-            writer.append_writer(encode_own_record(network, content.own_record, author.tick))
-    if writer.write_flag(bool(content.records)):
-        writer.append_writer(encode_records(network, content.records))
-    has_digest = content.digests != (None, None)
-    if writer.write_flag(
-        has_digest or bool(content.liveness or content.request or content.ended_sessions)
-    ):
-        for digest in content.digests:
-            writer.write_flag(digest is not None)
-            if digest is not None:
-                writer.write_bits(digest, DIGEST_BITS)
-                writer.attribute_bits(Purpose.SUMMARIES, DIGEST_BITS)
-        writer.write_flag(content.liveness is not None)
-        if content.liveness is not None:
-            _write_liveness(writer, content.liveness)
-        writer.write_flag(content.request is not None)
-        if content.request is not None:
-            writer.append_writer(encode_request(network, content.request))
-        writer.write_rice(len(content.ended_sessions), 0)
-        for address, session_id in content.ended_sessions:
-            writer.write_bits(address, ADDRESS_BITS)
-            writer.write_bits(session_id, SESSION_ID_BITS)
-            writer.attribute_bits(Purpose.LIVENESS, ADDRESS_BITS + SESSION_ID_BITS)
-    implied: ImpliedStream = author and author[:2]
-    for item in content.items:
-        writer.append_writer(encode_item(item, implied))
-        implied = get_next_implied_stream(item, implied)
-    writer.write_rice(END_CODE, 0)
-    return writer
-
-
-def _read_content(reader: BitReader, network: Network, author: Author | None) -> Content:
-    own_record = liveness = request = None
-    if author is not None and reader.read_flag():
-        own_record = read_own_record(reader, network, author.address, author.tick)
-    records = read_records(reader, network) if reader.read_flag() else ()
-    heads_digest = rows_digest = None
-    ended_sessions: tuple[EndedSession, ...] = ()
-    if reader.read_flag():
-        heads_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
-        rows_digest = reader.read_bits(DIGEST_BITS) if reader.read_flag() else None
-        liveness = _read_liveness(reader) if reader.read_flag() else None
-        request = _read_request(reader, network) if reader.read_flag() else None
-        ended_sessions = tuple(
-            EndedSession(reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS))
-            for _ in range(reader.read_rice(0))
-        )
-    items = []
-    implied: ImpliedStream = author and author[:2]
-    while (code := reader.read_rice(0)) != END_CODE:
-        items.append(read_item(reader, network, code, implied))
-        implied = get_next_implied_stream(items[-1], implied)
-    reader.expect_end()
-    digests = (heads_digest, rows_digest)
-    return Content(own_record, records, tuple(items), digests, liveness, request, ended_sessions)
-
-
-@lru_cache(maxsize=8)
-def _decode_shared_content(network: Network, value: int, size_bits: int) -> Content:
-    """A broadcast and its pass yield one object, so that a reader can skip the second."""
-    reader = BitReader(b"")
-    reader.value, reader.remaining_bits = value, size_bits
-    return _read_content(reader, network, None)
-
-
-@lru_cache(maxsize=64)
-def decode_body(network: Network, author: Author, data: bytes) -> Body:
+@lru_cache(maxsize=16)
+def decode_entry(network: Network, data: bytes) -> Entry:
     reader = BitReader(data)
-    epoch, header = reader.read_unsigned(1, MAX_WIRE_EPOCH), read_header(reader, network)
-    if not header.role.is_downlink:
-        return Body(epoch, header, _read_content(reader, network, author))
-    reader.read_bits(reader.remaining_bits % 8)
-    return Body(epoch, header, _decode_shared_content(network, reader.value, reader.remaining_bits))
+    if not issubclass(entry_type := _read_type(reader), Entry):
+        raise MalformedFrameError(f"{entry_type.__name__} is not an entry type")
+    return read_entry(reader, network, entry_type, None)
+
+
+def _write_update(writer: BitWriter, network: Network, item: Update, origin: FrameOrigin) -> None:
+    content, created_us = item
+    age = max(0, origin.time_us // AGE_UNIT_US - created_us // AGE_UNIT_US)
+    writer.write_unsigned(0 if created_us < 0 else age + 1, 2)
+    if isinstance(content, Fragment):
+        writer.write_bits(content.entry_hash, ENTRY_HASH_BITS)
+        writer.write_unsigned(content.part_count - 1, 1)
+        writer.write_unsigned(content.part_index, 1)
+        writer.write_sized_bytes(content.data)
+        writer.write_flag(content.is_stored)
+    else:
+        write_entry(writer, network, content, origin)
+
+
+def _read_update(
+    reader: BitReader, network: Network, item_type: type, origin: FrameOrigin
+) -> Update:
+    frame_time = origin.time_us // AGE_UNIT_US
+    code = reader.read_unsigned(2, frame_time + 1)
+    created_us = (frame_time + 1 - code) * AGE_UNIT_US if code else DISTANT_PAST_US
+    if item_type is not Fragment:
+        return Update(read_entry(reader, network, item_type, origin), created_us)
+    entry_hash, count = reader.read_bits(ENTRY_HASH_BITS), reader.read_unsigned(1) + 1
+    index, data = reader.read_unsigned(1, count - 1), reader.read_sized_bytes()
+    return Update(Fragment(entry_hash, index, count, data, reader.read_flag()), created_us)
+
+
+def _write_digest(writer: BitWriter, digest: Digest) -> None:
+    topic, depth, prefix = digest.scope
+    if not (
+        writer.write_flag(topic == CELLS_TOPIC) or writer.write_flag(topic == UNDELIVERED_TOPIC)
+    ):
+        write_recipient(writer, topic)
+    writer.write_unsigned(depth - get_bucket_depth(topic))
+    writer.write_bits(prefix, depth)
+    writer.write_bits(digest.value, FINGERPRINT_BITS)
+    writer.write_flag(digest.is_request)
+
+
+def _read_digest(reader: BitReader) -> Digest:
+    if reader.read_flag():
+        topic = CELLS_TOPIC
+    else:
+        topic = UNDELIVERED_TOPIC if reader.read_flag() else read_recipient(reader)
+    depth = get_bucket_depth(topic)
+    depth += reader.read_unsigned(0, INDEX_BITS - depth)
+    scope = Scope(topic, depth, reader.read_bits(depth))
+    return Digest(scope, reader.read_bits(FINGERPRINT_BITS), reader.read_flag())
+
+
+def _write_residues(writer: BitWriter, residues: tuple[int, ...], modulus: int) -> None:
+    number = sum(residue * modulus**index for index, residue in enumerate(residues))
+    writer.write_bits(number, (modulus ** len(residues)).bit_length())
+
+
+def _read_residues(reader: BitReader, count: int, modulus: int) -> tuple[int, ...]:
+    number = reader.read_bits((modulus**count).bit_length())
+    return tuple(number // modulus**index % modulus for index in range(count))
+
+
+def _write_sketch(writer: BitWriter, sketch: Sketch) -> None:
+    writer.write_flag(sketch.has_rows)
+    writer.write_unsigned(sketch.stride - 1, 1)
+    first_address, last_address = sketch.addresses[0], sketch.addresses[-1]
+    writer.write_unsigned(first_address, 2)
+    if not sketch.has_rows:
+        write_address_set(
+            writer, range(first_address, last_address + 1, sketch.stride), sketch.addresses
+        )
+    for number in (len(sketch.values), len(sketch.widths), *sketch.widths):
+        writer.write_unsigned(number, 3)
+    _write_residues(writer, sketch.locators, LOCATOR_MODULUS)
+    _write_residues(writer, sketch.values, get_value_modulus(sum(sketch.widths)))
+    writer.write_bits(sketch.check, SKETCH_CHECK_BITS)
+
+
+def _read_sketch(reader: BitReader) -> Sketch:
+    has_rows, stride = reader.read_flag(), reader.read_unsigned(1, MAX_NODE_COUNT) + 1
+    block = range(reader.read_unsigned(2, MAX_NODE_COUNT - 1), MAX_NODE_COUNT, stride)
+    addresses = tuple(block) if has_rows else read_address_set(reader, block)[1]
+    capacity = reader.read_unsigned(3, MAX_NODE_COUNT)
+    widths = tuple(
+        reader.read_unsigned(3, MAX_FIELD_BITS) for _ in range(reader.read_unsigned(3, 8))
+    )
+    if not (addresses and capacity):
+        raise MalformedFrameError(f"a sketch has {len(addresses)} addresses and {capacity=}")
+    locators = _read_residues(reader, 2 * capacity * has_rows, LOCATOR_MODULUS)
+    values = _read_residues(reader, capacity, get_value_modulus(sum(widths)))
+    check = reader.read_bits(SKETCH_CHECK_BITS)
+    return Sketch(has_rows, stride, addresses, widths, locators, values, check)
+
+
+def _write_route(writer: BitWriter, route: Route, origin: FrameOrigin) -> None:
+    writer.write_bits(route.root_rank, ADDRESS_BITS + 1)
+    writer.write_unsigned(origin.time_us // TICK_US - route.root_tick, 1)
+    writer.write_unsigned(route.cost, 4)
+    if writer.write_flag(route.parent is not None):
+        writer.write_bits(route.parent or 0, ADDRESS_BITS)
+    writer.write_signed(route.tx_power_dbm - TYPICAL_TX_POWER_DBM)
+
+
+def _read_route(reader: BitReader, origin: FrameOrigin) -> Route:
+    frame_tick = origin.time_us // TICK_US
+    return Route(
+        reader.read_bits(ADDRESS_BITS + 1),
+        frame_tick - reader.read_unsigned(1, frame_tick),
+        reader.read_unsigned(4),
+        reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None,
+        TYPICAL_TX_POWER_DBM + reader.read_signed(),
+    )
+
+
+def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
+    writer.write_unsigned(len(usage.claims) - 1, 2)
+    for index, (address, colour, lap) in enumerate(usage.claims):
+        if index:
+            writer.write_unsigned(address, 5)
+        writer.write_unsigned(colour, 3)
+        writer.write_unsigned(lap, 4)
+    writer.write_flag(usage.is_resigning)
+
+
+def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
+    claims = tuple(
+        Claim(
+            reader.read_unsigned(5, MAX_NODE_COUNT - 1) if index else origin.sender,
+            reader.read_unsigned(3),
+            reader.read_unsigned(4),
+        )
+        for index in range(reader.read_unsigned(2) + 1)
+    )
+    return TurnUsage(claims, reader.read_flag())
+
+
+@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
+def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[Item, ...]:
+    """Raises MalformedFrameError."""
+    reader = BitReader(body)
+    items: list[Item] = []
+    while reader.value:
+        item_type = _read_type(reader)
+        if item_type is Rows:
+            items.append(read_rows(reader, origin))
+        elif item_type is Digest:
+            items.append(_read_digest(reader))
+        elif item_type is LivenessSet:
+            items.append(read_liveness_set(reader, origin))
+        elif item_type is Sketch:
+            items.append(_read_sketch(reader))
+        elif item_type is Route:
+            items.append(_read_route(reader, origin))
+        elif item_type is TurnUsage:
+            items.append(_read_turn_usage(reader, origin))
+        else:
+            items.append(_read_update(reader, network, item_type, origin))
+    reader.expect_end()
+    return tuple(items)
+
+
+class FrameBody:
+    """Collects the items of one frame while they fit."""
+
+    def __init__(self, network: Network, origin: FrameOrigin, max_size_bytes: int) -> None:
+        self._network = network
+        self.origin = origin
+        self.free_bits = 8 * max_size_bytes
+        self.items: list[Item] = []
+        self.purpose_sizes_bits: Counter[Purpose] = Counter()
+        self.writer = BitWriter()
+
+    def count_bits(self, item: Item) -> int:
+        return self._encode_item(item)[0].size_bits
+
+    def add_item(self, item: Item, purpose: Purpose | None = None, reserved_bits: int = 0) -> bool:
+        """Add `item` if `reserved_bits` remain free after it; return whether it was added."""
+        writer, item_type, telemetry_bits = self._encode_item(item)
+        if writer.size_bits + reserved_bits > self.free_bits:
+            return False
+        self.items.append(item)
+        self.writer.write_bits(writer.value, writer.size_bits)
+        self.free_bits -= writer.size_bits
+        self.purpose_sizes_bits[purpose or PURPOSES[item_type]] += writer.size_bits - telemetry_bits
+        self.purpose_sizes_bits[Purpose.TELEMETRY] += telemetry_bits
+        return True
+
+    def _encode_item(self, item: Item) -> tuple[BitWriter, type, int]:
+        writer, origin, telemetry_bits = BitWriter(), self.origin, 0
+        item_type = type(item.content if isinstance(item, Update) else item)
+        _write_type(writer, item_type)
+        match item:
+            case Rows():
+                telemetry_bits = write_rows(writer, item, origin)
+            case Update():
+                _write_update(writer, self._network, item, origin)
+            case Digest():
+                _write_digest(writer, item)
+            case LivenessSet():
+                write_liveness_set(writer, item, origin)
+            case Sketch():
+                _write_sketch(writer, item)
+            case Route():
+                _write_route(writer, item, origin)
+            case TurnUsage():
+                _write_turn_usage(writer, item)
+        return writer, item_type, telemetry_bits

@@ -1,0 +1,1 @@
+"""Who transmits when: carrier sense, or rounds timed from the root."""

@@ -1,0 +1,173 @@
+"""Which radios relay: a distance-vector spanning tree, whose inner nodes take turns.
+
+No data follows the tree. It only makes sure that the relays form a connected set which every radio
+hears. A repeater always relays, and a radio relays while a neighbour names it as its parent.
+"""
+
+from cellmesh.protocol.access.neighbours import Neighbour, Neighbours
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.wire.frames import Route
+
+HOP_COST = 1
+RADIO_COST = 8  # Added for a parent that is not a repeater.
+RECRUIT_COST = 20  # Counts against a parent that does not relay yet.
+BYPASS_COST = 30  # Counts against a radio as the parent of a repeater.
+HYSTERESIS_COST = 3
+GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
+MAX_COST = 1000  # Ends a count to infinity.
+ROOT_TIMEOUT_LAPS = 12  # Added to the tick by which a root's advertisements are dated.
+LEASE_LAPS = 12  # A recruited radio announces its resignation after this long,
+RESIGNATION_LAPS = 6  # and stops after this much longer.
+
+
+class Backbone:
+    def __init__(
+        self, context: NodeContext, grid: SlotGrid, clock: MeshClock, neighbours: Neighbours
+    ) -> None:
+        self._context = context
+        self._grid = grid
+        self._clock = clock
+        self._neighbours = neighbours
+        self._rank = context.address + MAX_NODE_COUNT * (not context.is_repeater)
+        self._root_ticks: dict[int, tuple[int, int]] = {}  # By rank: the tick, and when it rose.
+        self._recruited_us = DISTANT_PAST_US
+        self._is_root = False
+        self._advertised_route: Route | None = None
+        self._advertised_us = DISTANT_PAST_US
+        self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
+        self.route: Route | None = None
+        self.is_relay = context.is_repeater
+
+    @property
+    def is_root(self) -> bool:
+        return self._is_root
+
+    def get_parent(self) -> Neighbour | None:
+        route = self.route
+        return None if route is None or route.parent is None else self._neighbours.get(route.parent)
+
+    def is_resigning(self, now_us: int) -> bool:
+        is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.lap_us
+        return is_expired and not (self._context.is_repeater or self._is_root)
+
+    def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
+        """Return whether the route has to be chosen again at once."""
+        previous, neighbour.route = neighbour.route, route
+        if route.root_tick > self._root_ticks.get(route.root_rank, (-1, 0))[0]:
+            self._root_ticks[route.root_rank] = (route.root_tick, now_us)
+        if route.parent == self._context.address:
+            self._recruited_us = now_us
+            return not self.is_relay
+        # A relay's route is often about to improve without help, so it must be seen twice.
+        is_stable = neighbour.turn_us < now_us or (previous and previous[0] == route.root_rank)
+        if is_stable and self._can_improve_route(neighbour):
+            self._offer_addresses.add(sender)
+        else:
+            self._offer_addresses.discard(sender)
+        return self.route is None or route.root_rank < self.route.root_rank
+
+    def needs_advertisement(self, now_us: int) -> bool:
+        route, parent, advertised = self.route, self.get_parent(), self._advertised_route
+        if route is None:
+            return False
+        if self._offer_addresses:
+            return True
+        if self.is_relay and (advertised is None or advertised.root_rank != route.root_rank):
+            return True
+        if parent is None or now_us < self._advertised_us + 2 * self._grid.lap_us:
+            return False
+        if not self._is_relaying(parent, now_us) or (parent.usage and parent.usage.is_resigning):
+            return True
+        is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
+        return is_weak and now_us > self._advertised_us + LEASE_LAPS * self._grid.lap_us
+
+    def get_advertisement(self, now_us: int) -> Route | None:
+        if self.route is not None and self._is_root:
+            return self.route._replace(root_tick=(now_us + self._clock.offset_us) // TICK_US)
+        return self.route
+
+    def note_advertisement(self, now_us: int) -> None:
+        self._advertised_route, self._advertised_us = self.route, now_us
+        self._offer_addresses.clear()
+
+    def choose_route(self, now_us: int) -> None:
+        context, grid = self._context, self._grid
+        since_us = now_us - self._neighbours.timeout_us
+        neighbours = {
+            key: each for key, each in self._neighbours.items() if each.heard_us > since_us
+        }
+        scored_routes = (self._score_route(*neighbour, now_us) for neighbour in neighbours.items())
+        _, _, route = min(filter(None, scored_routes), default=(0, 0, None))
+        hears_relay = any(self._is_relaying(each, now_us) for each in neighbours.values())
+        if route is None:
+            self._is_root = self.is_relay or not hears_relay
+        else:
+            outranks_radio = self._rank < MAX_NODE_COUNT <= route.root_rank
+            self._is_root = outranks_radio or (self._is_root and self._rank < route.root_rank)
+        if self._is_root:
+            # A relay needs a second one, whose echoes acknowledge its own writes.
+            partners = sorted(
+                neighbours,
+                key=lambda key: (
+                    self._compute_link_cost(neighbours[key])
+                    + RECRUIT_COST * (not self._is_relaying(neighbours[key], now_us))
+                    + RADIO_COST * (key not in grid.repeaters)
+                ),
+            )
+            power_dbm = context.provisioning.max_tx_power_dbm
+            route = Route(self._rank, 0, 0, next(iter(partners), None), power_dbm)
+        self.route = route
+        is_recruited = now_us < self._recruited_us + (LEASE_LAPS + RESIGNATION_LAPS) * grid.lap_us
+        self.is_relay = context.is_repeater or self._is_root or is_recruited
+        self._offer_addresses = {
+            key for key in self._offer_addresses if self._can_improve_route(self._neighbours[key])
+        }
+
+    def _is_relaying(self, neighbour: Neighbour, now_us: int) -> bool:
+        return neighbour.turn_us > now_us - self._neighbours.timeout_us
+
+    def _compute_link_cost(self, neighbour: Neighbour) -> int:
+        """The cost follows the margin in the weaker direction."""
+        margin_db, power_dbm = neighbour.margin_db, self._context.provisioning.max_tx_power_dbm
+        if neighbour.route is not None:
+            margin_db -= max(0, neighbour.route.tx_power_dbm - power_dbm)
+        shortfall_db = max(0, GOOD_MARGIN_DB - margin_db) + neighbour.failure_count
+        return HOP_COST + round(min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db)
+
+    def _score_route(
+        self, address: int, neighbour: Neighbour, now_us: int
+    ) -> tuple[int, int, Route] | None:
+        """Return (root rank, score, this node's route through the neighbour), if it has one."""
+        route, context = neighbour.route, self._context
+        if route is None or route.root_rank == self._rank:
+            return None
+        if route.parent == context.address and route.cost:
+            return None
+        tick, tick_us = self._root_ticks[route.root_rank]
+        if now_us > tick_us + TICK_US + ROOT_TIMEOUT_LAPS * self._grid.lap_us:
+            return None
+        link_cost = self._compute_link_cost(neighbour)
+        cost = score = route.cost + link_cost
+        if address not in self._grid.repeaters:
+            cost += RADIO_COST
+            score += RADIO_COST + BYPASS_COST * context.is_repeater
+        elif context.is_repeater:
+            cost = route.cost + min(link_cost, RADIO_COST)
+        if cost > MAX_COST:
+            return None
+        score -= HYSTERESIS_COST * (neighbour is self.get_parent())
+        if not self._is_relaying(neighbour, now_us):
+            score += RECRUIT_COST
+        power_dbm = context.provisioning.max_tx_power_dbm
+        return route.root_rank, score, Route(route.root_rank, tick, cost, address, power_dbm)
+
+    def _can_improve_route(self, neighbour: Neighbour) -> bool:
+        own, other = self.route, neighbour.route
+        if own is None or other is None:
+            return False
+        cost = own.cost + self._compute_link_cost(neighbour) + RADIO_COST + RECRUIT_COST
+        return (own.root_rank, cost + HYSTERESIS_COST) < (other.root_rank, other.cost)

@@ -1,0 +1,57 @@
+"""The relays, and the radios that offer to relay, that this node hears."""
+
+import math
+import statistics
+from dataclasses import dataclass
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.wire.frames import Route, TurnUsage
+
+MARGIN_SMOOTHING = 0.25  # Averages 7 frames, which reduces fading of 3 dB to about 1 dB.
+PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by distance.
+NEARNESS_SCALE = 1.2  # Times the median distance of the relays that this node hears.
+MIN_NEARNESS = 0.1
+NEIGHBOUR_TIMEOUT_LAPS = 8  # A link that loses half of its frames times out once in 256 laps.
+
+
+@dataclass(slots=True)
+class Neighbour:
+    margin_db: float  # Of its frames above the sensitivity.
+    heard_us: int
+    turn_us: int = DISTANT_PAST_US  # When this node last heard it in a turn.
+    route: Route | None = None
+    usage: TurnUsage | None = None
+    failure_count: float = 0  # This node's reports that had no echo while it was the parent.
+
+
+class Neighbours(dict[int, Neighbour]):
+    def __init__(self, lap_us: int) -> None:
+        self.timeout_us = NEIGHBOUR_TIMEOUT_LAPS * lap_us
+        self._median_margin_db = 0.0
+
+    def note_frame(self, sender: int, margin_db: float, now_us: int) -> Neighbour:
+        neighbour = self.get(sender)
+        if neighbour is None:
+            neighbour = self[sender] = Neighbour(margin_db, now_us)
+        neighbour.margin_db += MARGIN_SMOOTHING * (margin_db - neighbour.margin_db)
+        neighbour.heard_us = now_us
+        return neighbour
+
+    def list_relays(self, now_us: int) -> dict[int, Neighbour]:
+        since_us = now_us - self.timeout_us
+        return {address: each for address, each in self.items() if each.turn_us > since_us}
+
+    def update_median(self, now_us: int) -> None:
+        if relays := self.list_relays(now_us).values():
+            self._median_margin_db = statistics.median(relay.margin_db for relay in relays)
+
+    def compute_distance(self, neighbour: Neighbour) -> float:
+        """Return the neighbour's distance by RSSI, as a multiple of the median relay's."""
+        return math.pow(
+            10, (self._median_margin_db - neighbour.margin_db) / PATH_LOSS_DB_PER_DECADE
+        )
+
+    def compute_nearness(self, neighbour: Neighbour) -> float:
+        """Return the share of this node's readers that the neighbour is taken to reach."""
+        distance = self.compute_distance(neighbour) / NEARNESS_SCALE
+        return MIN_NEARNESS + (1 - MIN_NEARNESS) * math.exp(-(distance**2))

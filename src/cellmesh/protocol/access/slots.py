@@ -1,0 +1,130 @@
+"""The slot grid, which every node derives from the roster and the modem setting.
+
+A round is | report slots | message window | relay turns |. In a lap every relay has one turn, and
+in a cycle every owner has one report slot. Slots are numbered from time 0 of the mesh clock.
+"""
+
+import bisect
+import math
+import random
+from enum import Enum, auto
+from functools import lru_cache
+from itertools import accumulate
+
+from cellmesh.protocol.context import SYNC_DURATION_US
+from cellmesh.protocol.provisioning import Network, NodeKind
+
+# journal/slot-grid.md has the measurements behind these.
+REPORT_COUNT = 4
+TURN_COUNT = 3
+REPORT_SIZE_BYTES = 16  # A fix takes 11; a full row, a receipt or a request takes up to 16.
+WINDOW_SIZE_BYTES = 49  # Holds nine in ten field messages whole.
+MIN_TURN_SIZE_BYTES = 110  # A beacon, a liveness set, a fragment and a few rows.
+MAX_TURN_SIZE_BYTES = 250
+TURN_BASE_SIZE_BYTES = 60  # For everything but rows.
+ROW_SIZE_BYTES = 11  # Of turns, for each owner that has a report slot in the round.
+# Independent relays capture different reports from one slot; their number grows as a square root.
+LANE_FACTOR = 0.9
+OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
+RELAYS_PER_TURN = 2
+MIN_COLOUR_COUNT = 6  # A chain of relays that each hear two on either side needs 5.
+CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
+
+
+class SlotKind(Enum):
+    REPORT = auto()
+    WINDOW = auto()
+    TURN = auto()
+
+
+class SlotGrid:
+    def __init__(self, network: Network) -> None:
+        radio, roster = network.radio, network.roster
+        self.repeaters = sorted(key for key in roster if roster[key].kind is NodeKind.REPEATER)
+        self.owner_count = max(roster, default=0) + 1
+        relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
+        self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count))
+        self.colour_count = max(MIN_COLOUR_COUNT, round(len(self.repeaters) / RELAYS_PER_TURN))
+        # Not in roster order, in which a regular layout would pair neighbours.
+        shuffled = random.Random(0).sample(self.repeaters, len(self.repeaters))
+        self.initial_colours = {
+            key: index % self.colour_count for index, key in enumerate(shuffled)
+        }
+        self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / TURN_COUNT
+        turn_size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
+        airtimes_us = {
+            SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
+            SlotKind.WINDOW: radio.airtime_us[WINDOW_SIZE_BYTES],
+            SlotKind.TURN: radio.airtime_us[min(turn_size_bytes, MAX_TURN_SIZE_BYTES)],
+        }
+        self.sizes_bytes = {kind: radio.get_max_size_bytes(airtimes_us[kind]) for kind in SlotKind}
+        self._kinds = (
+            [SlotKind.REPORT] * REPORT_COUNT + [SlotKind.WINDOW] + [SlotKind.TURN] * TURN_COUNT
+        )
+        # A node can sync what it received in one slot and still send in the next.
+        guard_us = radio.turnaround_us + SYNC_DURATION_US + CLOCK_ERROR_US
+        durations_us = (airtimes_us[kind] + guard_us for kind in self._kinds)
+        *self._offsets_us, self.round_us = accumulate(durations_us, initial=0)
+        self.lap_us = self.round_us * self.colour_count // TURN_COUNT
+        self.cycle_us = self.round_us * self._cycle_report_count // REPORT_COUNT
+        self._indexes = {
+            kind: [index for index, other in enumerate(self._kinds) if other is kind]
+            for kind in SlotKind
+        }
+
+    def get_kind(self, slot: int) -> SlotKind:
+        return self._kinds[slot % len(self._kinds)]
+
+    def get_size_bytes(self, slot: int) -> int:
+        return self.sizes_bytes[self.get_kind(slot)]
+
+    def get_start_us(self, slot: int) -> int:
+        round_number, index = divmod(slot, len(self._kinds))
+        return round_number * self.round_us + self._offsets_us[index]
+
+    def get_deadline_us(self, slot: int) -> int:
+        """Return the last time at which a transmission for `slot` may be requested."""
+        return self.get_start_us(slot) + SYNC_DURATION_US + CLOCK_ERROR_US
+
+    def find_next_slot(self, mesh_us: int) -> int:
+        """Return the first slot that starts at or after `mesh_us`."""
+        round_number, offset_us = divmod(mesh_us, self.round_us)
+        return round_number * len(self._kinds) + bisect.bisect_left(self._offsets_us, offset_us)
+
+    def count_slots(self, kind: SlotKind, end_slot: int) -> int:
+        """Return how many slots of `kind` precede `end_slot`."""
+        round_number, index = divmod(end_slot, len(self._kinds))
+        indexes = self._indexes[kind]
+        return round_number * len(indexes) + bisect.bisect_left(indexes, index)
+
+    def get_slot(self, kind: SlotKind, number: int) -> int:
+        """Return the slot of `kind` that follows `number` others."""
+        round_number, index = divmod(number, len(self._indexes[kind]))
+        return round_number * len(self._kinds) + self._indexes[kind][index]
+
+    def find_slot(self, kind: SlotKind, first_slot: int, skip_count: int = 0) -> int:
+        return self.get_slot(kind, self.count_slots(kind, first_slot) + skip_count)
+
+    def get_cycle(self, slot: int) -> int:
+        return self.count_slots(SlotKind.REPORT, slot) // self._cycle_report_count
+
+    def find_report_slot(self, address: int, first_slot: int) -> int:
+        """Return the owner's next report slot. Successive addresses have successive slots."""
+        count, cycle = self._cycle_report_count, self.get_cycle(first_slot)
+        while True:
+            index = (address + _get_lane_offset(cycle, address // count, count)) % count
+            if (slot := self.get_slot(SlotKind.REPORT, cycle * count + index)) >= first_slot:
+                return slot
+            cycle += 1
+
+
+@lru_cache(maxsize=64)
+def _get_lane_offset(cycle: int, lane: int, cycle_report_count: int) -> int:
+    """Shift each lane by up to a fifth of a cycle, so that no two owners always share a slot."""
+    return random.Random(f"{cycle}/{lane}").randrange(max(2, cycle_report_count // 5))
+
+
+@lru_cache(maxsize=4)
+def get_slot_grid(network: Network) -> SlotGrid:
+    return SlotGrid(network)

@@ -1,0 +1,128 @@
+"""A relay's turn in the lap, its colour, chosen from what it and its neighbours hear."""
+
+from dataclasses import dataclass
+
+from cellmesh.protocol.access.neighbours import Neighbours
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.wire.frames import Claim, TurnUsage
+
+# A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
+# The probability starts at a half, and is a third after `PROBE_LAPS`.
+PROBE_LAPS = 2
+MIN_PROBE_PROBABILITY = 1 / 24
+CLAIM_TIMEOUT_LAPS = 24  # For a radio, which may have resigned. A repeater's claim stays.
+TWO_HOP_COST = 1.5  # Divided among the relays heard here, since each is a parallel path.
+MOVE_RATE = 1.5
+MOVE_COST_RATIO = 0.8
+MENTION_COUNT = 3  # Other relays' claims in a beacon.
+COST_EXPONENT = 2
+
+
+@dataclass(slots=True)
+class KnownClaim:
+    claim: Claim
+    confirmed_us: int
+    mentioned_us: int = DISTANT_PAST_US  # When a neighbour last said that it hears this relay.
+    send_count: int = 0
+
+
+class TurnScheduler:
+    def __init__(self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours) -> None:
+        self._context = context
+        self._grid = grid
+        self._neighbours = neighbours
+        self._claims: dict[int, KnownClaim] = {}
+        self._claim = Claim(context.address, grid.initial_colours.get(context.address, 0), 0)
+        self._lap_count = 0
+        self._planned_lap = -1
+        self._slots: list[int] = []  # Of the planned lap.
+        self.needs_beacon = True
+
+    def start_relaying(self) -> None:
+        self._lap_count, self._slots, self.needs_beacon = 0, [], True
+
+    def has_news(self) -> bool:
+        return any(known.claim.lap and not known.send_count for known in self._claims.values())
+
+    def note_usage(self, usage: TurnUsage, now_us: int) -> None:
+        for index, claim in enumerate(usage.claims):
+            if claim.address == self._context.address:
+                continue
+            known = self._claims.get(claim.address)
+            if known is None:
+                known = self._claims[claim.address] = KnownClaim(claim, now_us)
+            elif claim != known.claim and (index == 0 or claim.lap > known.claim.lap):
+                known.claim, known.send_count = claim, 0
+            known.confirmed_us = now_us
+            if index:
+                known.mentioned_us = now_us
+                known.send_count = max(known.send_count, 1)
+
+    def build_usage(self, is_resigning: bool, now_us: int) -> TurnUsage:
+        relays = self._neighbours.list_relays(now_us)
+        claims = [known for address, known in self._claims.items() if address in relays]
+        self._context.rng.shuffle(claims)
+        claims.sort(key=lambda known: min(known.send_count, 2))
+        for known in self._claims.values():
+            known.send_count += known in claims[:MENTION_COUNT] or known not in claims
+        mentions = (known.claim for known in claims[:MENTION_COUNT])
+        return TurnUsage((self._claim, *mentions), is_resigning)
+
+    def find_turn(self, first_slot: int, now_us: int) -> int:
+        grid = self._grid
+        while not self._slots or self._slots[-1] < first_slot:
+            current_lap = grid.count_slots(SlotKind.TURN, first_slot) // grid.colour_count
+            self._planned_lap = max(current_lap, self._planned_lap + 1)
+            self._slots = [
+                grid.get_slot(SlotKind.TURN, self._planned_lap * grid.colour_count + colour)
+                for colour in sorted(self._plan_lap(now_us))
+            ]
+        return next(slot for slot in self._slots if slot >= first_slot)
+
+    def _plan_lap(self, now_us: int) -> list[int]:
+        context, rng, colour_count = self._context, self._context.rng, self._grid.colour_count
+        costs = self._compute_costs(now_us)
+        # Of equal colours, prefer one that is not another relay's second turn.
+        colours = sorted(
+            rng.sample(range(colour_count), colour_count),
+            key=lambda colour: (costs[colour], costs[colour - colour_count // 2]),
+        )
+        is_new = not self._lap_count and context.address not in self._grid.initial_colours
+        # Each colour is open to less than one of the neighbours in a lap, or all would take it.
+        probability = MOVE_RATE / (2 + len(self._neighbours.list_relays(now_us)))
+        best = next((each for each in colours if is_new or rng.random() < probability), None)
+        max_cost = MOVE_COST_RATIO * costs[self._claim.colour] * (self._lap_count > PROBE_LAPS)
+        if best is not None and (is_new or costs[best] < max_cost):
+            self._claim = Claim(context.address, best, self._planned_lap)
+            self.needs_beacon = True
+        colour = self._claim.colour
+        probability = max(PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS), MIN_PROBE_PROBABILITY)
+        self._lap_count += 1
+        if rng.random() < probability:
+            self.needs_beacon = True
+            colours.remove(colour)
+            return [rng.choice(colours[: colour_count // 2])]
+        second_colour = (colour + colour_count // 2) % colour_count
+        is_free = context.is_repeater and len(self._grid.repeaters) <= colour_count // 2
+        return [colour, second_colour] if is_free and not costs[second_colour] else [colour]
+
+    def _compute_costs(self, now_us: int) -> list[float]:
+        grid, neighbours = self._grid, self._neighbours
+        neighbours.update_median(now_us)
+        two_hop_cost = TWO_HOP_COST / max(1, len(neighbours.list_relays(now_us)))
+        since_us = now_us - CLAIM_TIMEOUT_LAPS * grid.lap_us
+        colours = grid.initial_colours | {
+            address: known.claim.colour % grid.colour_count
+            for address, known in self._claims.items()
+            if known.confirmed_us > since_us or address in grid.initial_colours
+        }
+        costs = [0.0] * grid.colour_count
+        for address, colour in colours.items():
+            if address in neighbours:
+                costs[colour] += (
+                    min(4, neighbours.compute_distance(neighbours[address]) ** -COST_EXPONENT) / 2
+                )
+            if address in self._claims and self._claims[address].mentioned_us > since_us:
+                costs[colour] += two_hop_cost
+        return costs

@@ -1,0 +1,172 @@
+"""Entries: the immutable facts that are stored, gossiped and repaired until their readers have them.
+
+Of two entries with one `key`, the one with the higher `order` supersedes the other at every node.
+The classes are also the stored format, so a change of their fields needs a migration.
+"""
+
+import hashlib
+from functools import cached_property, lru_cache
+
+import msgspec
+
+from cellmesh.protocol.cells.grid import GridPoint, get_coordinates
+from cellmesh.protocol.cells.rows import POSITION, Cell
+from cellmesh.protocol.provisioning import Member, Network
+from cellmesh.protocol.values import CellCopy, MessageId, pack_position
+
+FINGERPRINT_BITS = 32
+SESSION_ID_BITS = 32
+SESSION_ID_MODULUS = (1 << SESSION_ID_BITS) - 5  # A prime; see `cells/binding.py`.
+SHORT_ID_BITS = 16
+
+Key = tuple[str | int, ...]
+
+
+def get_short_id(session_id: int) -> int:
+    """Return a value from 1 to 2^SHORT_ID_BITS - 1."""
+    return session_id % ((1 << SHORT_ID_BITS) - 1) + 1
+
+
+class BaseEntry(msgspec.Struct, frozen=True, array_like=True, dict=True, cache_hash=True):
+    @cached_property
+    def key(self) -> Key:
+        raise NotImplementedError
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return ()
+
+    @cached_property
+    def fingerprint(self) -> int:
+        data = msgspec.msgpack.encode((self.key, self.order))
+        return int.from_bytes(hashlib.blake2s(data, digest_size=FINGERPRINT_BITS // 8).digest())
+
+
+class Session(BaseEntry, frozen=True, tag=0):
+    """A history is a series of sessions, each of which started from the previous one's disk."""
+
+    owner: int
+    epoch: int
+    session_id: int
+    inherited_history_id: int = 0  # 0 in the first session of a history.
+
+    @property
+    def history_id(self) -> int:
+        return self.inherited_history_id or get_short_id(self.session_id)
+
+    @cached_property
+    def key(self) -> Key:
+        return ("session", self.owner)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return (self.epoch, self.session_id)
+
+
+class SessionEntry(BaseEntry, frozen=True):
+    """An entry that its owner made during `session`."""
+
+    session: Session
+
+    @property
+    def owner(self) -> int:
+        return self.session.owner
+
+
+class CellWrite(SessionEntry, frozen=True, tag=1):
+    """A version of a text cell, or a version of a row cell that its owner's disk has lost."""
+
+    kind: int
+    sequence: int
+    value: int | str | GridPoint
+    # Orders writes across sessions, and stays with a republished value. For a row cell it is the
+    # sequence. For a text cell it is the wall clock in seconds, raised above all earlier stamps.
+    stamp: int
+    # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
+    clockless_ids: tuple[int, ...] = ()
+
+    @cached_property
+    def key(self) -> Key:
+        return ("cell", self.owner, self.kind)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return (self.stamp, *self.session.order, self.sequence)
+
+
+class SessionEnd(SessionEntry, frozen=True, tag=2):
+    """A clean shutdown, with the owner's last (sequence, value) of each row cell."""
+
+    position: tuple[int, GridPoint] | None
+    telemetry: tuple[int, int] | None
+    text_sequences: tuple[int, ...]
+
+    @cached_property
+    def key(self) -> Key:
+        return ("end", self.owner)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return self.session.order
+
+
+class Link(msgspec.Struct, frozen=True, array_like=True):
+    """An earlier message of the same sender, which the readers in `recipient` must get first."""
+
+    recipient: int
+    session_id: int
+    number: int
+
+
+class Message(SessionEntry, frozen=True, tag=3):
+    number: int
+    recipient: int  # See `mail/recipients.py`.
+    links: tuple[Link, ...]
+    body: bytes
+
+    @cached_property
+    def id(self) -> MessageId:
+        return MessageId(self.owner, self.session.session_id, self.number)
+
+    @cached_property
+    def key(self) -> Key:
+        return ("message", *self.id)
+
+
+class Receipt(BaseEntry, frozen=True, tag=4):
+    """The recipient of a direct message has it in its inbox."""
+
+    id: MessageId
+
+    @property
+    def owner(self) -> int:
+        return self.id.sender
+
+    @cached_property
+    def key(self) -> Key:
+        return ("receipt", *self.id)
+
+
+class WalkIn(BaseEntry, frozen=True, tag=5):
+    """The public identity of a node that is not on the roster."""
+
+    member: Member
+
+    @property
+    def owner(self) -> int:
+        return self.member.address
+
+    @cached_property
+    def key(self) -> Key:
+        return ("member", self.owner)
+
+
+Entry = Session | CellWrite | SessionEnd | Message | Receipt | WalkIn
+
+
+@lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.
+def create_copy(network: Network, session: Session, kind: int, cell: Cell) -> CellCopy:
+    sequence, value = cell
+    if kind == POSITION:
+        value = pack_position(*get_coordinates(network, value))
+    return CellCopy(session.owner, kind, session.epoch, session.session_id, sequence, value)

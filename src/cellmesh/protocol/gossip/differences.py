@@ -1,0 +1,69 @@
+"""Anti-entropy of entries by digests. It has no frames of its own, so it adds no airtime.
+
+A digest is the XOR of a scope's fingerprints. A node that holds more than the digest's sender solves
+the difference over GF(2) for the entries that the sender lacks. A node that cannot solve it lacks
+something itself, and sends its own digest as a request. If neither can, the scope is split.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from cellmesh.protocol.entries import FINGERPRINT_BITS, Entry, Message
+from cellmesh.protocol.store import INDEX_BITS, UNDELIVERED_TOPIC, EntryStore, HeldEntry, Scope
+
+# A difference that is not a sum of these many candidates seems to be one with probability 2^-7.
+MAX_CANDIDATE_COUNT = FINGERPRINT_BITS - 7
+MAX_PART_ENTRY_COUNT = 16  # With the former entries, a part's difference is then always solvable.
+
+
+def solve_difference(values: Sequence[int], difference: int) -> list[int] | None:
+    """Return the indexes of `values` whose XOR is `difference`, by Gaussian elimination."""
+    basis: dict[int, tuple[int, int]] = {}  # By bit length: a sum, and the mask of its terms.
+
+    def reduce_value(value: int, mask: int) -> tuple[int, int]:
+        while (row := basis.get(value.bit_length())) is not None:
+            value, mask = value ^ row[0], mask ^ row[1]
+        return value, mask
+
+    for index, value in enumerate(values):
+        value, mask = reduce_value(value, 1 << index)
+        if value:
+            basis[value.bit_length()] = (value, mask)
+    remainder, mask = reduce_value(difference, 0)
+    return None if remainder else [index for index in range(len(values)) if mask >> index & 1]
+
+
+def find_missing_entries(store: EntryStore, scope: Scope, digest: int) -> list[HeldEntry] | None:
+    """Return what a node with `digest` lacks, or None if that does not explain the difference."""
+    entries = store.list_entries(scope)
+    former_entries = store.get_bucket(scope.get_bucket_scope()).former_entries or ()
+    groups = [[held] for held in former_entries if scope.contains_index(held.scope_index)]
+    # The oldest entries count as one candidate, which a node with an empty disk lacks as a whole.
+    old_count = max(0, len(entries) + len(groups) + 1 - MAX_CANDIDATE_COUNT)
+    groups += [entries[:old_count], *([held] for held in entries[old_count:])]
+    values = [0] * len(groups)
+    for index, group in enumerate(groups):
+        for held in group:
+            values[index] ^= held.entry.fingerprint
+    indexes = solve_difference(values, store.compute_digest(scope) ^ digest)
+    if indexes is None:
+        return None
+    keys = dict.fromkeys(
+        _get_successor(store, scope, held.entry).key for index in indexes for held in groups[index]
+    )
+    return [store.entries[key] for key in keys if key in store.entries]
+
+
+def _get_successor(store: EntryStore, scope: Scope, entry: Entry) -> Entry:
+    if scope.topic == UNDELIVERED_TOPIC and isinstance(entry, Message):
+        return store.get_receipt(entry.id) or entry
+    return entry
+
+
+def split_scope(store: EntryStore, scope: Scope) -> Iterator[Scope]:
+    """Halve `scope`, and then each part until it is small. The deepest scope has no parts."""
+    for bit in range(2 * (scope.depth < INDEX_BITS)):
+        part = Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit)
+        if len(store.list_entries(part)) > MAX_PART_ENTRY_COUNT and part.depth < INDEX_BITS:
+            yield from split_scope(store, part)
+        else:
+            yield part

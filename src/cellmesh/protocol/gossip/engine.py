@@ -1,0 +1,345 @@
+"""Slotted gossip: passes received items to the components, and sends in this node's slots."""
+
+from enum import Enum, auto
+
+from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.duty import AirtimeBudget
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
+from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
+from cellmesh.protocol.access.turns import TurnScheduler
+from cellmesh.protocol.cells.rows import TICK_US, Form, Row
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.entries import Entry, Message, Receipt
+from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.gossip.relay import Relay
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.gossip.sketches import merge_sketch
+from cellmesh.protocol.gossip.uplink import Uplink
+from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
+from cellmesh.protocol.wire.envelope import Envelope, Frame, HeaderForm
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import (
+    Digest,
+    Fragment,
+    FrameOrigin,
+    LivenessSet,
+    Route,
+    Rows,
+    Sketch,
+    Update,
+)
+
+# The stored clock is at most this far behind a sent frame. A node that boots listens for at least
+# as long, so it never reuses a slot of its previous session.
+CLOCK_LEASE_ROUNDS = 2
+FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
+BEACON_RELAY_COUNT = 3  # A node hears about this many beacons in a lap,
+MIN_BEACON_PROBABILITY = 0.2  # and one from each relay within a neighbour timeout.
+
+
+class Activity(Enum):
+    REPORT = auto()
+    EXTRA_REPORT = auto()
+    WINDOW = auto()
+    TURN = auto()
+
+
+class Gossip:
+    def __init__(self, context: NodeContext, clock: MeshClock, state: ReplicatedState) -> None:
+        self._context = context
+        self._clock = clock
+        self._state = state
+        self.grid = grid = get_slot_grid(context.network)
+        self._envelope = Envelope(context, grid, clock, state)
+        self._budget = AirtimeBudget(context)
+        self._neighbours = Neighbours(grid.lap_us)
+        self._backbone = Backbone(context, grid, clock, self._neighbours)
+        self._turns = TurnScheduler(context, grid, self._neighbours)
+        self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
+        self._repair = Repair(context, grid, state, self._offer_entry)
+        self.uplink = Uplink(
+            context,
+            grid,
+            clock,
+            state,
+            self._envelope,
+            self._backbone,
+            self._repair,
+            self._fragmenter,
+        )
+        self.relay: Relay | None = None
+        self._slots: dict[Activity, int] = {}
+        self._last_slot = -1  # In which this node was due to send.
+        self._store_clock_us = NEVER_US
+        # A repeater starts a mesh of its own sooner than a radio does.
+        listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
+        self._review_us = round(listen_us * context.rng.uniform(1, 2))
+        self._has_clock = False
+
+    def plan_slots(self, earliest_us: int, now_us: int) -> int:
+        """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
+        grid, slots, offset_us = self.grid, self._slots, self._clock.offset_us
+        self._spread_new_entries(now_us)
+        if not self._has_clock:
+            return self._review_us
+        first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
+        if Activity.REPORT not in slots:
+            slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
+        if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
+            slots[Activity.WINDOW] = slot
+        if self.relay is not None:
+            if Activity.TURN not in slots:
+                slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
+        elif Activity.EXTRA_REPORT not in slots and (
+            slot := self.uplink.draw_extra_slot(first_slot, now_us)
+        ):
+            slots[Activity.EXTRA_REPORT] = slot
+        slot_us = grid.get_start_us(min(slots.values())) - offset_us
+        return min(slot_us, self._review_us, self._store_clock_us)
+
+    def handle_timer(self, now_us: int) -> None:
+        grid, mesh_us = self.grid, now_us + self._clock.offset_us
+        for activity, slot in list(self._slots.items()):
+            if grid.get_start_us(slot) <= mesh_us:
+                del self._slots[activity]
+                if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
+                    self._use_slot(activity, slot, now_us)
+        if self._context.effects.transmission is not None:
+            return  # A sync would delay it.
+        if now_us >= self._store_clock_us:
+            self._store_clock_us = NEVER_US
+            self._clock.store_time(now_us)
+        if now_us >= self._review_us:
+            self._review_role(now_us)
+
+    def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int, now_us: int) -> bool:
+        """Return whether the frame is accepted. Raises MalformedFrameError."""
+        state, radio, neighbours = self._state, self._context.radio, self._neighbours
+        request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
+        if (frame := self._envelope.open_frame(request_us, payload)) is None:
+            return False
+        self._synchronize_clock(frame.slot, request_us, now_us)
+        origin, sender = frame.origin, frame.origin.sender
+        margin_db = rssi_dbm - radio.sensitivity_dbm
+        exposure = demand = 0.0
+        if origin.is_turn:
+            neighbour = neighbours.note_frame(sender, margin_db, now_us)
+            neighbour.turn_us = now_us
+            exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
+            if self.relay is not None or neighbour is self._backbone.get_parent():
+                demand = MIN_NEARNESS
+        else:
+            self.uplink.note_report(sender, frame.slot)
+            if sender in neighbours or self._backbone.is_root:
+                neighbours.note_frame(sender, margin_db, now_us)
+            if self.relay is not None:
+                demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
+        for item in frame.items:
+            if isinstance(item, Rows):
+                self._receive_rows(item, frame, exposure, now_us)
+            elif isinstance(item, Update):
+                self._receive_update(item, origin, exposure, demand, now_us)
+            elif isinstance(item, Digest):
+                if exposure or demand:
+                    self._repair.receive_digest(item, sender, exposure, demand, now_us)
+            elif isinstance(item, Sketch):
+                result = merge_sketch(state, item, origin, now_us)
+                if self.relay is not None:
+                    self.relay.note_sketch(item, *result)
+            elif isinstance(item, LivenessSet):
+                evidence_us = item.tick * TICK_US - self._clock.offset_us
+                state.replica.note_evidence(item.addresses, evidence_us, now_us)
+            else:
+                neighbour = neighbours.get(sender) or neighbours.note_frame(
+                    sender, margin_db, now_us
+                )
+                if not isinstance(item, Route):
+                    neighbour.usage = item
+                    self._turns.note_usage(item, now_us)
+                elif self._backbone.note_route(sender, neighbour, item, now_us):
+                    self._review_us = now_us
+        state.replica.note_evidence((sender,), request_us, now_us)
+        return True
+
+    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> None:
+        jump_us = self._clock.advance_to(self.grid.get_start_us(slot), request_us)
+        if jump_us >= TICK_US:
+            self._state.owner.note_clock_jump(now_us)
+        if not self._has_clock:
+            self._has_clock = True
+            self._review_us = now_us + (0 if self._context.is_repeater else self.grid.lap_us)
+
+    def _review_role(self, now_us: int) -> None:
+        context, grid, state = self._context, self.grid, self._state
+        if not self._has_clock:  # Start above the clocks of new nodes that are still listening.
+            self._has_clock = True
+            self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
+        self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
+        self._backbone.choose_route(now_us)
+        self._repair.is_relay = self._backbone.is_relay
+        if not self._backbone.is_relay:
+            self.relay = None
+        elif self.relay is None:
+            self.relay = Relay(context, grid, self._clock, state, self._repair, self._fragmenter)
+            self._turns.start_relaying()
+            state.new_entries += state.unacknowledged_entries.values()
+        self._repair.review_blocked_messages(now_us)
+
+    def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
+        context, grid, uplink = self._context, self.grid, self.uplink
+        airtime_us = context.radio.airtime_us
+        frame = None
+        if activity is Activity.REPORT:
+            row = uplink.start_report(slot, now_us)
+            if self.relay is not None:
+                self._queue_own_items(self.relay, row, now_us)
+                return
+        if self._budget.get_balance_us(now_us) < airtime_us[grid.get_size_bytes(slot)]:
+            return
+        if activity is Activity.WINDOW:
+            frame = uplink.build_window(slot, now_us)
+        elif activity is not Activity.TURN:
+            frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+        elif self.relay is not None:
+            frame = self._build_turn(self.relay, slot, now_us)
+        if frame is None:
+            return
+        self._last_slot, (form, body) = slot, frame
+        message_ids = self._fragmenter.list_message_ids(body.items)
+        transmission = self._envelope.seal_frame(form, slot, body, message_ids)
+        context.effects.transmission = transmission
+        self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
+        if grid.get_start_us(slot) >= self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us:
+            self._store_clock_us = now_us
+
+    def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
+        if row is not None:
+            relay.rows.note_rows([row], [row], 0, now_us)
+        for key in self._state.unacknowledged_entries:
+            relay.offer_entry(self._state.store.entries[key], 1, now_us)
+
+    def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
+        backbone, turns = self._backbone, self._turns
+        relay_count = len(self._neighbours.list_relays(now_us))
+        probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
+        is_resigning = backbone.is_resigning(now_us)
+        is_beacon = (
+            turns.needs_beacon
+            or is_resigning
+            or self._envelope.has_lagging_neighbour
+            or self._state.owner.session.key in self._state.unacknowledged_entries
+            or backbone.needs_advertisement(now_us)
+            or backbone.is_root
+            or self._context.rng.random() < probability
+        )
+        form = HeaderForm.WITH_CLOCK if is_beacon else HeaderForm.SHORT
+        body = self._envelope.create_body(form, slot)
+        if is_beacon or turns.has_news():
+            body.add_item(turns.build_usage(is_resigning, now_us))
+        if is_beacon:
+            turns.needs_beacon = is_resigning
+            if (route := backbone.get_advertisement(now_us)) is not None:
+                body.add_item(route)
+                backbone.note_advertisement(now_us)
+        relay.fill_turn(body, slot, self._budget.has_surplus(now_us), now_us)
+        return form, body
+
+    def _spread_new_entries(self, now_us: int) -> None:
+        state = self._state
+        for entry in state.new_entries:
+            held = state.store.entries.get(entry.key)
+            if self.relay is not None and held is not None:
+                self.relay.spread_entry(held, now_us)
+            elif isinstance(entry, Receipt) and entry.key in state.unacknowledged_entries:
+                self.uplink.note_receipt(now_us)
+        state.new_entries.clear()
+
+    def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
+        if self.relay is not None:
+            self.relay.offer_entry(held, demand, now_us)
+        else:
+            self.uplink.offered_entries[held.entry.key] = held.entry
+
+    def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
+        state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
+        if origin.is_turn:
+            owners = [row.address for row in rows if row.form]
+            is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
+            if self.relay is not None:
+                has_unknown = sessions.list_unknown_owners([row.address for row in rows])
+                self.relay.note_session_check(is_bound and not has_unknown, len(owners))
+            if not is_bound:
+                state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
+                if session := sessions.infer_session(frame.slot, owners, item.session_check):
+                    state.merge_entry(session, DISTANT_PAST_US, now_us)
+            for row in rows:
+                if row.address == self._context.address:
+                    self.uplink.reporter.note_echo(row)
+                    if is_bound:
+                        state.acknowledge_row(row)
+        else:
+            is_bound = sessions.get_session_id(origin.sender) == origin.session_id
+        if not is_bound:
+            rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
+        new_rows = state.merge_rows(rows, now_us)
+        if self.relay is not None and is_bound:
+            self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
+
+    def _receive_update(
+        self, update: Update, origin: FrameOrigin, exposure: float, demand: float, now_us: int
+    ) -> None:
+        state, relay, (content, mesh_us) = self._state, self.relay, update
+        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
+        entry: Entry | None
+        if isinstance(content, Fragment):
+            entry, is_stored = (
+                self._receive_fragment(content, created_us, now_us),
+                content.is_stored,
+            )
+            if origin.is_turn:
+                self.uplink.note_echo(content)
+        else:
+            entry, is_stored = content, True
+        if entry is not None and self._is_relevant(entry):
+            if origin.is_turn and is_stored:
+                self.uplink.note_echo(entry)
+                state.acknowledge_entry(entry)
+            is_new = state.merge_entry(entry, created_us, now_us)
+            if demand and not is_new and (held := state.store.entries.get(entry.key)):
+                # The sender has missed every echo, or it lacks the entry that supersedes its own.
+                if not origin.is_turn or held.entry.order != entry.order:
+                    self._offer_entry(held, demand, now_us)
+                    return
+        if relay is not None:
+            self._spread_new_entries(now_us)
+            relay.queue.add_exposure(content.key, exposure)
+            if entry is None and not origin.is_turn:
+                relay.queue.request_item(content, created_us, demand, now_us)
+
+    def _receive_fragment(self, fragment: Fragment, created_us: int, now_us: int) -> Entry | None:
+        """Return the whole entry, if this node has it."""
+        fragmenter, relay = self._fragmenter, self.relay
+        if (entry := fragmenter.get_entry(fragment)) is not None:
+            return entry
+        if relay is not None and fragmenter.is_new(fragment):
+            relay.queue.add_item(fragment._replace(is_stored=False), Fragment, created_us, now_us)
+        if (entry := fragmenter.add_fragment(fragment)) is not None and relay is not None:
+            for part in fragmenter.split_entry(entry):
+                relay.queue.remove_item(part.key)
+        return entry
+
+    def _is_relevant(self, entry: Entry) -> bool:
+        """A radio that does not relay holds its own mail, and that of senders whom it audits."""
+        store = self._state.store
+        if self._backbone.is_relay or entry.owner == self._context.address:
+            return True
+        if isinstance(entry, Message):
+            return entry.recipient in self._state.inbox.recipient_names or (
+                is_direct(entry.recipient)
+                and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
+            )
+        return not isinstance(entry, Receipt) or store.get_message(entry.id) is not None

@@ -1,0 +1,77 @@
+"""Fragmentation and reassembly of the entries that do not fit into a frame."""
+
+import hashlib
+
+from cellmesh.protocol.entries import Entry, Message
+from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.bits import MalformedFrameError
+from cellmesh.protocol.wire.frame_codec import ENTRY_HASH_BITS, decode_entry, encode_entry
+from cellmesh.protocol.wire.frames import Fragment, Item, Update
+
+# A header with the session, a tag, and at most 10 bytes of age, hash, index, count and size.
+FRAGMENT_OVERHEAD_BYTES = 20
+MAX_TRACKED_ENTRY_COUNT = 256  # Of each kind: incomplete, and complete. The oldest is forgotten.
+
+
+def _hash_entry(data: bytes) -> int:
+    return int.from_bytes(hashlib.blake2s(data, digest_size=4).digest()) % (1 << ENTRY_HASH_BITS)
+
+
+class Fragmenter:
+    def __init__(self, network: Network, window_size_bytes: int) -> None:
+        self._network = network
+        self._part_size_bytes = window_size_bytes - FRAGMENT_OVERHEAD_BYTES
+        self._parts: dict[tuple[int, int], dict[int, bytes]] = {}  # By hash and part count.
+        self._entries: dict[int, Entry] = {}  # By hash.
+
+    def get_entry(self, fragment: Fragment) -> Entry | None:
+        """Return the entry that this node has split or reassembled under the fragment's hash."""
+        entry = self._entries.get(fragment.entry_hash)
+        is_part = entry and fragment._replace(is_stored=False) in self.split_entry(entry)
+        return entry if is_part else None
+
+    def split_entry(self, entry: Entry, is_stored: bool = False) -> list[Fragment]:
+        data, size_bytes = encode_entry(self._network, entry), self._part_size_bytes
+        parts = [data[start : start + size_bytes] for start in range(0, len(data), size_bytes)]
+        entry_hash = self._remember_entry(data, entry)
+        return [
+            Fragment(entry_hash, index, len(parts), part, is_stored)
+            for index, part in enumerate(parts)
+        ]
+
+    def is_new(self, fragment: Fragment) -> bool:
+        return fragment.part_index not in self._parts.get((fragment[0], fragment.part_count), ())
+
+    def add_fragment(self, fragment: Fragment) -> Entry | None:
+        """Return the entry that `fragment` completes."""
+        key = (fragment.entry_hash, fragment.part_count)
+        parts = self._parts.setdefault(key, {})
+        parts[fragment.part_index] = fragment.data
+        if len(parts) < fragment.part_count:
+            if len(self._parts) > MAX_TRACKED_ENTRY_COUNT:
+                del self._parts[next(iter(self._parts))]
+            return None
+        data = b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+        if _hash_entry(data) != fragment.entry_hash:
+            return None
+        try:
+            entry = decode_entry(self._network, data)
+        except MalformedFrameError:
+            return None
+        self._remember_entry(data, entry)
+        return entry
+
+    def list_message_ids(self, items: list[Item]) -> tuple[MessageId, ...]:
+        contents = (item.content for item in items if isinstance(item, Update))
+        entries = (
+            self.get_entry(each) if isinstance(each, Fragment) else each for each in contents
+        )
+        return tuple(dict.fromkeys(entry.id for entry in entries if isinstance(entry, Message)))
+
+    def _remember_entry(self, data: bytes, entry: Entry) -> int:
+        entry_hash = _hash_entry(data)
+        self._entries[entry_hash] = entry
+        if len(self._entries) > MAX_TRACKED_ENTRY_COUNT:
+            del self._entries[next(iter(self._entries))]
+        return entry_hash

@@ -1,0 +1,85 @@
+"""The entries and fragments that a relay has yet to send.
+
+An item's exposure counts 1 for each of the relay's own sends, and the sender's nearness for each
+overheard one. A new item is due until its exposure reaches a limit. A requested item is due until
+it has had as much exposure as the request demanded.
+"""
+
+from dataclasses import dataclass
+
+from cellmesh.protocol.entries import (
+    CellWrite,
+    Entry,
+    Key,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    WalkIn,
+)
+from cellmesh.protocol.wire.frames import Fragment
+
+# journal/exposure.md has the measurements behind these.
+EXPOSURE_LIMITS: dict[type, float] = {
+    Message: 3.3,
+    Fragment: 0.5,  # Of an incomplete entry. The relay that completes it spreads the whole.
+    CellWrite: 3.0,
+    SessionEnd: 6.0,  # Every reader must have it within 120 s, which leaves no time for repair.
+    Session: 0.4,  # A reader that misses it solves the session check for it.
+    WalkIn: 1.5,
+    Receipt: 1.5,
+}
+AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
+BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
+URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
+
+
+@dataclass(slots=True)
+class QueuedItem:
+    content: Entry | Fragment
+    created_us: int
+    queued_us: int
+    deficit: float = 0  # The limit minus the exposure.
+    demand: float = 0
+    is_urgent: bool = False
+
+
+class GossipQueue:
+    def __init__(self, round_us: int) -> None:
+        self._round_us = round_us
+        self._items: dict[Key, QueuedItem] = {}
+
+    def add_item(self, content: Entry | Fragment, kind: type, created_us: int, now_us: int) -> None:
+        self.remove_item(content.key)
+        self.request_item(content, created_us, 0, now_us)
+        self._items[content.key].deficit = EXPOSURE_LIMITS[kind]
+
+    def request_item(
+        self, content: Entry | Fragment, created_us: int, demand: float, now_us: int
+    ) -> None:
+        item = self._items.setdefault(content.key, QueuedItem(content, created_us, now_us))
+        item.content, item.demand = content, max(item.demand, demand)
+        is_recent = now_us - created_us < URGENT_ROUNDS * self._round_us
+        item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
+
+    def remove_item(self, key: Key) -> None:
+        self._items.pop(key, None)
+
+    def add_exposure(self, key: Key, exposure: float) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.deficit -= exposure
+            item.demand -= exposure
+
+    def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
+        """Return (remaining deficit, item), least exposed first. Repairs have no deficit."""
+        due_items = []
+        for key, item in list(self._items.items()):
+            ageing_us = self._round_us * (
+                AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
+            )
+            deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
+            if deficit or item.demand > 0:
+                due_items.append((deficit, item))
+            else:
+                del self._items[key]
+        return sorted(due_items, key=lambda pair: -pair[0])

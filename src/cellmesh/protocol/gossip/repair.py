@@ -1,0 +1,209 @@
+"""Which digests a node sends, what it does with those that it hears, and when it reports a gap."""
+
+from collections.abc import Callable
+
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.gossip.differences import (
+    MAX_CANDIDATE_COUNT,
+    find_missing_entries,
+    split_scope,
+)
+from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
+from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.store import (
+    CELLS_TOPIC,
+    UNDELIVERED_TOPIC,
+    HeldEntry,
+    Scope,
+    get_bucket_scope,
+)
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Digest
+
+SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
+MAX_UNSPLIT_ENTRY_COUNT = 2  # Sending so few entries costs no more than splitting their scope.
+GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
+GAP_TIMEOUT_CYCLES = 4
+
+
+class Repair:
+    def __init__(
+        self,
+        context: NodeContext,
+        grid: SlotGrid,
+        state: ReplicatedState,
+        offer_entry: Callable[[HeldEntry, float, int], None],
+    ) -> None:
+        self._context = context
+        self._grid = grid
+        self._state = state
+        self._store = state.store
+        self._offer_entry = offer_entry
+        self.settle_us = SETTLE_ROUNDS * grid.round_us
+        self._gap_timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + GAP_TIMEOUT_CYCLES * grid.cycle_us
+        self.is_relay = False
+        self.has_progress = False  # A request was answered since the caller last cleared this.
+        self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
+        self._sent_requests: dict[Scope, int] = {}
+        self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
+        self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
+        self._advertised_us: dict[Scope, float] = {}
+        self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
+        self._audit_count = self._change_count = 0
+
+    def is_subscribed(self, topic: int) -> bool:
+        if topic == CELLS_TOPIC or topic in self._state.inbox.recipient_names:
+            return True
+        return self.is_relay and not is_direct(topic)
+
+    def start_relaying(self) -> None:
+        """A relay also advertises that it has nothing, so that a holder can supply it."""
+        network = self._context.network
+        for channel in list_roster_channels(network):
+            self._store.get_bucket(Scope(get_channel_code(network, channel)))
+        for address in network.roster:
+            self._store.get_bucket(get_bucket_scope(CELLS_TOPIC, address))
+
+    def request_scope(self, scope: Scope) -> None:
+        self._requests[scope] = self._store.compute_digest(scope)
+
+    def has_requests(self) -> bool:
+        compute_digest, replica = self._store.compute_digest, self._state.replica
+        while replica.incomplete_owners:
+            self.request_scope(get_bucket_scope(CELLS_TOPIC, replica.incomplete_owners.pop()))
+        is_changed, self._change_count = (
+            self._change_count < self._store.change_count,
+            self._store.change_count,
+        )
+        for requests in (self._requests, self._sent_requests) if is_changed else ():
+            for scope in [key for key, value in requests.items() if compute_digest(key) != value]:
+                del requests[scope]
+                self.has_progress |= requests is self._sent_requests
+        return bool(self._requests)
+
+    def receive_digest(
+        self, digest: Digest, sender: int, exposure: float, demand: float, now_us: int
+    ) -> None:
+        """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
+        store, (scope, value, is_request) = self._store, digest
+        if scope in self._replies and not is_request:
+            self._replies[scope] -= exposure
+        if value == store.compute_digest(scope):
+            self._note_match(digest, exposure, demand, now_us)
+            return
+        is_subscribed = self.is_subscribed(scope.topic)
+        if not (is_subscribed or (demand and (is_request or not self.is_relay))):
+            return
+        missing_entries = find_missing_entries(store, scope, value)
+        for held in missing_entries or () if demand else ():
+            if is_request or held.received_us + self.settle_us <= now_us:
+                self._offer_entry(held, demand, now_us)
+        if is_request and self.is_relay:
+            # The same request again shows that the solution may have been a false one.
+            is_repeated = self._heard_requests.get(scope) == (sender, value)
+            self._heard_requests[scope] = (sender, value)
+            if not missing_entries or (
+                is_repeated and len(missing_entries) > MAX_UNSPLIT_ENTRY_COUNT
+            ):
+                self._answer_unsolved_request(scope, demand, now_us)
+        elif missing_entries is None and is_subscribed and not is_request:
+            is_too_large = len(store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
+            is_split = is_too_large and scope != scope.get_bucket_scope()
+            for part in split_scope(store, scope) if is_split else (scope,):
+                self.request_scope(part)
+
+    def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
+        self.has_requests()
+        # Messages come before cells, and the newest difference first.
+        for scope in sorted(reversed(self._requests), key=lambda each: each.topic == CELLS_TOPIC):
+            request = Digest(scope, self._requests[scope], True)
+            if not body.add_item(request, Purpose.REPAIR, reserved_bits):
+                break
+            self._sent_requests[scope] = self._requests.pop(scope)
+
+    def add_replies(self, body: FrameBody, reserved_bits: int) -> None:
+        for scope, demand in list(self._replies.items()):
+            reply = Digest(scope, self._store.compute_digest(scope), False)
+            if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
+                del self._replies[scope]
+
+    def add_digests(
+        self, body: FrameBody, max_count: int, min_priority: float, now_us: int
+    ) -> None:
+        """Advertise each settled bucket at intervals that grow with the time since it changed."""
+        priorities = []
+        undelivered_topics = self._state.store.list_undelivered_recipients()
+        for scope, bucket in self._store.buckets.items():
+            age_us = now_us - bucket.changed_us
+            is_needed = scope.topic in undelivered_topics or (
+                not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
+            )
+            elapsed_us = now_us - self._advertised_us.get(scope, 0)
+            if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
+                priorities.append((elapsed_us / max(age_us, self.settle_us), scope))
+        self._context.rng.shuffle(priorities)
+        for priority, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
+            digest = Digest(scope, self._store.compute_digest(scope), False)
+            if priority >= min_priority and body.add_item(digest):
+                self._advertised_us[scope] = now_us
+
+    def add_audit(self, body: FrameBody, now_us: int) -> None:
+        """Ask whether the relays have the direct messages that this radio holds undelivered."""
+        senders = sorted(
+            {
+                held.entry.owner
+                for held in self._store.list_undelivered_messages()
+                if held.received_us + 2 * self.settle_us <= now_us
+            }
+        )
+        if senders:
+            scope = Scope(
+                UNDELIVERED_TOPIC, ADDRESS_BITS, senders[self._audit_count % len(senders)]
+            )
+            self._audit_count += body.add_item(
+                Digest(scope, self._store.compute_digest(scope), True)
+            )
+
+    def review_blocked_messages(self, now_us: int) -> None:
+        """Request what blocks a message. Give it up once a relay is known to lack it too."""
+        inbox = self._state.inbox
+        for sender, ((message, _, since_us), *_) in list(inbox.blocked_messages.items()):
+            topics = {link.recipient for link in inbox.list_missing_links(message)}
+            if not topics:
+                self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
+            due_us = since_us + (0 if inbox.is_beyond_ring(sender) else self._gap_timeout_us)
+            if now_us >= due_us:
+                topics, since_us = set(inbox.recipient_names), due_us
+            topics = {
+                key for key in topics if self._matched_us.get(key, DISTANT_PAST_US) < since_us
+            }
+            for topic in sorted(topics):
+                self.request_scope(Scope(topic))
+            if now_us >= due_us and not topics:
+                inbox.skip_gap(sender, now_us)
+
+    def _note_match(self, digest: Digest, exposure: float, demand: float, now_us: int) -> None:
+        scope, state = digest.scope, self._state
+        if state.unacknowledged_entries:
+            for held in self._store.list_entries(scope):
+                state.acknowledge_entry(held.entry)
+        if digest.is_request and self.is_relay and scope.topic >= 0:
+            self._replies[scope] = MIN_NEARNESS
+        if exposure and not digest.is_request:
+            advertised_us = self._advertised_us.get(scope, 0)
+            self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
+            if not scope.depth:
+                self._matched_us[scope.topic] = now_us
+            self.has_progress |= self._sent_requests.pop(scope, None) is not None
+
+    def _answer_unsolved_request(self, scope: Scope, demand: float, now_us: int) -> None:
+        entries, parts = self._store.list_entries(scope), list(split_scope(self._store, scope))
+        if len(entries) <= MAX_UNSPLIT_ENTRY_COUNT or not parts:
+            parts = [scope]
+            for held in entries:
+                self._offer_entry(held, demand, now_us)
+        self._replies |= dict.fromkeys(parts, demand)

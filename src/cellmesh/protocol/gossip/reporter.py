@@ -1,0 +1,68 @@
+"""Which row an owner reports, judged by the echoes of its earlier reports."""
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.rows import TICK_US, Cell, Form, Row
+from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
+
+# A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
+FULL_ROW_CYCLE_US = 35 * SECOND_US
+MAX_FULL_ROW_CYCLE_COUNT = 4
+HEARTBEAT_CYCLES = 1.25  # An unchanged owner reports in every second cycle,
+MAX_HEARTBEAT_INTERVAL_US = 170 * SECOND_US  # or in every one if they are long.
+IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
+
+
+class Reporter:
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: ReplicatedState) -> None:
+        self._address = context.address
+        self._grid = grid
+        self._state = state
+        cycle_count = round(grid.cycle_us / FULL_ROW_CYCLE_US)
+        self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
+        interval_us = min(HEARTBEAT_CYCLES * grid.cycle_us, MAX_HEARTBEAT_INTERVAL_US)
+        self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
+        self._session = state.owner.session
+        self._echoed_tick = -1
+        self._echoed_position: Cell | None = None
+        self._echoed_full_row: Row | None = None
+        self._is_full_row_due = True
+        self.fix_us = 0  # When the client last wrote a position, changed or not.
+        self.unechoed_row: Row | None = None  # The last report.
+
+    def start_cycle(self, slot: int) -> None:
+        # Staggered by address: by each owner's own timer, full rows would coincide.
+        phase = self._grid.get_cycle(slot) + get_bucket_scope(CELLS_TOPIC, self._address).prefix
+        self._is_full_row_due |= phase % self._full_row_cycle_count == 0
+
+    def choose_row(self, now_us: int) -> Row | None:
+        """Return the row that is due, if any."""
+        state = self._state
+        if self._session is not state.owner.session:
+            self._session, self._echoed_full_row = state.owner.session, None
+        row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
+        if echoed is None or (self._is_full_row_due and row != echoed):
+            return row
+        is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
+        if row.telemetry != echoed.telemetry and (is_idle or echoed.telemetry is None):
+            return row
+        if row.position != self._echoed_position:
+            return state.get_row(self._address, Form.FIX, now_us)
+        is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count
+        return Row(self._address, Form.HEARTBEAT, row.tick) if is_due else None
+
+    def note_echo(self, row: Row) -> None:
+        self._echoed_tick = max(self._echoed_tick, row.tick)
+        if row.position and (not self._echoed_position or row.position > self._echoed_position):
+            self._echoed_position = row.position
+        sent = self.unechoed_row
+        if sent is None or row.tick < sent.tick or row.form < sent.form:
+            return
+        if all(
+            own is None or (cell and cell >= own)
+            for own, cell in zip(sent[3:5], row[3:5], strict=True)
+        ):
+            self.unechoed_row = None
+            if sent.form is Form.FULL:
+                self._echoed_full_row, self._is_full_row_due = sent, False

@@ -1,0 +1,102 @@
+"""Which rows a relay sends next.
+
+For each owner and form, a relay estimates how far its readers' copies lag behind its own. A report
+adds the time since the previous one, and each exposure removes the share of readers that it reaches.
+The rows with the most lag for their size go first. So no owner starves under overload, and spare
+room repeats the whole table without a request.
+"""
+
+import bisect
+from collections.abc import Iterable
+
+import numpy as np
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.protocol.cells.rows import Cell, Form, Row
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Rows
+
+MIN_ROW_SIZE_BITS = 10  # Few frames average less; it bounds the rows that are considered.
+MISS_SHARE = 0.3  # Of a relay's readers, in one of its turns.
+# journal/exposure.md has the measurements behind the rest. Lags are in cycles.
+HEARTBEAT_WEIGHT = 0.3
+TELEMETRY_WEIGHT = 0.5
+UNCHANGED_WEIGHT = 0.2  # Of a full row that only lets restarted readers vouch for their copies.
+AGEING_FACTOR = 0.4  # Applies over a cycle, by which time a row is about to be replaced.
+PRIORITY_STEP = 0.5  # In natural logarithms. Ties go by address, which keeps a crew together.
+DUE_LAG = 0.03  # A row below this is a mere repeat.
+MIN_LAG = 1e-200
+
+
+class RowSelector:
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: ReplicatedState) -> None:
+        self._address = context.address
+        self._grid = grid
+        self._state = state
+        self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
+        self._ticks = [-1] * MAX_NODE_COUNT
+        self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
+        self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
+        self._reported_us = [0] * MAX_NODE_COUNT
+
+    def note_rows(
+        self, rows: Iterable[Row], new_rows: Iterable[Row], exposure: float, now_us: int
+    ) -> None:
+        heartbeat_lags, fix_lags, full_lags = self._lags
+        for address, form, tick, position, telemetry, _ in new_rows:
+            self._ticks[address], self._reported_us[address] = tick, now_us
+            if position != self._positions[address]:
+                self._positions[address] = position
+                fix_lags[address] += 1
+            if form is Form.FULL:
+                is_changed, self._telemetry[address] = (
+                    telemetry != self._telemetry[address],
+                    telemetry,
+                )
+                full_lags[address] += TELEMETRY_WEIGHT if is_changed else UNCHANGED_WEIGHT
+        factor = MISS_SHARE**exposure
+        for address, form, tick, _, _, _ in rows:
+            if form is Form.HEARTBEAT and tick > self._ticks[address]:
+                self._ticks[address], self._reported_us[address] = tick, now_us
+                heartbeat_lags[address] += HEARTBEAT_WEIGHT
+            for lags in self._lags[: form + 1]:
+                lags[address] *= factor
+
+    def list_rows(self, max_count: int, now_us: int) -> tuple[list[Row], int]:
+        """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""
+        heard_us = np.array(self._state.replica.heard_us)
+        heard_us[self._address] = now_us
+        addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
+        ages = (now_us - np.array(self._reported_us)[addresses]) / self._grid.cycle_us
+        lags = (np.array(self._lags)[:, addresses] * AGEING_FACTOR ** np.minimum(ages, 1)).T.ravel()
+        order = np.argsort(np.round(np.log(lags + MIN_LAG) / -PRIORITY_STEP), kind="stable")[
+            :max_count
+        ]
+        indexes, forms = np.divmod(order, len(Form))
+        rows = [
+            self._state.get_row(address, Form(form), now_us)
+            for address, form in zip(addresses[indexes].tolist(), forms.tolist(), strict=True)
+        ]
+        return rows, int((lags[order] > DUE_LAG).sum())
+
+    def add_rows(self, body: FrameBody, rows: list[Row], slot: int, now_us: int) -> None:
+        """Add as many of the first `rows` as fit."""
+        counts = range(1, len(rows) + 1)
+        count = bisect.bisect(counts, body.free_bits, key=lambda n: count_row_bits(body, rows[:n]))
+        if sent_rows := _merge_rows(rows[:count]):
+            owners = [row.address for row in sent_rows if row.form]
+            body.add_item(Rows(sent_rows, self._state.sessions.compute_check(slot, owners)))
+            self.note_rows(sent_rows, (), 1, now_us)
+
+
+def _merge_rows(rows: list[Row]) -> tuple[Row, ...]:
+    """Return the fullest row of each owner, in address order."""
+    return tuple({row.address: row for row in sorted(rows)}.values())
+
+
+def count_row_bits(body: FrameBody, rows: list[Row]) -> int:
+    return body.count_bits(Rows(_merge_rows(rows))) if rows else 0

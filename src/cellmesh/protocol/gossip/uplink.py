@@ -1,0 +1,253 @@
+"""What a node sends outside turns: its reports, its own entries and its requests.
+
+Beside its report slot and its entries, a radio sends only as many frames as it has tokens. It gets
+one in each cycle and one for each answered request, so a failing channel carries no more traffic.
+"""
+
+from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.cells.rows import Form, Row
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.entries import Entry, Key, Receipt, Session
+from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.gossip.reporter import Reporter
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Fragment, Rows, Update
+
+MAX_TOKEN_COUNT = 3
+MAX_EXTRA_SHARE = 0.1
+EXTRA_SHARE_SMOOTHING = 0.08
+OVERDUE_WINDOW_LOAD = 0.3
+OFFER_WINDOW_LOAD = 8
+SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
+RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
+PERSISTENT_ATTEMPT_COUNT = 5  # Windows without an echo before the sender backs off,
+WINDOW_BACKOFF = 0.7  # by this factor of its probability for each further one,
+MAX_WINDOW_LOAD = 3  # until all owners together would send this many frames for each lane.
+
+
+class Uplink:
+    def __init__(
+        self,
+        context: NodeContext,
+        grid: SlotGrid,
+        clock: MeshClock,
+        state: ReplicatedState,
+        envelope: Envelope,
+        backbone: Backbone,
+        repair: Repair,
+        fragmenter: Fragmenter,
+    ) -> None:
+        self._context = context
+        self._grid = grid
+        self._clock = clock
+        self._state = state
+        self._envelope = envelope
+        self._backbone = backbone
+        self._repair = repair
+        self._fragmenter = fragmenter
+        self.reporter = Reporter(context, grid, state)
+        self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
+        self._unechoed_fragments: dict[Entry, list[Fragment]] = {}
+        self._token_us = 0  # When the token bucket was empty.
+        self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
+        self._window_attempt_count = 0
+        self._failed_report_count = 0
+        self._retry_us = NEVER_US
+        self._needs_window = False  # For a row or a route that does not fit into a report slot.
+
+    def find_window(self, first_slot: int, now_us: int) -> int | None:
+        entries = self._state.unacknowledged_entries.values()
+        if any(not isinstance(entry, Session | Receipt) for entry in entries) or (
+            (self.offered_entries or self._needs_window) and self._has_token(now_us)
+        ):
+            return self._grid.find_slot(SlotKind.WINDOW, first_slot)
+        return None
+
+    def draw_extra_slot(self, first_slot: int, now_us: int) -> int | None:
+        has_requests = self._repair.has_requests()
+        if self._repair.has_progress:
+            self._repair.has_progress = False
+            self.add_token()
+        if (
+            self._has_token(now_us)
+            and self._extra_share < MAX_EXTRA_SHARE
+            and (
+                has_requests
+                or self._envelope.has_lagging_neighbour
+                or (now_us >= self._retry_us and self._is_unanswered())
+                or self._backbone.needs_advertisement(now_us)
+            )
+        ):
+            skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
+            return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
+        return None
+
+    def note_report(self, sender: int, slot: int) -> None:
+        if self._grid.get_kind(slot) is SlotKind.REPORT:
+            is_extra = self._grid.find_report_slot(sender, slot) != slot
+            self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
+
+    def add_token(self) -> None:
+        self._token_us -= self._grid.cycle_us
+
+    def note_receipt(self, now_us: int) -> None:
+        """Send a receipt that this node has just made without waiting for its report slot."""
+        self.add_token()
+        self._retry_us = now_us
+
+    def note_echo(self, content: Entry | Fragment) -> None:
+        """Take an entry or fragment from a relay's turn."""
+        if isinstance(content, Fragment):
+            for fragments in self._unechoed_fragments.values():
+                if (own := content._replace(is_stored=False)) in fragments:
+                    fragments.remove(own)
+                    self._note_success()
+            return
+        self._unechoed_fragments.pop(content, None)
+        is_offered = self.offered_entries.pop(content.key, None) is not None
+        if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
+            self._note_success()
+
+    def start_report(self, slot: int, now_us: int) -> Row | None:
+        """Begin this owner's report slot; return the row that is due."""
+        reporter, parent = self.reporter, self._backbone.get_parent()
+        has_failed = self._is_unanswered()
+        self._failed_report_count = (self._failed_report_count + 1) * has_failed
+        if parent is not None:
+            parent.failure_count = (
+                parent.failure_count + 1 if has_failed else parent.failure_count / 2
+            )
+        self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
+        if has_failed and not self._backbone.is_relay:
+            self._needs_window |= self._may_report_in_window(now_us)
+        reporter.start_cycle(slot)
+        reporter.unechoed_row = reporter.choose_row(now_us)
+        self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
+        return reporter.unechoed_row
+
+    def build_report(
+        self, slot: int, is_extra: bool, now_us: int
+    ) -> tuple[HeaderForm, FrameBody] | None:
+        state, reporter, session = self._state, self.reporter, self._state.owner.session
+        if is_extra and self._extra_share >= MAX_EXTRA_SHARE:
+            return None
+        is_due = not is_extra or now_us >= self._retry_us
+        # A relay that has lost its disk cannot open a short header.
+        needs_session = is_due and (
+            session.key in state.unacknowledged_entries or self._failed_report_count % 3 == 2
+        )
+        needs_route = is_extra and self._backbone.needs_advertisement(now_us)
+        form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
+        if is_extra and self._envelope.has_lagging_neighbour:
+            form = HeaderForm.WITH_CLOCK
+        body = self._envelope.create_body(form, slot)
+        if needs_route:
+            self._needs_window |= not self._add_route(body, now_us)
+        if needs_session:
+            body.add_item(Update(session, now_us + self._clock.offset_us))
+        if is_due:
+            if reporter.unechoed_row is not None and not self._add_row(body, now_us):
+                self._needs_window |= form is HeaderForm.SHORT
+                body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
+            for entry in state.unacknowledged_entries.values():
+                if isinstance(entry, Receipt):
+                    body.add_item(self._create_update(entry, entry))
+        self._repair.add_requests(body)
+        if not is_extra:
+            self._repair.add_audit(body, now_us)
+        if not body.items and form is not HeaderForm.WITH_CLOCK:
+            return None
+        if is_extra:
+            self._spend_token(now_us)
+            self._retry_us = NEVER_US if is_due else self._retry_us
+        return form, body
+
+    def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        grid, state = self._grid, self._state
+        probability = WINDOW_BACKOFF ** (self._window_attempt_count + 1 - PERSISTENT_ATTEMPT_COUNT)
+        min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
+        if self._context.rng.random() > max(probability, min_probability):
+            return None
+        entries = state.unacknowledged_entries.values()
+        has_own_entries = any(not isinstance(each, Session | Receipt) for each in entries)
+        may_offer = self._context.rng.random() * grid.owner_count < OFFER_WINDOW_LOAD
+        if not (has_own_entries or self._needs_window or (may_offer and self.offered_entries)):
+            return None
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        capacity_bits = body.free_bits
+        for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
+            self._add_entry(body, entry, capacity_bits, None)
+        if self._needs_window:
+            self._needs_window = False
+            if self._backbone.needs_advertisement(now_us):
+                self._add_route(body, now_us)
+            self._add_row(body, now_us)
+        for entry in list(self.offered_entries.values()) if may_offer else ():
+            if state.store.get_entry(entry.key) is entry:
+                self._add_entry(body, entry, capacity_bits, Purpose.REPAIR)
+            else:
+                del self.offered_entries[entry.key]
+        if not body.items:
+            return None
+        if not has_own_entries:
+            self._spend_token(now_us)
+        self._window_attempt_count += has_own_entries
+        return HeaderForm.WITH_SESSION, body
+
+    def _may_report_in_window(self, now_us: int) -> bool:
+        """Let the owners whose reports fail, judged by this node's table, share a fixed load."""
+        grid = self._grid
+        overdue_count = self._state.replica.count_overdue_owners(now_us - 3 * grid.cycle_us)
+        window_count = OVERDUE_WINDOW_LOAD * grid.cycle_us / grid.round_us
+        return self._context.rng.random() * (1 + overdue_count) < window_count
+
+    def _note_success(self) -> None:
+        self.add_token()
+        self._window_attempt_count = 0
+
+    def _is_unanswered(self) -> bool:
+        entries = self._state.unacknowledged_entries.values()
+        return self.reporter.unechoed_row is not None or any(
+            isinstance(entry, Session | Receipt) for entry in entries
+        )
+
+    def _has_token(self, now_us: int) -> bool:
+        return now_us - self._token_us >= self._grid.cycle_us
+
+    def _spend_token(self, now_us: int) -> None:
+        cycle_us = self._grid.cycle_us
+        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * cycle_us) + cycle_us
+
+    def _add_route(self, body: FrameBody, now_us: int) -> bool:
+        route = self._backbone.get_advertisement(now_us)
+        if is_added := route is not None and body.add_item(route):
+            self._backbone.note_advertisement(now_us)
+        return is_added
+
+    def _add_row(self, body: FrameBody, now_us: int) -> bool:
+        row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
+        return row is None or body.add_item(Rows((row,)))
+
+    def _create_update(self, entry: Entry, content: Entry | Fragment) -> Update:
+        created_us = self._state.store.entries[entry.key].created_us
+        return Update(content, created_us + self._clock.offset_us)
+
+    def _add_entry(
+        self, body: FrameBody, entry: Entry, capacity_bits: int, purpose: Purpose | None
+    ) -> None:
+        """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
+        update = self._create_update(entry, entry)
+        if body.count_bits(update) <= capacity_bits:
+            body.add_item(update, purpose)
+            return
+        fragments = self._unechoed_fragments.get(entry) or self._fragmenter.split_entry(entry)
+        self._unechoed_fragments[entry] = fragments
+        if body.add_item(self._create_update(entry, fragments[0]), purpose):
+            fragments.append(fragments.pop(0))

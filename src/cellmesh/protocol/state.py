@@ -1,0 +1,230 @@
+"""The replicated state of one node. Every safety rule is behind this interface.
+
+It knows nothing of slots or relays. Whatever entries and rows it is given, in whatever order, its
+clients get right answers, provided that each time it is given is a lower bound.
+"""
+
+from collections.abc import Sequence
+
+from cellmesh.protocol.cells.binding import SessionTable
+from cellmesh.protocol.cells.owner import Owner
+from cellmesh.protocol.cells.replica import Replica
+from cellmesh.protocol.cells.rows import (
+    NO_CELLS,
+    POSITION,
+    TELEMETRY,
+    TICK_US,
+    Cell,
+    Form,
+    Row,
+    build_row,
+)
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.entries import (
+    CellWrite,
+    Entry,
+    Key,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    SessionEntry,
+    WalkIn,
+    create_copy,
+)
+from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
+from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.mail.inbox import Inbox
+from cellmesh.protocol.mail.outbox import Outbox
+from cellmesh.protocol.provisioning import Member
+from cellmesh.protocol.store import EntryStore
+from cellmesh.protocol.values import CellKind, MessageId
+
+
+class ReplicatedState:
+    def __init__(self, context: NodeContext, clock: MeshClock) -> None:
+        self._context = context
+        self._clock = clock
+        self.directory = Directory(context)
+        self.store = EntryStore(context)
+        self.sessions = SessionTable()
+        self.replica = Replica(context, clock)
+        self.inbox = Inbox(context, self.directory)
+        self.outbox = Outbox(context, self.directory)
+        self.owner = Owner(context, clock, self._publish_entry)
+        self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
+        self.unacknowledged_entries: dict[Key, Entry] = {}  # Made here; no other holder is known.
+        self._restore_entries()
+
+    def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
+        message = self.outbox.create_message(self.owner.session, recipient, text)
+        self._publish_entry(message, now_us)
+        return message.id
+
+    def merge_entry(self, entry: Entry, created_us: int, now_us: int) -> bool:
+        """Return whether `entry` is new. A message is synced before any later frame is sent."""
+        if isinstance(entry, SessionEntry):
+            self.merge_entry(entry.session, created_us, now_us)
+        if isinstance(entry, Session):
+            if not entry.epoch:
+                return False  # It names the session of a migrated message, and no more.
+            self._compare_sessions(entry, created_us, now_us)
+        elif isinstance(entry, CellWrite) and entry.owner == self._context.address:
+            self.owner.note_other_write(entry, now_us)
+        if is_new := self.store.is_new(entry):
+            self._add_entry(entry, created_us, now_us)
+        if isinstance(entry, Session):
+            self.replica.note_session_evidence(entry, created_us, now_us)
+        return is_new
+
+    def acknowledge_entry(self, entry: Entry) -> None:
+        """Take proof that another node has stored `entry`."""
+        if isinstance(entry, SessionEntry):
+            self.acknowledge_entry(entry.session)
+        own = self.unacknowledged_entries.get(entry.key)
+        if own is None or own.order != entry.order:
+            return
+        del self.unacknowledged_entries[entry.key]
+        if isinstance(entry, Message):
+            self.outbox.acknowledge_message(entry.id)
+        elif isinstance(entry, CellWrite):
+            self.owner.acknowledge_cell(entry.kind, Cell(entry.sequence, entry.value))
+
+    def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
+        """Take rows whose cells are proven to be of the held sessions; return the new ones."""
+        new_rows = self.replica.merge_rows(rows, now_us)
+        while self.replica.lost_writes:
+            self.merge_entry(self.replica.lost_writes.pop(), DISTANT_PAST_US, now_us)
+        return new_rows
+
+    def acknowledge_row(self, row: Row) -> None:
+        """Take this node's own row, of the held session, from another node's frame."""
+        if self.sessions.get_session(row.address) == self.owner.session:
+            self.acknowledge_entry(self.owner.session)
+            self.owner.acknowledge_cell(POSITION, row.position)
+            self.owner.acknowledge_cell(TELEMETRY, row.telemetry)
+
+    def is_session_fresh(self, address: int) -> bool:
+        """Return whether a session is held, and was learned or confirmed since the boot."""
+        if (record := self.replica.records[address]) is None:
+            return address == self._context.address
+        return record.learned_us > 0 or record.evidence_us > DISTANT_PAST_US
+
+    def get_cells(self, address: int) -> Sequence[Cell | None]:
+        """Return the cells of the held session, by kind."""
+        if (record := self.replica.records[address]) is not None:
+            return record.cells
+        return (
+            self.owner.cells
+            if self.sessions.get_session(address) is self.owner.session
+            else NO_CELLS
+        )
+
+    def get_row(self, address: int, form: Form, now_us: int) -> Row:
+        """Return the held row in `form`, or in the fullest form that is held."""
+        owner, offset_us = self.owner, self._clock.offset_us
+        if address == self._context.address:
+            if (
+                self.sessions.get_session(address) != owner.session
+            ):  # Superseded during the shutdown.
+                form = Form.HEARTBEAT
+            tick = (now_us + offset_us) // TICK_US
+            return build_row(address, form, tick, owner.cells, owner.text_sequences)
+        record = self.replica.records[address]
+        tick = max(0, (self.replica.heard_us[address] + offset_us) // TICK_US)
+        if record is None or record.ended_us is not None:
+            return Row(address, Form.HEARTBEAT, tick)
+        if form is Form.FULL and record.full_row_us == DISTANT_PAST_US:
+            form = Form.FIX
+        elif form is Form.FULL:
+            tick = (record.full_row_us + offset_us) // TICK_US
+        return build_row(address, form, tick, record.cells, record.text_sequences)
+
+    def view_owner(self, now_us: int, member: Member) -> OwnerView:
+        owner, replica, address = self.owner, self.replica, member.address
+        if address != self._context.address:
+            heard_us = replica.heard_us[address]
+            age_us = None if heard_us == DISTANT_PAST_US else now_us - heard_us
+            cells = replica.get_cells(address, now_us)
+            return OwnerView(member, replica.get_state(address), age_us, cells)
+        cells = {
+            CellKind(kind): CellView(
+                create_copy(self._context.network, owner.session, kind, cell),
+                now_us - owner.written_us[kind] if kind in owner.written_us else None,
+            )
+            for kind, cell in enumerate(owner.cells)
+            if cell is not None
+        }
+        return OwnerView(member, OwnerState.ALIVE, 0, cells)
+
+    def _restore_entries(self) -> None:
+        context, store = self._context, self.store
+        entries = [held.entry for held in store.entries.values()]
+        entries.sort(key=lambda entry: not isinstance(entry, Session | WalkIn))
+        for entry in entries:
+            if isinstance(entry, Message):
+                self.inbox.restore_message(entry)
+            else:
+                self._apply_entry(entry, DISTANT_PAST_US, 0)
+        self.owner.start_session()
+        for entry in entries:  # Those that arrived during the last shutdown may need an answer.
+            if entry.owner == context.address:
+                self.merge_entry(entry, DISTANT_PAST_US, 0)
+        if context.address not in context.network.roster:
+            self._publish_entry(WalkIn(context.member), 0)
+        for message in filter(None, map(store.get_message, self.outbox.list_pending_ids())):
+            self.unacknowledged_entries[message.key] = message
+        self._publish_receipts(0)
+
+    def _compare_sessions(self, session: Session, evidence_us: int, now_us: int) -> None:
+        """Detect a lost disk: two sessions of one owner of which neither follows the other."""
+        if session.owner == self._context.address:
+            self.owner.note_other_session(session, now_us)
+        elif (record := self.replica.records[session.owner]) and record.session != session:
+            held = record.session
+            is_later = evidence_us >= record.learned_us
+            if (
+                session.history_id != held.history_id
+                or session.epoch == held.epoch
+                or (is_later and session.epoch < held.epoch)
+            ):
+                self.inbox.note_unordered_sessions(held, session)
+
+    def _publish_entry(self, entry: Entry, now_us: int) -> None:
+        if self.store.is_new(entry):
+            self._add_entry(entry, now_us, now_us)
+            self.unacknowledged_entries[entry.key] = entry
+
+    def _publish_receipts(self, now_us: int) -> None:
+        while self.inbox.receipts:
+            self._publish_entry(self.inbox.receipts.pop(0), now_us)
+
+    def _add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
+        self.store.add_entry(entry, created_us, now_us)
+        self.unacknowledged_entries.pop(entry.key, None)
+        self.new_entries.append(entry)
+        self._apply_entry(entry, created_us, now_us)
+        self._publish_receipts(now_us)
+
+    def _apply_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
+        is_own = entry.owner == self._context.address
+        match entry:
+            case Session():
+                self.sessions.set_session(entry)
+                if not is_own:
+                    self.replica.set_session(entry, now_us)
+            case CellWrite():
+                self.replica.merge_write(entry, created_us, now_us)
+            case SessionEnd():
+                self.replica.merge_end(entry, created_us, now_us)
+            case WalkIn():
+                self.directory.add_member(entry.member)
+                if not is_own:
+                    self.replica.add_member(entry.owner, now_us)
+                    self.inbox.deliver_messages(entry.owner, now_us)
+            case Message():
+                self.inbox.add_message(entry, created_us, now_us)
+            case Receipt() if is_own:
+                self.unacknowledged_entries.pop(("message", *entry.id), None)
+                self.outbox.confirm_delivery(entry.id)

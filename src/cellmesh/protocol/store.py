@@ -1,0 +1,185 @@
+"""The entries that this node holds, on disk and indexed by the scopes that digests cover."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import NamedTuple
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
+from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.values import RING_SIZE, MessageId
+
+ENTRY_KEY_PREFIX = "entries/"
+
+# The other topics are recipient codes: the messages to a recipient, and the receipts for a sender.
+CELLS_TOPIC = -1  # All entries but messages and receipts.
+UNDELIVERED_TOPIC = -2  # The direct messages that have no receipt.
+
+NUMBER_BITS = 10  # Separates the entries of one owner; a ring needs 7.
+INDEX_BITS = ADDRESS_BITS + NUMBER_BITS
+# Buckets of 16 owners have about as many entries as one digest can identify.
+BUCKET_DEPTH = ADDRESS_BITS - 4
+MAX_FORMER_ENTRY_COUNT = 8  # For each bucket.
+
+
+class Scope(NamedTuple):
+    """The entries of `topic` whose index starts with the `depth` bits of `prefix`."""
+
+    topic: int
+    depth: int = 0
+    prefix: int = 0
+
+    def contains_index(self, index: int) -> bool:
+        return index >> INDEX_BITS - self.depth == self.prefix
+
+    def get_bucket_scope(self) -> "Scope":
+        depth = get_bucket_depth(self.topic)
+        return Scope(self.topic, depth, self.prefix >> self.depth - depth)
+
+
+def get_bucket_depth(topic: int) -> int:
+    return BUCKET_DEPTH if topic < 0 else 0
+
+
+@lru_cache(maxsize=4096)
+def get_bucket_scope(topic: int, owner: int) -> Scope:
+    return Scope(topic, ADDRESS_BITS, owner).get_bucket_scope()
+
+
+def get_record_key(entry: Entry) -> str:
+    return ENTRY_KEY_PREFIX + "/".join(map(str, entry.key))
+
+
+class HeldEntry(NamedTuple):
+    entry: Entry
+    created_us: int  # A lower bound; DISTANT_PAST_US if unknown.
+    received_us: int
+    scope_index: int
+
+
+def _hold_entry(entry: Entry, created_us: int, received_us: int) -> HeldEntry:
+    number = sum(entry.id) if isinstance(entry, Message | Receipt) else 0
+    index = entry.owner << NUMBER_BITS | number % (1 << NUMBER_BITS)
+    return HeldEntry(entry, created_us, received_us, index)
+
+
+@dataclass(slots=True)
+class Bucket:
+    entries: dict[Key, HeldEntry] = field(default_factory=dict)  # In order of reception.
+    former_entries: deque[HeldEntry] | None = None  # Those that were superseded or delivered.
+    digest: int = 0  # The XOR of the fingerprints.
+    changed_us: int = 0
+
+
+class EntryStore:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.entries: dict[Key, HeldEntry] = {}
+        self.buckets: dict[Scope, Bucket] = {}
+        self.change_count = 0
+        self._streams: dict[Key, dict[int, Entry]] = {}  # By `_get_stream_key`, then by number.
+        for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry):
+            self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
+
+    def get_entry(self, key: Key) -> Entry | None:
+        held = self.entries.get(key)
+        return None if held is None else held.entry
+
+    def get_message(self, message_id: MessageId) -> Message | None:
+        entry = self.get_entry(("message", *message_id))
+        return entry if isinstance(entry, Message) else None
+
+    def get_receipt(self, message_id: MessageId) -> Entry | None:
+        return self.get_entry(("receipt", *message_id))
+
+    def get_bucket(self, scope: Scope) -> Bucket:
+        if scope not in self.buckets:
+            self.buckets[scope] = Bucket()
+        return self.buckets[scope]
+
+    def list_entries(self, scope: Scope) -> list[HeldEntry]:
+        bucket = self.buckets.get(scope.get_bucket_scope())
+        entries = () if bucket is None else bucket.entries.values()
+        return [held for held in entries if scope.contains_index(held.scope_index)]
+
+    def list_undelivered_messages(self) -> list[HeldEntry]:
+        buckets = (each for key, each in self.buckets.items() if key.topic == UNDELIVERED_TOPIC)
+        return [held for bucket in buckets for held in bucket.entries.values()]
+
+    def list_undelivered_recipients(self) -> set[int]:
+        entries = (held.entry for held in self.list_undelivered_messages())
+        return {entry.recipient for entry in entries if isinstance(entry, Message)}
+
+    def compute_digest(self, scope: Scope) -> int:
+        if (bucket := self.buckets.get(scope)) is not None:
+            return bucket.digest
+        digest = 0
+        for held in self.list_entries(scope):
+            digest ^= held.entry.fingerprint
+        return digest
+
+    def is_new(self, entry: Entry) -> bool:
+        if (held := self.entries.get(entry.key)) is not None:
+            return entry.order > held.entry.order
+        if isinstance(entry, Message | Receipt):
+            numbers = self._streams.get(_get_stream_key(entry), ())
+            return entry.id.number > max(numbers, default=0) - RING_SIZE
+        return True
+
+    def add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
+        """Store an entry that `is_new`. A stream keeps the entries within a ring of its newest."""
+        if (superseded := self.entries.get(entry.key)) is not None:
+            self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
+        self._index_entry(_hold_entry(entry, created_us, now_us))
+        if isinstance(entry, Session | Receipt):
+            self._context.defer_record(get_record_key(entry), entry)
+        else:
+            self._store_record(entry, entry)
+        if isinstance(entry, Message | Receipt):
+            stream = self._streams[_get_stream_key(entry)]
+            for number in [number for number in stream if number <= entry.id.number - RING_SIZE]:
+                evicted = self.entries.pop(stream.pop(number).key)
+                self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
+                self._store_record(evicted.entry, None)
+
+    def _store_record(self, entry: Entry, value: Entry | None) -> None:
+        subject = entry.id if isinstance(entry, Message) else None
+        self._context.store_record(get_record_key(entry), value, subject)
+
+    def _list_topics(self, entry: Entry) -> tuple[int, ...]:
+        if not isinstance(entry, Message):
+            return (entry.owner if isinstance(entry, Receipt) else CELLS_TOPIC,)
+        if is_direct(entry.recipient) and self.get_receipt(entry.id) is None:
+            return (entry.recipient, UNDELIVERED_TOPIC)
+        return (entry.recipient,)
+
+    def _index_entry(self, held: HeldEntry) -> None:
+        entry = held.entry
+        self.entries[entry.key] = held
+        self.change_count += 1
+        for topic in self._list_topics(entry):
+            bucket = self.get_bucket(get_bucket_scope(topic, entry.owner))
+            bucket.entries[entry.key] = held
+            bucket.digest ^= entry.fingerprint
+            bucket.changed_us = held.received_us
+        if isinstance(entry, Message | Receipt):
+            self._streams.setdefault(_get_stream_key(entry), {})[entry.id.number] = entry
+        if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):
+            self._remove_from_buckets(message, (UNDELIVERED_TOPIC,), held.received_us)
+
+    def _remove_from_buckets(self, held: HeldEntry, topics: tuple[int, ...], now_us: int) -> None:
+        for topic in topics:
+            bucket = self.get_bucket(get_bucket_scope(topic, held.entry.owner))
+            if bucket.entries.pop(held.entry.key, None) is not None:
+                bucket.digest ^= held.entry.fingerprint
+                bucket.changed_us = now_us
+                if bucket.former_entries is None:
+                    bucket.former_entries = deque(maxlen=MAX_FORMER_ENTRY_COUNT)
+                bucket.former_entries.append(held._replace(received_us=now_us))
+
+
+def _get_stream_key(entry: Message | Receipt) -> Key:
+    """A stream is one session's messages to one recipient, or the receipts for its messages."""
+    return (*entry.id[:2], entry.recipient if isinstance(entry, Message) else "receipts")

@@ -1,0 +1,179 @@
+"""Bit coding of entries. An entry of the frame's own session omits its owner and session id."""
+
+from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, TELEMETRY, TEXT_KINDS
+from cellmesh.protocol.entries import (
+    SESSION_ID_BITS,
+    SHORT_ID_BITS,
+    CellWrite,
+    Entry,
+    Link,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    WalkIn,
+)
+from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
+from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.bits import BitReader, BitWriter
+from cellmesh.protocol.wire.frames import FrameOrigin
+from cellmesh.protocol.wire.value_codec import (
+    read_member,
+    read_row_sequence,
+    read_value,
+    write_member,
+    write_row_sequence,
+    write_value,
+)
+
+STAMP_ORDER = 31  # Until 2038, a wall clock stamp takes 32 bits.
+MAX_STAMP = 1 << 61
+
+
+def write_recipient(writer: BitWriter, recipient: int) -> None:
+    if writer.write_flag(is_direct(recipient)):
+        writer.write_bits(recipient, ADDRESS_BITS)
+    elif writer.write_flag(recipient < FIRST_HASHED_CODE):
+        writer.write_unsigned(recipient - FIRST_CHANNEL_CODE, 2)
+    else:
+        writer.write_bits(recipient - FIRST_HASHED_CODE, 32)
+
+
+def read_recipient(reader: BitReader) -> int:
+    if reader.read_flag():
+        return reader.read_bits(ADDRESS_BITS)
+    if reader.read_flag():
+        return FIRST_CHANNEL_CODE + reader.read_unsigned(2)
+    return FIRST_HASHED_CODE + reader.read_bits(32)
+
+
+def _write_session(writer: BitWriter, session: Session, origin: FrameOrigin | None) -> None:
+    if origin is None or not writer.write_flag(origin[:2] == (session.owner, session.session_id)):
+        writer.write_bits(session.owner, ADDRESS_BITS)
+        writer.write_bits(session.session_id, SESSION_ID_BITS)
+    if not writer.write_flag((session.epoch, session.inherited_history_id) == (1, 0)):
+        writer.write_unsigned(session.epoch, 2)
+        writer.write_bits(session.inherited_history_id, SHORT_ID_BITS)
+
+
+def _read_session(reader: BitReader, origin: FrameOrigin | None) -> Session:
+    if origin is not None and reader.read_flag():
+        owner, session_id = origin[:2]
+    else:
+        owner, session_id = reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS)
+    if reader.read_flag():
+        return Session(owner, 1, session_id)
+    return Session(owner, reader.read_unsigned(2), session_id, reader.read_bits(SHORT_ID_BITS))
+
+
+def _write_message(writer: BitWriter, message: Message) -> None:
+    writer.write_unsigned(message.number - 1, 1)
+    write_recipient(writer, message.recipient)
+    writer.write_unsigned(len(message.links))
+    session_id, number = message.id[1:]
+    for link in message.links:  # Newest first.
+        if not writer.write_flag(link.recipient == message.recipient):
+            write_recipient(writer, link.recipient)
+        if writer.write_flag(link.session_id == session_id):
+            writer.write_unsigned(number - 1 - link.number)
+        else:
+            writer.write_bits(link.session_id, SESSION_ID_BITS)
+            writer.write_unsigned(link.number - 1, 1)
+        session_id, number = link.session_id, link.number
+    writer.write_sized_bytes(message.body)
+
+
+def _read_message(reader: BitReader, session: Session) -> Message:
+    own_number, recipient = reader.read_unsigned(1) + 1, read_recipient(reader)
+    session_id, number, links = session.session_id, own_number, []
+    for _ in range(reader.read_unsigned()):
+        link_recipient = recipient if reader.read_flag() else read_recipient(reader)
+        if reader.read_flag():
+            number -= 1 + reader.read_unsigned(0, number - 2)
+        else:
+            session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1) + 1
+        links.append(Link(link_recipient, session_id, number))
+    return Message(session, own_number, recipient, tuple(links), reader.read_sized_bytes())
+
+
+def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
+    writer.write_bits(write.kind, 2)
+    write_value(writer, write.kind, write.value)
+    if write.kind in ROW_KINDS:
+        write_row_sequence(writer, write.sequence)
+        return
+    writer.write_unsigned(write.sequence - 1)
+    writer.write_unsigned(write.stamp, STAMP_ORDER)
+    writer.write_unsigned(len(write.clockless_ids))
+    for short_id in write.clockless_ids:
+        writer.write_bits(short_id, SHORT_ID_BITS)
+
+
+def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
+    kind = reader.read_bits(2)
+    value = read_value(reader, kind)
+    if kind in ROW_KINDS:
+        sequence = read_row_sequence(reader)
+        return CellWrite(session, kind, sequence, value, sequence)
+    sequence, stamp = reader.read_unsigned() + 1, reader.read_unsigned(STAMP_ORDER, MAX_STAMP)
+    short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
+    return CellWrite(session, kind, sequence, value, stamp, short_ids)
+
+
+def _write_end(writer: BitWriter, end: SessionEnd) -> None:
+    for kind, cell in (POSITION, end.position), (TELEMETRY, end.telemetry):
+        if writer.write_flag(cell is not None) and cell:
+            write_row_sequence(writer, cell[0])
+            write_value(writer, kind, cell[1])
+    for sequence in end.text_sequences:
+        writer.write_unsigned(sequence)
+
+
+def _read_end(reader: BitReader, session: Session) -> SessionEnd:
+    position, telemetry = (
+        (read_row_sequence(reader), read_value(reader, kind)) if reader.read_flag() else None
+        for kind in ROW_KINDS
+    )
+    text_sequences = tuple(reader.read_unsigned() for _ in TEXT_KINDS)
+    return SessionEnd(session, position, telemetry, text_sequences)
+
+
+def write_entry(
+    writer: BitWriter, network: Network, entry: Entry, origin: FrameOrigin | None
+) -> None:
+    match entry:
+        case Session():
+            _write_session(writer, entry, origin)
+        case Receipt():
+            writer.write_bits(entry.owner, ADDRESS_BITS)
+            writer.write_bits(entry.id.session_id, SESSION_ID_BITS)
+            writer.write_unsigned(entry.id.number - 1, 1)
+        case WalkIn():
+            writer.write_bits(entry.owner, ADDRESS_BITS)
+            write_member(writer, network, entry.member)
+        case Message():
+            _write_session(writer, entry.session, origin)
+            _write_message(writer, entry)
+        case CellWrite():
+            _write_session(writer, entry.session, origin)
+            _write_cell_write(writer, entry)
+        case SessionEnd():
+            _write_session(writer, entry.session, origin)
+            _write_end(writer, entry)
+
+
+def read_entry(
+    reader: BitReader, network: Network, entry_type: type, origin: FrameOrigin | None
+) -> Entry:
+    if entry_type is Receipt:
+        sender, session_id = reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS)
+        return Receipt(MessageId(sender, session_id, reader.read_unsigned(1) + 1))
+    if entry_type is WalkIn:
+        return WalkIn(read_member(reader, network, reader.read_bits(ADDRESS_BITS)))
+    session = _read_session(reader, origin)
+    if entry_type is Message:
+        return _read_message(reader, session)
+    if entry_type is CellWrite:
+        return _read_cell_write(reader, session)
+    return _read_end(reader, session) if entry_type is SessionEnd else session
