@@ -13,7 +13,7 @@ class MeshClock:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self.stored_us: int = context.load_record(CLOCK_KEY, 0)
-        self.offset_us = self.stored_us  # Mesh time minus monotonic time.
+        self.offset_us: int = self.stored_us  # Mesh time minus monotonic time.
 
     def advance_to(self, mesh_us: int, now_us: int) -> int:
         """Make the clock read at least `mesh_us` at `now_us`; return the size of the jump."""

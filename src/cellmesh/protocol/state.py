@@ -55,6 +55,7 @@ class ReplicatedState:
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
         self.unacknowledged_entries: dict[Key, Entry] = {}  # Made here; no other holder is known.
+        self._fresh_addresses = {context.address}
         self._restore_entries()
 
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
@@ -75,6 +76,8 @@ class ReplicatedState:
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
         if isinstance(entry, Session):
+            if self.sessions.get_session(entry.owner) == entry:
+                self._fresh_addresses.add(entry.owner)
             self.replica.note_session_evidence(entry, created_us, now_us)
         return is_new
 
@@ -94,6 +97,7 @@ class ReplicatedState:
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
         """Take rows whose cells are proven to be of the held sessions; return the new ones."""
         new_rows = self.replica.merge_rows(rows, now_us)
+        self._fresh_addresses.update(row.address for row in new_rows)
         while self.replica.lost_writes:
             self.merge_entry(self.replica.lost_writes.pop(), DISTANT_PAST_US, now_us)
         return new_rows
@@ -106,10 +110,8 @@ class ReplicatedState:
             self.owner.acknowledge_cell(TELEMETRY, row.telemetry)
 
     def is_session_fresh(self, address: int) -> bool:
-        """Return whether a session is held, and was learned or confirmed since the boot."""
-        if (record := self.replica.records[address]) is None:
-            return address == self._context.address
-        return record.learned_us > 0 or record.evidence_us > DISTANT_PAST_US
+        """Return whether the held session was learned or confirmed since the boot."""
+        return address in self._fresh_addresses
 
     def get_cells(self, address: int) -> Sequence[Cell | None]:
         """Return the cells of the held session, by kind."""

@@ -64,9 +64,14 @@ class TurnScheduler:
         claims = [known for address, known in self._claims.items() if address in relays]
         self._context.rng.shuffle(claims)
         claims.sort(key=lambda known: min(known.send_count, 2))
+        claims = [
+            known
+            for index, known in enumerate(claims[:MENTION_COUNT])
+            if not index or known.send_count < 2
+        ]
         for known in self._claims.values():
-            known.send_count += known in claims[:MENTION_COUNT] or known not in claims
-        mentions = (known.claim for known in claims[:MENTION_COUNT])
+            known.send_count += known in claims or known.claim.address not in relays
+        mentions = (known.claim for known in claims)
         return TurnUsage((self._claim, *mentions), is_resigning)
 
     def find_turn(self, first_slot: int, now_us: int) -> int:

@@ -12,9 +12,12 @@ from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.entries import Entry, Message, Receipt
 from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
-from cellmesh.protocol.gossip.sketches import merge_sketch
+from cellmesh.protocol.gossip.row_sketch import merge_sketch
+from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
@@ -29,6 +32,7 @@ from cellmesh.protocol.wire.frames import (
     LivenessSet,
     Route,
     Rows,
+    SessionParity,
     Sketch,
     Update,
 )
@@ -37,8 +41,8 @@ from cellmesh.protocol.wire.frames import (
 # as long, so it never reuses a slot of its previous session.
 CLOCK_LEASE_ROUNDS = 2
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
-BEACON_RELAY_COUNT = 3  # A node hears about this many beacons in a lap,
-MIN_BEACON_PROBABILITY = 0.2  # and one from each relay within a neighbour timeout.
+BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
+MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
 
 class Activity(Enum):
@@ -60,6 +64,8 @@ class Gossip:
         self._backbone = Backbone(context, grid, clock, self._neighbours)
         self._turns = TurnScheduler(context, grid, self._neighbours)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
+        self._session_coder = SessionCoder(state, grid.owner_count)
+        self._liveness = Liveness(context, clock, state.replica)
         self._repair = Repair(context, grid, state, self._offer_entry)
         self.uplink = Uplink(
             context,
@@ -138,6 +144,8 @@ class Gossip:
                 neighbours.note_frame(sender, margin_db, now_us)
             if self.relay is not None:
                 demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
+        if self.relay is not None:
+            self.relay.note_sender(sender, now_us)
         for item in frame.items:
             if isinstance(item, Rows):
                 self._receive_rows(item, frame, exposure, now_us)
@@ -149,10 +157,13 @@ class Gossip:
             elif isinstance(item, Sketch):
                 result = merge_sketch(state, item, origin, now_us)
                 if self.relay is not None:
-                    self.relay.note_sketch(item, *result)
+                    self.relay.note_differences(True, *result)
+            elif isinstance(item, SessionParity):
+                difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
+                if self.relay is not None:
+                    self.relay.note_differences(False, difference_count, len(item.addresses))
             elif isinstance(item, LivenessSet):
-                evidence_us = item.tick * TICK_US - self._clock.offset_us
-                state.replica.note_evidence(item.addresses, evidence_us, now_us)
+                self._liveness.merge_set(item, exposure, now_us)
             else:
                 neighbour = neighbours.get(sender) or neighbours.note_frame(
                     sender, margin_db, now_us
@@ -184,7 +195,16 @@ class Gossip:
         if not self._backbone.is_relay:
             self.relay = None
         elif self.relay is None:
-            self.relay = Relay(context, grid, self._clock, state, self._repair, self._fragmenter)
+            self.relay = Relay(
+                context,
+                grid,
+                self._clock,
+                state,
+                self._repair,
+                self._fragmenter,
+                self._session_coder,
+                self._liveness,
+            )
             self._turns.start_relaying()
             state.new_entries += state.unacknowledged_entries.values()
         self._repair.review_blocked_messages(now_us)
@@ -270,8 +290,8 @@ class Gossip:
             owners = [row.address for row in rows if row.form]
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:
-                has_unknown = sessions.list_unknown_owners([row.address for row in rows])
-                self.relay.note_session_check(is_bound and not has_unknown, len(owners))
+                unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
+                self.relay.note_differences(False, max(unknown_count, not is_bound), len(rows))
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):
@@ -326,7 +346,9 @@ class Gossip:
         if (entry := fragmenter.get_entry(fragment)) is not None:
             return entry
         if relay is not None and fragmenter.is_new(fragment):
-            relay.queue.add_item(fragment._replace(is_stored=False), Fragment, created_us, now_us)
+            relay.queue.add_item(
+                fragment._replace(is_stored=False), EXPOSURE_LIMITS[Fragment], created_us, now_us
+            )
         if (entry := fragmenter.add_fragment(fragment)) is not None and relay is not None:
             for part in fragmenter.split_entry(entry):
                 relay.queue.remove_item(part.key)

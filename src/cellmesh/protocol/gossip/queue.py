@@ -49,10 +49,12 @@ class GossipQueue:
         self._round_us = round_us
         self._items: dict[Key, QueuedItem] = {}
 
-    def add_item(self, content: Entry | Fragment, kind: type, created_us: int, now_us: int) -> None:
+    def add_item(
+        self, content: Entry | Fragment, limit: float, created_us: int, now_us: int
+    ) -> None:
         self.remove_item(content.key)
         self.request_item(content, created_us, 0, now_us)
-        self._items[content.key].deficit = EXPOSURE_LIMITS[kind]
+        self._items[content.key].deficit = limit
 
     def request_item(
         self, content: Entry | Fragment, created_us: int, demand: float, now_us: int

@@ -4,28 +4,33 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Receipt, Session
+from cellmesh.protocol.entries import Entry, Message, Receipt, Session
 from cellmesh.protocol.gossip.fragments import Fragmenter
-from cellmesh.protocol.gossip.liveness import add_liveness_set
-from cellmesh.protocol.gossip.queue import GossipQueue, QueuedItem
+from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
-from cellmesh.protocol.gossip.sketches import add_sketch
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.gossip.row_sketch import add_sketch
+from cellmesh.protocol.gossip.session_parity import SessionCoder
+from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, Sketch, Update
+from cellmesh.protocol.wire.frames import Fragment, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
+TRANSIT_EXPOSURE_LIMIT = 1.3
+READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 MIN_DIGEST_PRIORITY = 0.3
 SPARE_DIGEST_COUNT = 4
 SKETCH_SHARE = 0.7
-MISMATCH_SMOOTHING = 0.1
-DENSITY_SMOOTHING = 0.25
-TYPICAL_ROW_COUNT = 25
+SESSION_SKETCH_SHARE = 0.85
+CRITICAL_DENSITY = 0.01
+REQUEST_DENSITY = 0.001
+DENSITY_SAMPLE_COUNT = 200
+MAX_DENSITY_SMOOTHING = 0.2
 
 
 class Relay:
@@ -37,48 +42,60 @@ class Relay:
         state: ReplicatedState,
         repair: Repair,
         fragmenter: Fragmenter,
+        session_coder: SessionCoder,
+        liveness: Liveness,
     ) -> None:
         self._context = context
         self._clock = clock
         self._state = state
+        self._owner_count = grid.owner_count
         self._repair = repair
+        self._liveness = liveness
+        self._reader_timeout_us = READER_TIMEOUT_CYCLES * grid.cycle_us
+        self._readers_us: dict[int, int] = {}  # When this relay last heard each node directly.
+        self._session_coder = session_coder
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
         self.rows = RowSelector(context, grid, state)
-        self._mismatch_share = 1.0
-        self._densities = [1.0, 0.1]  # Of differences from other relays: in sessions, and in rows.
+        self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
         repair.start_relaying()
+
+    def note_sender(self, sender: int, now_us: int) -> None:
+        self._readers_us[sender] = now_us
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         if isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US:
             return  # It was solved for, and the readers that lack it can do the same.
         if isinstance(held.entry, Receipt):
             self.queue.remove_item(("message", *held.entry.id))
+        limit = EXPOSURE_LIMITS[type(held.entry)]
+        if isinstance(held.entry, Message) and not self._hears_recipient(held.entry, now_us):
+            limit = TRANSIT_EXPOSURE_LIMIT
         for content in self._split_entry(held.entry):
-            self.queue.add_item(content, type(held.entry), held.created_us, now_us)
+            self.queue.add_item(content, limit, held.created_us, now_us)
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
+        if isinstance(held.entry, Session):
+            self._densities[False] += REQUEST_DENSITY
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. Rows and the backlog then get half of the rest each."""
         repair, rng = self._repair, self._context.rng
-        add_liveness_set(
-            body, self._state.replica.heard_us, self._clock.offset_us, self._context.rng
-        )
+        self.rows.raise_heartbeats(self._liveness.add_set(body, now_us))
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
-            is_recent = now_us - item.created_us < 4 * repair.settle_us
-            is_urgent = is_recent and not isinstance(item.content, Session)
-            (recent_items if is_urgent else backlog).append((deficit, item))
+            (recent_items if item.is_urgent else backlog).append((deficit, item))
         self._add_updates(body, recent_items, 0)
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
-        if rng.random() < self._mismatch_share**2:
-            self._add_updates(body, backlog, 0)
-            add_sketch(body, self._state, False, self._densities[False], rng)
+        if rng.random() < min(
+            SESSION_SKETCH_SHARE, (self._densities[False] / CRITICAL_DENSITY) ** 2
+        ):
+            self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
+            self._session_coder.add_parity(body, rng)
             return
         rows, due_count = self.rows.list_rows(body.free_bits // MIN_ROW_SIZE_BITS, now_us)
         due_bits = count_row_bits(body, rows[:due_count])
@@ -96,21 +113,20 @@ class Relay:
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
-            add_sketch(body, self._state, True, self._densities[True], rng)
+            add_sketch(body, self._state, self._densities[True], rng)
 
-    def note_sketch(self, sketch: Sketch, density: float, is_exact: bool) -> None:
-        """Take the result of `merge_sketch`."""
-        has_rows = sketch.has_rows
-        estimate = self._densities[has_rows]
-        sample = density if is_exact else min(max(1.5 * density, estimate), 1)
-        self._densities[has_rows] += DENSITY_SMOOTHING * (sample - estimate)
-        if not has_rows:
-            self.note_session_check(not density, MAX_NODE_COUNT // sketch.stride)
+    def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
+        """Take the result of comparing rows or sessions with those of another relay."""
+        weight = min(
+            record_count / min(self._owner_count, DENSITY_SAMPLE_COUNT), MAX_DENSITY_SMOOTHING
+        )
+        density = min(difference_count / record_count, 1)
+        self._densities[has_rows] += weight * (density - self._densities[has_rows])
 
-    def note_session_check(self, is_equal: bool, owner_count: int) -> None:
-        """Take the result of comparing sessions with those of another relay's frame."""
-        weight = MISMATCH_SMOOTHING * (min(1, owner_count / TYPICAL_ROW_COUNT) if is_equal else 1)
-        self._mismatch_share += weight * ((not is_equal) - self._mismatch_share)
+    def _hears_recipient(self, message: Message, now_us: int) -> bool:
+        since_us = now_us - self._reader_timeout_us
+        recipients = list_recipients(self._context.network, message.recipient)
+        return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
     def _add_updates(
         self, body: FrameBody, items: list[tuple[float, QueuedItem]], reserved_bits: int

@@ -75,7 +75,8 @@ class Outbox:
 
     def _list_links(self, new: Link) -> tuple[Link, ...]:
         """Name, for every reader of `new`, the newest earlier message that is addressed to it."""
-        is_addressed_to, links = self._directory.is_addressed_to, []
+        is_addressed_to = self._directory.is_addressed_to
+        links: list[Link] = []
         for recipient, sent in reversed(self._newest_by_recipient.items()):
             if recipient == new.recipient or (
                 is_direct(new.recipient) and is_addressed_to(recipient, new.recipient)

@@ -8,6 +8,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.entries import (
     FINGERPRINT_BITS,
+    SESSION_ID_BITS,
     CellWrite,
     Entry,
     Message,
@@ -32,7 +33,8 @@ from cellmesh.protocol.wire.entry_codec import (
     write_recipient,
 )
 from cellmesh.protocol.wire.frames import (
-    SKETCH_CHECK_BITS,
+    CHECK_BITS,
+    SKETCH_FIELD_COUNT,
     Claim,
     Digest,
     Fragment,
@@ -41,6 +43,7 @@ from cellmesh.protocol.wire.frames import (
     LivenessSet,
     Route,
     Rows,
+    SessionParity,
     Sketch,
     TurnUsage,
     Update,
@@ -70,6 +73,7 @@ PURPOSES: dict[type, Purpose] = {
     SessionEnd: Purpose.LIVENESS,
     WalkIn: Purpose.LIVENESS,
     Sketch: Purpose.REPAIR,
+    SessionParity: Purpose.REPAIR,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -164,35 +168,40 @@ def _read_residues(reader: BitReader, count: int, modulus: int) -> tuple[int, ..
 
 
 def _write_sketch(writer: BitWriter, sketch: Sketch) -> None:
-    writer.write_flag(sketch.has_rows)
-    writer.write_unsigned(sketch.stride - 1, 1)
-    first_address, last_address = sketch.addresses[0], sketch.addresses[-1]
-    writer.write_unsigned(first_address, 2)
-    if not sketch.has_rows:
-        write_address_set(
-            writer, range(first_address, last_address + 1, sketch.stride), sketch.addresses
-        )
-    for number in (len(sketch.values), len(sketch.widths), *sketch.widths):
-        writer.write_unsigned(number, 3)
+    for number in (sketch.stride - 1, sketch.first_address, len(sketch.values) - 1, *sketch.widths):
+        writer.write_unsigned(number, 2)
     _write_residues(writer, sketch.locators, LOCATOR_MODULUS)
     _write_residues(writer, sketch.values, get_value_modulus(sum(sketch.widths)))
-    writer.write_bits(sketch.check, SKETCH_CHECK_BITS)
+    writer.write_bits(sketch.check, CHECK_BITS)
 
 
 def _read_sketch(reader: BitReader) -> Sketch:
-    has_rows, stride = reader.read_flag(), reader.read_unsigned(1, MAX_NODE_COUNT) + 1
-    block = range(reader.read_unsigned(2, MAX_NODE_COUNT - 1), MAX_NODE_COUNT, stride)
-    addresses = tuple(block) if has_rows else read_address_set(reader, block)[1]
-    capacity = reader.read_unsigned(3, MAX_NODE_COUNT)
-    widths = tuple(
-        reader.read_unsigned(3, MAX_FIELD_BITS) for _ in range(reader.read_unsigned(3, 8))
-    )
-    if not (addresses and capacity):
-        raise MalformedFrameError(f"a sketch has {len(addresses)} addresses and {capacity=}")
-    locators = _read_residues(reader, 2 * capacity * has_rows, LOCATOR_MODULUS)
+    stride, first_address = reader.read_unsigned(2) + 1, reader.read_unsigned(2)
+    capacity = reader.read_unsigned(2, MAX_NODE_COUNT) + 1
+    widths = tuple(reader.read_unsigned(2, MAX_FIELD_BITS) for _ in range(SKETCH_FIELD_COUNT))
+    locators = _read_residues(reader, 2 * capacity, LOCATOR_MODULUS)
     values = _read_residues(reader, capacity, get_value_modulus(sum(widths)))
-    check = reader.read_bits(SKETCH_CHECK_BITS)
-    return Sketch(has_rows, stride, addresses, widths, locators, values, check)
+    return Sketch(stride, first_address, widths, locators, values, reader.read_bits(CHECK_BITS))
+
+
+def _write_session_parity(writer: BitWriter, item: SessionParity) -> None:
+    addresses, extra_bits = item.addresses, max(0, max(item.sums).bit_length() - SESSION_ID_BITS)
+    for number in (item.stride - 1, addresses[0], len(item.sums) - 1, extra_bits):
+        writer.write_unsigned(number, 2)
+    write_address_set(writer, range(addresses[0], addresses[-1] + 1, item.stride), addresses)
+    for value in item.sums:
+        writer.write_bits(value, SESSION_ID_BITS + extra_bits)
+    writer.write_bits(item.check, CHECK_BITS)
+
+
+def _read_session_parity(reader: BitReader) -> SessionParity:
+    stride, first_address = reader.read_unsigned(2) + 1, reader.read_unsigned(2)
+    sum_count, sum_bits = reader.read_unsigned(2) + 1, reader.read_unsigned(2) + SESSION_ID_BITS
+    _, addresses = read_address_set(reader, range(first_address, MAX_NODE_COUNT, stride))
+    if not addresses:
+        raise MalformedFrameError("a session parity has no addresses")
+    sums = tuple(reader.read_bits(sum_bits) for _ in range(sum_count))
+    return SessionParity(stride, addresses, sums, reader.read_bits(CHECK_BITS))
 
 
 def _write_route(writer: BitWriter, route: Route, origin: FrameOrigin) -> None:
@@ -252,6 +261,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_liveness_set(reader, origin))
         elif item_type is Sketch:
             items.append(_read_sketch(reader))
+        elif item_type is SessionParity:
+            items.append(_read_session_parity(reader))
         elif item_type is Route:
             items.append(_read_route(reader, origin))
         elif item_type is TurnUsage:
@@ -303,6 +314,8 @@ class FrameBody:
                 write_liveness_set(writer, item, origin)
             case Sketch():
                 _write_sketch(writer, item)
+            case SessionParity():
+                _write_session_parity(writer, item)
             case Route():
                 _write_route(writer, item, origin)
             case TurnUsage():

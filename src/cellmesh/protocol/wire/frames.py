@@ -4,9 +4,11 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import Row
 from cellmesh.protocol.entries import Entry, Key
+from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.store import Scope
 
-SKETCH_CHECK_BITS = 32
+CHECK_BITS = 32
+SKETCH_FIELD_COUNT = 7
 
 
 class Fragment(NamedTuple):
@@ -47,18 +49,26 @@ class LivenessSet(NamedTuple):
     tick: int
     first_address: int
     address_count: int
-    addresses: tuple[int, ...]
+    mask: int  # One bit for each address, from address 0.
 
 
 class Sketch(NamedTuple):
-    """Syndromes of the sessions or rows of every `stride`th address; see `gossip/sketches.py`."""
+    """Syndromes of the rows of every `stride`th address; see `gossip/row_sketch.py`."""
 
-    has_rows: bool
     stride: int
-    addresses: tuple[int, ...]  # Of sessions, only those that the sender holds.
-    widths: tuple[int, ...]  # Of a record's fields, in bits.
-    locators: tuple[int, ...]  # Of rows, twice as many as `values`; of sessions, none.
+    first_address: int
+    widths: tuple[int, ...]  # Of a row's `SKETCH_FIELD_COUNT` fields, in bits.
+    locators: tuple[int, ...]  # Twice as many as `values`.
     values: tuple[int, ...]
+    check: int
+
+
+class SessionParity(NamedTuple):
+    """XORs of the sessions of `addresses`; see `gossip/session_parity.py`."""
+
+    stride: int  # It divides the differences between the addresses.
+    addresses: tuple[int, ...]
+    sums: tuple[int, ...]
     check: int
 
 
@@ -85,7 +95,7 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Digest | Rows | LivenessSet | Sketch | Route | TurnUsage
+Item = Update | Digest | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
 
 
 class FrameOrigin(NamedTuple):
@@ -95,3 +105,8 @@ class FrameOrigin(NamedTuple):
     session_id: int
     time_us: int  # No item is later than this.
     is_turn: bool
+
+    @property
+    def salt(self) -> int:
+        """A number that differs for each frame."""
+        return self.time_us << ADDRESS_BITS | self.sender

@@ -184,11 +184,12 @@ def write_liveness_set(writer: BitWriter, item: LivenessSet, origin: FrameOrigin
     writer.write_unsigned(origin.time_us // TICK_US - item.tick, 4)
     writer.write_bits(item.first_address, ADDRESS_BITS)
     span = range(item.first_address, item.first_address + item.address_count)
-    write_address_set(writer, span, item.addresses)
+    write_address_set(writer, span, tuple(address for address in span if item.mask >> address & 1))
 
 
 def read_liveness_set(reader: BitReader, origin: FrameOrigin) -> LivenessSet:
     frame_tick = origin.time_us // TICK_US
     tick = frame_tick - reader.read_unsigned(4, frame_tick)
     span = range(reader.read_bits(ADDRESS_BITS), MAX_NODE_COUNT)
-    return LivenessSet(tick, span.start, *read_address_set(reader, span))
+    address_count, addresses = read_address_set(reader, span)
+    return LivenessSet(tick, span.start, address_count, sum(1 << each for each in addresses))

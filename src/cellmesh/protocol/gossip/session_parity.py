@@ -1,0 +1,160 @@
+"""Rateless transfer of the session table, after a cold start or to a reader that lost its disk.
+
+A relay sends random XORs of the sessions that it holds in one block of addresses. Each is useful to
+every reader that still lacks any of them, whichever those are and whichever relay sent it. A reader
+collects them until Gaussian elimination yields its missing sessions.
+"""
+
+import hashlib
+import random
+from collections import deque
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import lru_cache, reduce
+from itertools import compress
+from operator import xor
+
+import msgspec
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.entries import SESSION_ID_BITS, SHORT_ID_BITS, Session
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import CHECK_BITS, SessionParity
+
+BLOCK_SIZE = 100  # The set of a block's addresses then takes at most a tenth of a frame.
+MAX_UNVERIFIED_COUNT = 8  # For each block. Any one verified item confirms most of the block.
+
+
+def _pack_session(session: Session) -> int:
+    """The first session of a new disk, the usual one in a cold start, packs into its id."""
+    lineage = session.epoch - 1 << SHORT_ID_BITS | session.inherited_history_id
+    return lineage << SESSION_ID_BITS | session.session_id
+
+
+def _unpack_session(owner: int, value: int) -> Session:
+    lineage, session_id = divmod(value, 1 << SESSION_ID_BITS)
+    epoch, history_id = divmod(lineage, 1 << SHORT_ID_BITS)
+    return Session(owner, epoch + 1, session_id, history_id)
+
+
+def _compute_check(values: Sequence[int]) -> int:
+    data = msgspec.json.encode(values)
+    return int.from_bytes(hashlib.blake2s(data, digest_size=CHECK_BITS // 8).digest())
+
+
+@lru_cache(maxsize=256)
+def _get_coefficients(salt: int, index: int, count: int) -> tuple[int, ...]:
+    data = hashlib.shake_128(salt.to_bytes(12) + index.to_bytes(2)).digest(count)
+    return tuple(byte & 1 for byte in data)
+
+
+def _sum_values(values: Iterable[int], coefficients: Iterable[int]) -> int:
+    return reduce(xor, compress(values, coefficients), 0)
+
+
+@dataclass(slots=True)
+class _Block:
+    """An equation is its right side, shifted above one bit for each unknown address."""
+
+    equations: dict[int, int] = field(default_factory=dict)  # Fully reduced, by pivot bit.
+    unverified_items: deque[SessionParity] = field(
+        default_factory=lambda: deque(maxlen=MAX_UNVERIFIED_COUNT)
+    )
+
+    def add_equation(self, equation: int) -> bool:
+        """Return whether the equation is consistent with the others."""
+        for pivot, other in self.equations.items():
+            if equation & pivot:
+                equation ^= other
+        if not equation % (1 << MAX_NODE_COUNT):
+            return not equation
+        new_pivot = equation & -equation
+        for pivot, other in self.equations.items():
+            if other & new_pivot:
+                self.equations[pivot] = other ^ equation
+        self.equations[new_pivot] = equation
+        return True
+
+    def get_value(self, address: int) -> int | None:
+        value, unknowns = divmod(self.equations.get(1 << address, 0), 1 << MAX_NODE_COUNT)
+        return value if unknowns == 1 << address else None
+
+
+class SessionCoder:
+    def __init__(self, state: ReplicatedState, owner_count: int) -> None:
+        self._state = state
+        self._stride = -(-owner_count // BLOCK_SIZE)
+        self._blocks: dict[int, _Block] = {}
+
+    def add_parity(self, body: FrameBody, rng: random.Random) -> None:
+        """Fill `body` with sums of a random block."""
+        known = self._get_values(range(rng.randrange(self._stride), MAX_NODE_COUNT, self._stride))
+        values, salt = list(known.values()), body.origin.salt
+        sums = tuple(
+            _sum_values(values, _get_coefficients(salt, index, len(values)))
+            for index in range(min(body.free_bits // SESSION_ID_BITS, len(values)))
+        )
+        item = SessionParity(self._stride, tuple(known), sums, _compute_check(values))
+        while item.sums and not body.add_item(item):
+            item = item._replace(sums=item.sums[:-1])
+
+    def merge_parity(self, item: SessionParity, salt: int, now_us: int) -> int:
+        """Take the sessions that can now be solved for; return how many of the item's differed."""
+        known, index = self._get_values(item.addresses), item.addresses[0] % self._stride
+        if len(known) == len(item.addresses):
+            return not self._merge_values(item, known, now_us)
+        block = self._blocks.setdefault(index, _Block())
+        block.unverified_items.append(item)
+        terms = [
+            known[key] << MAX_NODE_COUNT if key in known else 1 << key for key in item.addresses
+        ]
+        equations = [
+            _sum_values(terms, _get_coefficients(salt, number, len(terms)))
+            ^ value << MAX_NODE_COUNT
+            for number, value in enumerate(item.sums)
+        ]
+        # Substitute the sessions that arrived in other ways since the earlier equations.
+        all_known = self._get_values(range(index, MAX_NODE_COUNT, self._stride))
+        unknowns = reduce(int.__or__, block.equations.values(), 0)
+        equations += (
+            value << MAX_NODE_COUNT | 1 << key
+            for key, value in all_known.items()
+            if unknowns >> key & 1
+        )
+        # A contradiction means that an owner has restarted meanwhile.
+        if not (
+            all(map(block.add_equation, equations)) and self._verify_block(block, all_known, now_us)
+        ):
+            del self._blocks[index]
+        return len(item.addresses) - len(known)
+
+    def _verify_block(self, block: _Block, known: dict[int, int], now_us: int) -> bool:
+        """Merge the items that are fully solved; return whether the block is still of use."""
+        for item in list(block.unverified_items):
+            solved = {key: block.get_value(key) for key in item.addresses if key not in known}
+            values = {key: value for key, value in solved.items() if value is not None}
+            if len(values) == len(solved):
+                block.unverified_items.remove(item)
+                if not self._merge_values(item, known | values, now_us):
+                    return False
+        return bool(block.unverified_items)
+
+    def _merge_values(self, item: SessionParity, values: dict[int, int], now_us: int) -> bool:
+        if _compute_check([values[address] for address in item.addresses]) != item.check:
+            return False
+        state = self._state
+        for address in item.addresses:
+            if address == state.owner.session.owner:
+                state.acknowledge_entry(_unpack_session(address, values[address]))
+            elif not state.is_session_fresh(address):
+                state.merge_entry(
+                    _unpack_session(address, values[address]), DISTANT_PAST_US, now_us
+                )
+        return True
+
+    def _get_values(self, addresses: Iterable[int]) -> dict[int, int]:
+        state = self._state
+        sessions = map(state.sessions.get_session, filter(state.is_session_fresh, addresses))
+        return {session.owner: _pack_session(session) for session in sessions if session}
