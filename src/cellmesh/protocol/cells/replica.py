@@ -175,11 +175,6 @@ class Replica:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
         self.next_expiry_us = max(self.next_expiry_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
-    def count_overdue_owners(self, since_us: int) -> int:
-        """Return how many owners that are not gone have no evidence from after `since_us`."""
-        addresses = self._member_addresses - self._gone_addresses
-        return sum(self.heard_us[address] < since_us for address in addresses)
-
     def get_state(self, address: int) -> OwnerState:
         if address in self._alive_addresses:
             return OwnerState.ALIVE

@@ -10,7 +10,7 @@ from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.entries import Entry, Message, Receipt
+from cellmesh.protocol.entries import Entry, Message, Receipt, Session
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS
@@ -302,6 +302,7 @@ class Gossip:
                     if is_bound:
                         state.acknowledge_row(row)
         else:
+            self.uplink.note_row(frame.slot, now_us)
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
         if not is_bound:
             rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
@@ -331,7 +332,8 @@ class Gossip:
             is_new = state.merge_entry(entry, created_us, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
-                if not origin.is_turn or held.entry.order != entry.order:
+                needs_echo = not (origin.is_turn or isinstance(entry, Session))
+                if needs_echo or held.entry.order != entry.order:
                     self._offer_entry(held, demand, now_us)
                     return
         if relay is not None:

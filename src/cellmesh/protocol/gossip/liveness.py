@@ -15,8 +15,9 @@ from cellmesh.protocol.wire.frames import LivenessSet
 
 LIVENESS_AGE_TICKS = 11
 LIVENESS_STEP_TICKS = 2
-LIVENESS_SIZE_BITS = 250
-LIVENESS_EXPOSURE_LIMIT = 3
+LIVENESS_SIZE_BITS = 160
+HOLE_SIZE_BITS = 50
+LIVENESS_EXPOSURE_LIMIT = 2
 
 
 class Liveness:
@@ -42,11 +43,11 @@ class Liveness:
             new_mask ^= 1 << addresses[-1]
         self._replica.note_evidence(addresses, item.tick * TICK_US - self._clock.offset_us, now_us)
 
-    def add_set(self, body: FrameBody, now_us: int) -> list[int]:
-        """Add a set if one is due. Otherwise return the live owners that the sets have missed."""
+    def add_set(self, body: FrameBody, now_us: int) -> None:
+        """Add a set while the newest is underexposed, or a short one that fills a hole in it."""
         tick = body.origin.time_us // TICK_US - LIVENESS_AGE_TICKS
         if (tick := tick - tick % LIVENESS_STEP_TICKS) < 0:
-            return []
+            return
         self._advance_tick(tick)
         since_us = tick * TICK_US - self._clock.offset_us
         addresses = [
@@ -54,22 +55,22 @@ class Liveness:
             for address, heard_us in enumerate(self._replica.heard_us)
             if heard_us >= since_us or address == self._context.address
         ]
-        if self._exposure >= LIVENESS_EXPOSURE_LIMIT:
-            return [address for address in addresses if not self._listed_mask >> address & 1]
         mask, end = sum(1 << address for address in addresses), addresses[-1] + 1
-        anchor = self._context.rng.randrange(end)
+        unlisted = [address for address in addresses if not self._listed_mask >> address & 1]
+        is_exposed = self._exposure >= LIVENESS_EXPOSURE_LIMIT
+        if is_exposed and not unlisted:
+            return
+        anchor = self._context.rng.choice(unlisted or addresses)
+        size_bits = HOLE_SIZE_BITS if is_exposed else LIVENESS_SIZE_BITS
 
         def build_set(count: int) -> LivenessSet:
             first = min(anchor - anchor % count, end - count)
             return LivenessSet(tick, first, count, mask & (1 << count) - 1 << first)
 
         counts = range(1, end + 1)
-        count = bisect.bisect(
-            counts, LIVENESS_SIZE_BITS, key=lambda n: body.count_bits(build_set(n))
-        )
+        count = bisect.bisect(counts, size_bits, key=lambda n: body.count_bits(build_set(n)))
         if body.add_item(item := build_set(max(1, count))):
             self.merge_set(item, 1, now_us)
-        return []
 
     def _advance_tick(self, tick: int) -> None:
         if tick > self._tick:

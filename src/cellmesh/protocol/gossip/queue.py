@@ -21,9 +21,9 @@ from cellmesh.protocol.wire.frames import Fragment
 
 # journal/exposure.md has the measurements behind these.
 EXPOSURE_LIMITS: dict[type, float] = {
-    Message: 3.3,
+    Message: 2.8,
     Fragment: 0.5,  # Of an incomplete entry. The relay that completes it spreads the whole.
-    CellWrite: 3.0,
+    CellWrite: 2.0,
     SessionEnd: 6.0,  # Every reader must have it within 120 s, which leaves no time for repair.
     Session: 0.4,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,

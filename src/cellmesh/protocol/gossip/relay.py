@@ -27,8 +27,8 @@ MIN_DIGEST_PRIORITY = 0.3
 SPARE_DIGEST_COUNT = 4
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
-CRITICAL_DENSITY = 0.01
-REQUEST_DENSITY = 0.001
+CRITICAL_DENSITY = 0.02
+REQUEST_DENSITY = 0.0005
 DENSITY_SAMPLE_COUNT = 200
 MAX_DENSITY_SMOOTHING = 0.2
 
@@ -84,7 +84,7 @@ class Relay:
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. Rows and the backlog then get half of the rest each."""
         repair, rng = self._repair, self._context.rng
-        self.rows.raise_heartbeats(self._liveness.add_set(body, now_us))
+        self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):

@@ -9,7 +9,7 @@ from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 4
-HEARTBEAT_CYCLES = 1.25  # An unchanged owner reports in every second cycle,
+HEARTBEAT_CYCLES = 0.6  # An unchanged owner reports in every second cycle,
 MAX_HEARTBEAT_INTERVAL_US = 170 * SECOND_US  # or in every one if they are long.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
@@ -51,6 +51,12 @@ class Reporter:
             return state.get_row(self._address, Form.FIX, now_us)
         is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count
         return Row(self._address, Form.HEARTBEAT, row.tick) if is_due else None
+
+    def count_unheard_cycles(self, now_us: int) -> float:
+        """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
+        tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
+        tick_count = tick - self._echoed_tick - self._heartbeat_tick_count
+        return min(tick_count * TICK_US, now_us - self._grid.cycle_us) / self._grid.cycle_us
 
     def note_echo(self, row: Row) -> None:
         self._echoed_tick = max(self._echoed_tick, row.tick)

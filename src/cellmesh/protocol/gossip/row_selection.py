@@ -29,7 +29,7 @@ UNCHANGED_WEIGHT = 0.2  # Of a full row that only lets restarted readers vouch f
 AGEING_FACTOR = 0.4  # Applies over a cycle, by which time a row is about to be replaced.
 PRIORITY_STEP = 0.5  # In natural logarithms. Ties go by address, which keeps a crew together.
 DUE_LAG = 0.03  # A row below this is a mere repeat.
-UNLISTED_LAG = 2
+ECHO_LAG = 0.3
 MIN_LAG = 1e-200
 
 
@@ -64,13 +64,11 @@ class RowSelector:
             if form is Form.HEARTBEAT and tick > self._ticks[address]:
                 self._ticks[address], self._reported_us[address] = tick, now_us
                 heartbeat_lags[address] += HEARTBEAT_WEIGHT
+            if not exposure:  # The owner's own report, which needs an echo even if it is not new.
+                self._lags[form][address] = max(self._lags[form][address], ECHO_LAG)
+                self._reported_us[address] = now_us
             for lags in self._lags[: form + 1]:
                 lags[address] *= factor
-
-    def raise_heartbeats(self, addresses: Iterable[int]) -> None:
-        """Give the next frame the evidence of owners that other relays seem to lack."""
-        for address in addresses:
-            self._lags[Form.HEARTBEAT][address] = UNLISTED_LAG
 
     def list_rows(self, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""

@@ -8,7 +8,7 @@ from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
-from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.entries import Entry, Key, Receipt, Session
 from cellmesh.protocol.gossip.fragments import Fragmenter
@@ -22,7 +22,9 @@ from cellmesh.protocol.wire.frames import Fragment, Rows, Update
 MAX_TOKEN_COUNT = 3
 MAX_EXTRA_SHARE = 0.1
 EXTRA_SHARE_SMOOTHING = 0.08
-OVERDUE_WINDOW_LOAD = 0.3
+OVERDUE_CYCLES = 0.8
+UNHEARD_CYCLES = 3
+WINDOW_ROW_ROUNDS = 16
 OFFER_WINDOW_LOAD = 8
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
@@ -57,7 +59,9 @@ class Uplink:
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0
-        self._failed_report_count = 0
+        self._report_count = 0
+        self._is_unheard = self._is_overdue = False
+        self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
@@ -93,6 +97,10 @@ class Uplink:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
 
+    def note_row(self, slot: int, now_us: int) -> None:
+        if self._grid.get_kind(slot) is SlotKind.WINDOW:
+            self._window_row_us = now_us
+
     def add_token(self) -> None:
         self._token_us -= self._grid.cycle_us
 
@@ -117,18 +125,20 @@ class Uplink:
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
         reporter, parent = self.reporter, self._backbone.get_parent()
-        has_failed = self._is_unanswered()
-        self._failed_report_count = (self._failed_report_count + 1) * has_failed
+        unheard_cycle_count = reporter.count_unheard_cycles(now_us)
+        self._is_unheard = unheard_cycle_count > UNHEARD_CYCLES
         if parent is not None:
             parent.failure_count = (
-                parent.failure_count + 1 if has_failed else parent.failure_count / 2
+                parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
-        if has_failed and not self._backbone.is_relay:
-            self._needs_window |= self._may_report_in_window(now_us)
+        self._is_overdue = unheard_cycle_count > OVERDUE_CYCLES and not self._backbone.is_relay
+        self._report_count += 1
         reporter.start_cycle(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
         self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
+        self._needs_window |= self._is_overdue and is_window_free
         self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
         return reporter.unechoed_row
 
@@ -140,8 +150,10 @@ class Uplink:
             return None
         is_due = not is_extra or now_us >= self._retry_us
         # A relay that has lost its disk cannot open a short header.
-        needs_session = is_due and (
-            session.key in state.unacknowledged_entries or self._failed_report_count % 3 == 2
+        needs_session = (
+            is_due
+            and self._report_count % 3
+            and (session.key in state.unacknowledged_entries or self._is_unheard)
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
@@ -200,13 +212,6 @@ class Uplink:
             self._spend_token(now_us)
         self._window_attempt_count += has_own_entries
         return HeaderForm.WITH_SESSION, body
-
-    def _may_report_in_window(self, now_us: int) -> bool:
-        """Let the owners whose reports fail, judged by this node's table, share a fixed load."""
-        grid = self._grid
-        overdue_count = self._state.replica.count_overdue_owners(now_us - 3 * grid.cycle_us)
-        window_count = OVERDUE_WINDOW_LOAD * grid.cycle_us / grid.round_us
-        return self._context.rng.random() * (1 + overdue_count) < window_count
 
     def _note_success(self) -> None:
         self.add_token()
