@@ -1,8 +1,9 @@
 """`cellmesh soak`: the seeded fault search."""
 
 import contextlib
+import itertools
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -24,6 +25,16 @@ def parse_fault_numbers(text: str, fault_count: int) -> tuple[int, ...]:
     if not set(fields) <= set(valid_fields):
         raise InputError(f"--faults {text!r} is not 'none' or a list of 1 to {fault_count}")
     return tuple(map(int, fields))
+
+
+def iterate_seeds(first_seed: int, sizes: str | None) -> Iterator[int]:
+    from cellmesh.soak.case import SIZE_CLASSES, draw_size_class
+
+    valid_names = [size.name for size in SIZE_CLASSES]
+    names = valid_names if sizes is None else sizes.split(",")
+    if not set(names) <= set(valid_names):
+        raise InputError(f"--sizes {sizes!r} is not a list of {', '.join(valid_names)}")
+    return (seed for seed in itertools.count(first_seed) if draw_size_class(seed).name in names)
 
 
 def format_failure(outcome: "CaseOutcome") -> str:
@@ -75,7 +86,8 @@ def report_outcomes(
     type=click.IntRange(1, MAX_SEED // 2),
     help=f"How many seeds to run.  [default: {DEFAULT_SEED_COUNT}, or 1 with --seed]",
 )
-@click.option("--protocol", help="[default: cells for even seeds, cells-contention for odd ones]")
+@click.option("--protocol", help="[default: cells]")
+@click.option("--sizes", metavar="NAME,NAME", help="Skip the seeds of all other size classes.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="[default: all cores]")
 @click.option(
     "--max-failures",
@@ -97,6 +109,7 @@ def soak_command(
     seed: int | None,
     seed_count: int | None,
     protocol: str | None,
+    sizes: str | None,
     job_count: int | None,
     max_failure_count: int,
     should_reduce: bool,
@@ -120,7 +133,8 @@ def soak_command(
     fault_numbers = None
     if faults is not None:
         fault_numbers = parse_fault_numbers(faults, len(CaseKey(first_seed).create_case().faults))
-    keys = (CaseKey(first_seed + offset, protocol, fault_numbers) for offset in range(seed_count))
+    seeds = itertools.islice(iterate_seeds(first_seed, sizes), seed_count)
+    keys = (CaseKey(each, protocol, fault_numbers) for each in seeds)
     job_count = min(job_count or count_usable_cores(), seed_count)
     if output_directory is not None and not should_reduce:
         outcomes = (evaluate_case(key, output_directory) for key in keys)

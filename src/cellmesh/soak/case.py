@@ -15,7 +15,7 @@ from cellmesh.simulation.provisioning import create_rng
 from cellmesh.soak import frame_faults, network_faults, node_faults
 from cellmesh.soak.context import ScriptFactory, draw_log_uniform
 
-PROTOCOLS = ("cells", "cells-contention")
+PROTOCOL = "cells"
 RECOVERY_DURATION_S = 310
 MIN_TRAILING_FAULT_TIME_S = 20  # No fault starts later than this before the recovery.
 
@@ -65,12 +65,12 @@ class SizeClass(NamedTuple):
 
 
 SIZE_CLASSES = (
-    SizeClass("tiny", 0.94, (3, 12), (200, 1800), (1, 14)),
-    SizeClass("medium", 0.035, (13, 80), (300, 1500), (5, 40)),
-    SizeClass("long", 0.025, (3, 5), (3600, 10 * 3600), (1, 14)),
+    SizeClass("tiny", 0.80, (3, 12), (200, 1800), (1, 14)),
+    SizeClass("small", 0.08, (13, 29), (300, 1500), (3, 25)),
+    SizeClass("medium", 0.08, (30, 80), (300, 1500), (5, 40)),
+    SizeClass("large", 0.03, (81, 320), (300, 1500), (5, 40)),
+    SizeClass("long", 0.01, (3, 5), (3600, 10 * 3600), (1, 14)),
 )
-# One repeater that hears all, and so few faults that the mesh stays in rounds.
-STAR_CLASS = SizeClass("star", 0.06, (15, 24), (450, 700), (0, 2))
 
 
 class Fault(NamedTuple):
@@ -115,9 +115,7 @@ def draw_scenario(rng: random.Random, seed: int, size: SizeClass, duration_s: fl
     node_count = round(draw_log_uniform(rng, *size.node_count_range))
     (shape,) = rng.choices(list(Shape), (4, 2, 2, 2))
     repeater_count = rng.randint(1, max(1, min(node_count // 3, 3 + node_count // 10)))
-    if size is STAR_CLASS:
-        shape, repeater_count = Shape.VALLEY, 2
-    elif shape is Shape.NO_REPEATERS:
+    if shape is Shape.NO_REPEATERS:
         repeater_count = 0
     elif shape is Shape.CANYON and node_count > 3:
         repeater_count = rng.randint(2, min(node_count - 2, 6))
@@ -160,26 +158,26 @@ def draw_faults(rng: random.Random, size: SizeClass, fault_end_s: float) -> tupl
     )
 
 
+def draw_size_class(seed: int) -> SizeClass:
+    weights = [size.weight for size in SIZE_CLASSES]
+    return create_rng(seed, "soak", "size").choices(SIZE_CLASSES, weights)[0]
+
+
 def create_case(seed: int) -> SoakCase:
     """The variations have a random stream of their own, so that they change no other case."""
     rng, variation_rng = create_rng(seed, "soak"), create_rng(seed, "soak", "variation")
-    (size,) = rng.choices(SIZE_CLASSES, [size.weight for size in SIZE_CLASSES])
-    protocol = PROTOCOLS[seed % len(PROTOCOLS)]
-    if variation_rng.random() < STAR_CLASS.weight and (size.name, protocol) == ("tiny", "cells"):
-        size = STAR_CLASS
+    size = draw_size_class(seed)
     fault_end_s = round(draw_log_uniform(rng, *size.fault_duration_range_s))
     scenario = draw_scenario(rng, seed, size, fault_end_s + RECOVERY_DURATION_S)
     node_count = len(scenario.nodes)
     late_partition_size = rng.randrange(1, node_count) if rng.random() < 0.25 else 0
     faults = draw_faults(rng, size, fault_end_s)
-    if size is STAR_CLASS:  # More returning nodes would suspend the rounds.
-        late_partition_size = 1
-    elif variation_rng.random() < DIRECTED_FAULT_PROBABILITY:
+    if variation_rng.random() < DIRECTED_FAULT_PROBABILITY:
         start_s = round(variation_rng.uniform(0, fault_end_s / 3), 3)
         faults += (Fault(len(faults) + 1, variation_rng.choice(list(DIRECTED_SCRIPTS)), start_s),)
     return SoakCase(
         seed,
-        protocol,
+        PROTOCOL,
         size.name,
         scenario,
         faults,
