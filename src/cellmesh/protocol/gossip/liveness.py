@@ -70,3 +70,7 @@ class Liveness:
         if body.add_item(item := build_set(max(1, count))):
             self.merge_set(item, 1, now_us)
         return []
+
+    def _advance_tick(self, tick: int) -> None:
+        if tick > self._tick:
+            self._tick, self._listed_mask, self._exposure = tick, 0, 0.0
