@@ -148,13 +148,16 @@ class Replica:
 
     def merge_write(self, write: CellWrite, created_us: int, now_us: int) -> None:
         """Take the write with the highest stamp that this node knows for its cell."""
-        record = self.records[write.owner]
+        record, cell = self.records[write.owner], Cell(write.sequence, write.value)
+        if record is not None and (write.kind in ROW_KINDS or record.session != write.session):
+            copy = create_copy(self._context.network, write.session, write.kind, cell)
+            self._context.effects.held_copies.append(copy)
         if write.kind in ROW_KINDS:
             self._lost_stamps[write.owner, write.kind] = write.stamp
         elif record is not None and record.session != write.session:
             record.cells[write.kind] = None
         elif record is not None:
-            self._merge_cell(record, write.kind, Cell(write.sequence, write.value), created_us)
+            self._merge_cell(record, write.kind, cell, created_us)
             self._update_view(write.owner, now_us)
 
     def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
