@@ -203,8 +203,8 @@ class ReplicatedState:
             self._publish_entry(self.inbox.receipts.pop(0), now_us)
 
     def _add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
-        self.store.add_entry(entry, created_us, now_us)
-        self.unacknowledged_entries.pop(entry.key, None)
+        for key in (entry.key, *self.store.add_entry(entry, created_us, now_us)):
+            self.unacknowledged_entries.pop(key, None)
         self.new_entries.append(entry)
         self._apply_entry(entry, created_us, now_us)
         self._publish_receipts(now_us)

@@ -128,8 +128,9 @@ class EntryStore:
             return entry.id.number > max(numbers, default=0) - RING_SIZE
         return True
 
-    def add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
-        """Store an entry that `is_new`. A stream keeps the entries within a ring of its newest."""
+    def add_entry(self, entry: Entry, created_us: int, now_us: int) -> list[Key]:
+        """Store an entry that `is_new`; return the keys that are now a ring behind, and evicted."""
+        evicted_keys = []
         if (superseded := self.entries.get(entry.key)) is not None:
             self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
         self._index_entry(_hold_entry(entry, created_us, now_us))
@@ -143,6 +144,8 @@ class EntryStore:
                 evicted = self.entries.pop(stream.pop(number).key)
                 self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
                 self._store_record(evicted.entry, None)
+                evicted_keys.append(evicted.entry.key)
+        return evicted_keys
 
     def _store_record(self, entry: Entry, value: Entry | None) -> None:
         subject = entry.id if isinstance(entry, Message) else None
