@@ -75,6 +75,8 @@ class ReplicatedState:
             self.owner.note_other_write(entry, now_us)
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
+            if isinstance(entry, Message) and entry.owner == self._context.address:
+                self.outbox.note_recovered_message(entry)
         if isinstance(entry, Session):
             if self.sessions.get_session(entry.owner) == entry:
                 self._fresh_addresses.add(entry.owner)

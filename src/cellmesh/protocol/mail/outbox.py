@@ -13,6 +13,7 @@ from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 from cellmesh.protocol.wire.crypto import encrypt_data
 
 SENT_KEY_PREFIX = "outbox/"
+RECOVERED_LINKS_KEY = "recovered-links"
 
 
 class SentMessage(msgspec.Struct, array_like=True):
@@ -34,6 +35,10 @@ class Outbox:
         self._newest_by_recipient: dict[int, SentMessage] = {}
         for sent in stored:
             self._set_newest(sent)
+        # To this node's messages from a lost disk, each with the index of the first send after it.
+        self._recovered_links: dict[Link, int] = dict(
+            context.load_record(RECOVERED_LINKS_KEY, (), list[tuple[Link, int]])
+        )
 
     def get_state(self, message_id: MessageId) -> WriteState | None:
         sent = self._ring.get(message_id)
@@ -56,11 +61,23 @@ class Outbox:
         body = compress_text(text)
         if key is not None:
             body = encrypt_data(key, *self._get_id(sent), body, b"")
-        message = Message(session, number, recipient, self._list_links(link), body)
+        message = Message(session, number, recipient, self._list_all_links(link), body)
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
         self._set_state(sent, WriteState.PENDING)
         return message
+
+    def note_recovered_message(self, message: Message) -> None:
+        """Order all further sends after an own message that this disk did not have."""
+        links, new = self._recovered_links, Link(message.recipient, *message.id[1:])
+        for link in [link for link in links if link.recipient == new.recipient]:
+            if link.session_id == new.session_id and link.number > new.number:
+                return
+            if link.session_id == new.session_id or link in message.links:
+                del links[link]
+        newest = next(reversed(self._ring.values()), None)
+        links[new] = newest.index + 1 if newest else 0
+        self._context.store_record(RECOVERED_LINKS_KEY, list(links.items()))
 
     def acknowledge_message(self, message_id: MessageId) -> None:
         if self.get_state(message_id) is WriteState.PENDING:
@@ -73,15 +90,34 @@ class Outbox:
             self._set_state(self._ring[message_id], WriteState.DELIVERED)
             self._context.emit_event(ReceiptReceived(message_id))
 
-    def _list_links(self, new: Link) -> tuple[Link, ...]:
-        """Name, for every reader of `new`, the newest earlier message that is addressed to it."""
+    def _list_all_links(self, new: Link) -> tuple[Link, ...]:
+        """Return the links of `new`, grouped by session, and newest first within each."""
+        links, covered_index = self._list_links(new)
+        links += (
+            link
+            for link, index in reversed(self._recovered_links.items())
+            if index > covered_index and self._may_share_reader(link.recipient, new.recipient)
+        )
+        session_ids = [link.session_id for link in links]
+        links.sort(key=lambda link: (session_ids.index(link.session_id), -link.number))
+        return tuple(dict.fromkeys(links))
+
+    def _may_share_reader(self, *recipients: int) -> bool:
+        address = min(recipients)
+        return not is_direct(address) or self._directory.is_addressed_to(max(recipients), address)
+
+    def _list_links(self, new: Link) -> tuple[list[Link], int]:
+        """Name, for every reader of `new`, the newest earlier send that is addressed to it.
+
+        Also return the index of the send that all of them get, or -1.
+        """
         is_addressed_to = self._directory.is_addressed_to
         links: list[Link] = []
         for recipient, sent in reversed(self._newest_by_recipient.items()):
             if recipient == new.recipient or (
                 is_direct(new.recipient) and is_addressed_to(recipient, new.recipient)
             ):
-                return (*links, sent.link)  # Its own links name the rest.
+                return [*links, sent.link], sent.index  # Its own links name the rest.
             if is_direct(new.recipient):
                 continue
             # Any two channels may share a walk-in that this node has not heard of.
@@ -89,7 +125,7 @@ class Outbox:
                 is_addressed_to(new.recipient, recipient) and not self._is_redundant(sent, new)
             ):
                 links.append(sent.link)
-        return tuple(links)
+        return links, -1
 
     def _is_redundant(self, sent: SentMessage, new: Link) -> bool:
         """A link to a delivered message only shows that a later session has the same disk."""
