@@ -34,6 +34,10 @@ class Scope(NamedTuple):
     def contains_index(self, index: int) -> bool:
         return index >> INDEX_BITS - self.depth == self.prefix
 
+    def list_ancestors(self) -> list["Scope"]:
+        depths = range(get_bucket_depth(self.topic), self.depth)
+        return [Scope(self.topic, depth, self.prefix >> self.depth - depth) for depth in depths]
+
     def get_bucket_scope(self) -> "Scope":
         depth = get_bucket_depth(self.topic)
         return Scope(self.topic, depth, self.prefix >> self.depth - depth)

@@ -2,13 +2,16 @@
 
 A digest is the XOR of a scope's fingerprints. A node that holds more than the digest's sender solves
 the difference over GF(2) for the entries that the sender lacks. A node that cannot solve it lacks
-something itself, and sends its own digest as a request. If neither can, the scope is split.
+something itself, and sends its own digest as a request. If neither can, each holds something that
+the other lacks: a relay then lists the scope in an inventory, or splits it if it is too large.
 """
 
+import hashlib
 from collections.abc import Iterator, Sequence
 
 from cellmesh.protocol.entries import FINGERPRINT_BITS, Entry, Message
 from cellmesh.protocol.store import INDEX_BITS, UNDELIVERED_TOPIC, EntryStore, HeldEntry, Scope
+from cellmesh.protocol.wire.frames import INVENTORY_HASH_BITS
 
 # A difference that is not a sum of these many candidates seems to be one with probability 2^-7.
 MAX_CANDIDATE_COUNT = FINGERPRINT_BITS - 7
@@ -59,11 +62,16 @@ def _get_successor(store: EntryStore, scope: Scope, entry: Entry) -> Entry:
     return entry
 
 
+def hash_entry(entry: Entry, salt: int) -> int:
+    data = hashlib.blake2s(salt.to_bytes(12) + entry.fingerprint.to_bytes(4), digest_size=2)
+    return int.from_bytes(data.digest()) % (1 << INVENTORY_HASH_BITS)
+
+
 def split_scope(store: EntryStore, scope: Scope) -> Iterator[Scope]:
-    """Halve `scope`, and then each part until it is small. The deepest scope has no parts."""
-    for bit in range(2 * (scope.depth < INDEX_BITS)):
-        part = Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit)
-        if len(store.list_entries(part)) > MAX_PART_ENTRY_COUNT and part.depth < INDEX_BITS:
-            yield from split_scope(store, part)
-        else:
-            yield part
+    """Halve `scope` until its parts are small; yield those that have entries."""
+    entry_count = len(store.list_entries(scope))
+    if entry_count > MAX_PART_ENTRY_COUNT and scope.depth < INDEX_BITS:
+        for bit in range(2):
+            yield from split_scope(store, Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit))
+    elif entry_count:
+        yield scope

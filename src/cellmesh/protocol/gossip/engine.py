@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
     Digest,
     Fragment,
     FrameOrigin,
+    Inventory,
     LivenessSet,
     Route,
     Rows,
@@ -154,6 +155,8 @@ class Gossip:
             elif isinstance(item, Digest):
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
+            elif isinstance(item, Inventory):
+                self._repair.receive_inventory(item, origin.salt, exposure, demand, now_us)
             elif isinstance(item, Sketch):
                 result = merge_sketch(state, item, origin, now_us)
                 if self.relay is not None:
@@ -329,6 +332,9 @@ class Gossip:
                 self.uplink.note_echo(entry)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
+            receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
+            if demand and receipt is not None and not is_new:
+                self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
                 if not origin.is_turn or held.entry.order != entry.order:

@@ -9,6 +9,7 @@ from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.gossip.differences import (
     MAX_CANDIDATE_COUNT,
     find_missing_entries,
+    hash_entry,
     split_scope,
 )
 from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
@@ -22,10 +23,10 @@ from cellmesh.protocol.store import (
     get_bucket_scope,
 )
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Digest
+from cellmesh.protocol.wire.frames import Digest, Inventory
 
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
-MAX_UNSPLIT_ENTRY_COUNT = 2  # Sending so few entries costs no more than splitting their scope.
+MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
 GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
 GAP_TIMEOUT_CYCLES = 4
 
@@ -51,6 +52,9 @@ class Repair:
         self._sent_requests: dict[Scope, int] = {}
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
+        self._inventories: dict[Scope, float] = {}  # The same for its inventories.
+        # The XOR of the entries that the last inventory lacked. The next request leaves them out.
+        self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._audit_count = self._change_count = 0
@@ -82,6 +86,7 @@ class Repair:
         for requests in (self._requests, self._sent_requests) if is_changed else ():
             for scope in [key for key, value in requests.items() if compute_digest(key) != value]:
                 del requests[scope]
+                self._surpluses.pop(scope, None)
                 self.has_progress |= requests is self._sent_requests
         return bool(self._requests)
 
@@ -107,25 +112,58 @@ class Repair:
             is_repeated = self._heard_requests.get(scope) == (sender, value)
             self._heard_requests[scope] = (sender, value)
             if not missing_entries or (
-                is_repeated and len(missing_entries) > MAX_UNSPLIT_ENTRY_COUNT
+                is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
-                self._answer_unsolved_request(scope, demand, now_us)
+                self._answer_unsolved_request(scope, demand)
         elif missing_entries is None and is_subscribed and not is_request:
-            is_too_large = len(store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
-            is_split = is_too_large and scope != scope.get_bucket_scope()
+            self._narrow_requests(scope)
+            # A relay's parts omit the ranges in which only this node has entries.
+            is_split = self._is_large(scope) and (
+                scope != scope.get_bucket_scope() or scope in self._sent_requests
+            )
+            if is_split:
+                self._sent_requests.pop(scope, None)
             for part in split_scope(store, scope) if is_split else (scope,):
                 self.request_scope(part)
+
+    def receive_inventory(
+        self, inventory: Inventory, salt: int, exposure: float, demand: float, now_us: int
+    ) -> None:
+        """Offer what the sender lacks, and request the rest with a digest that it can solve."""
+        scope, hashes = inventory.scope, set(inventory.hashes)
+        if scope in self._inventories:
+            self._inventories[scope] -= exposure
+        surplus, own_hashes = 0, set()
+        for held in self._store.list_entries(scope):
+            own_hashes.add(value := hash_entry(held.entry, salt))
+            if value not in hashes:
+                surplus ^= held.entry.fingerprint
+                if demand:
+                    self._offer_entry(held, demand, now_us)
+        is_answer = self._sent_requests.pop(scope, None) is not None
+        self.has_progress |= is_answer
+        if hashes - own_hashes and (is_answer or self.is_subscribed(scope.topic)):
+            self._narrow_requests(scope)
+            self.request_scope(scope)
+            self._surpluses[scope] = surplus
 
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells, and the newest difference first.
         for scope in sorted(reversed(self._requests), key=lambda each: each.topic == CELLS_TOPIC):
-            request = Digest(scope, self._requests[scope], True)
+            request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
             self._sent_requests[scope] = self._requests.pop(scope)
+            self._surpluses.pop(scope, None)
 
     def add_replies(self, body: FrameBody, reserved_bits: int) -> None:
+        for scope, demand in list(self._inventories.items()):
+            entries = self._store.list_entries(scope)
+            hashes = tuple(hash_entry(held.entry, body.origin.salt) for held in entries)
+            is_obsolete = demand <= 0 or self._is_large(scope)
+            if is_obsolete or body.add_item(Inventory(scope, hashes)):
+                del self._inventories[scope]
         for scope, demand in list(self._replies.items()):
             reply = Digest(scope, self._store.compute_digest(scope), False)
             if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
@@ -200,10 +238,17 @@ class Repair:
                 self._matched_us[scope.topic] = now_us
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
 
-    def _answer_unsolved_request(self, scope: Scope, demand: float, now_us: int) -> None:
-        entries, parts = self._store.list_entries(scope), list(split_scope(self._store, scope))
-        if len(entries) <= MAX_UNSPLIT_ENTRY_COUNT or not parts:
-            parts = [scope]
-            for held in entries:
-                self._offer_entry(held, demand, now_us)
-        self._replies |= dict.fromkeys(parts, demand)
+    def _is_large(self, scope: Scope) -> bool:
+        return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
+
+    def _narrow_requests(self, scope: Scope) -> None:
+        """Take a reply that locates a difference in `scope`, which answers any wider request."""
+        for ancestor in scope.list_ancestors():
+            self._requests.pop(ancestor, None)
+            self.has_progress |= self._sent_requests.pop(ancestor, None) is not None
+
+    def _answer_unsolved_request(self, scope: Scope, demand: float) -> None:
+        if self._is_large(scope):
+            self._replies |= dict.fromkeys(split_scope(self._store, scope), demand)
+        else:
+            self._inventories[scope] = demand

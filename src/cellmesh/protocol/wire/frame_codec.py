@@ -34,11 +34,13 @@ from cellmesh.protocol.wire.entry_codec import (
 )
 from cellmesh.protocol.wire.frames import (
     CHECK_BITS,
+    INVENTORY_HASH_BITS,
     SKETCH_FIELD_COUNT,
     Claim,
     Digest,
     Fragment,
     FrameOrigin,
+    Inventory,
     Item,
     LivenessSet,
     Route,
@@ -74,6 +76,7 @@ PURPOSES: dict[type, Purpose] = {
     WalkIn: Purpose.LIVENESS,
     Sketch: Purpose.REPAIR,
     SessionParity: Purpose.REPAIR,
+    Inventory: Purpose.REPAIR,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -134,27 +137,46 @@ def _read_update(
     return Update(Fragment(entry_hash, index, count, data, reader.read_flag()), created_us)
 
 
-def _write_digest(writer: BitWriter, digest: Digest) -> None:
-    topic, depth, prefix = digest.scope
+def _write_scope(writer: BitWriter, scope: Scope) -> None:
+    topic, depth, prefix = scope
     if not (
         writer.write_flag(topic == CELLS_TOPIC) or writer.write_flag(topic == UNDELIVERED_TOPIC)
     ):
         write_recipient(writer, topic)
     writer.write_unsigned(depth - get_bucket_depth(topic))
     writer.write_bits(prefix, depth)
+
+
+def _write_digest(writer: BitWriter, digest: Digest) -> None:
+    _write_scope(writer, digest.scope)
     writer.write_bits(digest.value, FINGERPRINT_BITS)
     writer.write_flag(digest.is_request)
 
 
-def _read_digest(reader: BitReader) -> Digest:
+def _read_scope(reader: BitReader) -> Scope:
     if reader.read_flag():
         topic = CELLS_TOPIC
     else:
         topic = UNDELIVERED_TOPIC if reader.read_flag() else read_recipient(reader)
     depth = get_bucket_depth(topic)
     depth += reader.read_unsigned(0, INDEX_BITS - depth)
-    scope = Scope(topic, depth, reader.read_bits(depth))
-    return Digest(scope, reader.read_bits(FINGERPRINT_BITS), reader.read_flag())
+    return Scope(topic, depth, reader.read_bits(depth))
+
+
+def _read_digest(reader: BitReader) -> Digest:
+    return Digest(_read_scope(reader), reader.read_bits(FINGERPRINT_BITS), reader.read_flag())
+
+
+def _write_inventory(writer: BitWriter, inventory: Inventory) -> None:
+    _write_scope(writer, inventory.scope)
+    writer.write_unsigned(len(inventory.hashes), 3)
+    for value in inventory.hashes:
+        writer.write_bits(value, INVENTORY_HASH_BITS)
+
+
+def _read_inventory(reader: BitReader) -> Inventory:
+    scope, count = _read_scope(reader), reader.read_unsigned(3)
+    return Inventory(scope, tuple(reader.read_bits(INVENTORY_HASH_BITS) for _ in range(count)))
 
 
 def _write_residues(writer: BitWriter, residues: tuple[int, ...], modulus: int) -> None:
@@ -257,6 +279,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_rows(reader, origin))
         elif item_type is Digest:
             items.append(_read_digest(reader))
+        elif item_type is Inventory:
+            items.append(_read_inventory(reader))
         elif item_type is LivenessSet:
             items.append(read_liveness_set(reader, origin))
         elif item_type is Sketch:
@@ -310,6 +334,8 @@ class FrameBody:
                 _write_update(writer, self._network, item, origin)
             case Digest():
                 _write_digest(writer, item)
+            case Inventory():
+                _write_inventory(writer, item)
             case LivenessSet():
                 write_liveness_set(writer, item, origin)
             case Sketch():

@@ -9,6 +9,7 @@ from cellmesh.protocol.store import Scope
 
 CHECK_BITS = 32
 SKETCH_FIELD_COUNT = 7
+INVENTORY_HASH_BITS = 10  # A full inventory hides a missing entry in 1 frame of 43.
 
 
 class Fragment(NamedTuple):
@@ -34,6 +35,13 @@ class Digest(NamedTuple):
     scope: Scope
     value: int
     is_request: bool  # The sender has found that it differs, and asks for repair.
+
+
+class Inventory(NamedTuple):
+    """A short hash, salted for each frame, of each entry that the sender holds in `scope`."""
+
+    scope: Scope
+    hashes: tuple[int, ...]
 
 
 class Rows(NamedTuple):
@@ -95,7 +103,7 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Digest | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
+Item = Update | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
 
 
 class FrameOrigin(NamedTuple):
