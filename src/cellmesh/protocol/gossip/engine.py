@@ -294,7 +294,8 @@ class Gossip:
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:
                 unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
-                self.relay.note_differences(False, max(unknown_count, not is_bound), len(rows))
+                is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
+                self.relay.note_differences(False, max(unknown_count, is_stale), len(rows))
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):

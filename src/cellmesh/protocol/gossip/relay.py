@@ -96,7 +96,7 @@ class Relay:
         ):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
             self._session_coder.add_parity(body, rng)
-            return
+            backlog = [pair for pair in backlog if not pair[0]]
         rows, due_count = self.rows.list_rows(body.free_bits // MIN_ROW_SIZE_BITS, now_us)
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog

@@ -101,10 +101,11 @@ class SessionCoder:
             item = item._replace(sums=item.sums[:-1])
 
     def merge_parity(self, item: SessionParity, salt: int, now_us: int) -> int:
-        """Take the sessions that can now be solved for; return how many of the item's differed."""
+        """Take the sessions that can now be solved for; return how many were unknown."""
         known, index = self._get_values(item.addresses), item.addresses[0] % self._stride
         if len(known) == len(item.addresses):
-            return not self._merge_values(item, known, now_us)
+            self._merge_values(item, known, now_us)
+            return 0  # Parity cannot replace an outdated session; digests do that.
         block = self._blocks.setdefault(index, _Block())
         block.unverified_items.append(item)
         terms = [
