@@ -73,4 +73,4 @@ class Liveness:
 
     def _advance_tick(self, tick: int) -> None:
         if tick > self._tick:
-            self._tick, self._listed_mask, self._exposure = tick, 0, 0.0
+            self._tick, self._listed_mask, self._exposure = tick, 0, 0
