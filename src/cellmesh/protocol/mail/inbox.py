@@ -128,6 +128,8 @@ class Inbox:
             is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk had it.
+        if not is_late and self._is_behind_gap(state, message.session):
+            state.cursors[session_id], is_late = number, True
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
@@ -146,6 +148,18 @@ class Inbox:
                 None if sent_us == DISTANT_PAST_US else now_us - sent_us,
                 is_late,
             )
+        )
+
+    @staticmethod
+    def _is_behind_gap(state: SenderState, session: Session) -> bool:
+        """Return whether a gap notice, not a lost disk, let a later session overtake `session`."""
+        last = state.last_session
+        return (
+            last is not None
+            and any(state.last_gap_numbers.values())
+            and not state.is_reset_due
+            and session.history_id == last.history_id
+            and session.epoch < last.epoch
         )
 
     def _notice_reset(self, state: SenderState, message: Message) -> None:
