@@ -12,6 +12,7 @@ from cellmesh.protocol.gossip.differences import (
     hash_entry,
     split_scope,
 )
+from cellmesh.protocol.gossip.gaps import GapTimer
 from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
@@ -27,8 +28,6 @@ from cellmesh.protocol.wire.frames import Digest, Inventory
 
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
-GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
-GAP_TIMEOUT_CYCLES = 4
 
 
 class Repair:
@@ -45,7 +44,7 @@ class Repair:
         self._store = state.store
         self._offer_entry = offer_entry
         self.settle_us = SETTLE_ROUNDS * grid.round_us
-        self._gap_timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + GAP_TIMEOUT_CYCLES * grid.cycle_us
+        self._gap_timer = GapTimer(grid, state)
         self.is_relay = False
         self.has_progress = False  # A request was answered since the caller last cleared this.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
@@ -209,11 +208,14 @@ class Repair:
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""
         inbox = self._state.inbox
+        self._gap_timer.update_contacts(now_us)
         for sender, ((message, _, since_us), *_) in list(inbox.blocked_messages.items()):
             topics = {link.recipient for link in inbox.list_missing_links(message)}
-            if not topics:
+            if self._state.directory.get_member(sender) is None:
                 self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
-            due_us = since_us + (0 if inbox.is_beyond_ring(sender) else self._gap_timeout_us)
+                if is_direct(message.recipient):
+                    continue  # It cannot be read without the sender's key.
+            due_us = self._gap_timer.get_deadline_us(sender)
             if now_us >= due_us:
                 topics, since_us = set(inbox.recipient_names), due_us
             topics = {

@@ -78,6 +78,10 @@ class Inbox:
             and link.number > cursors.get(link.session_id, 0)
         ]
 
+    def get_delivery_us(self, message: Message) -> int:
+        """Return the time of the last delivery from the session of `message`, or 0."""
+        return self._delivered_us.get(message.id[:2], 0)
+
     def is_beyond_ring(self, sender: int) -> bool:
         """Return whether the first blocked message waits only for messages that left the ring."""
         messages = [each.message for each in self.blocked_messages[sender]]

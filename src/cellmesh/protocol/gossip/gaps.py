@@ -1,0 +1,46 @@
+"""When a reader stops waiting for a message that is still within its sender's ring.
+
+No reader can prove that nobody holds a message. The timeout therefore runs only while no holder
+is in prospect: the sender is out of contact or has lost its disk, and no other node has returned.
+"""
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.state import ReplicatedState
+
+GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
+GAP_TIMEOUT_CYCLES = 4
+CONTACT_TICKS = 2  # Evidence is rounded down by up to a tick, and renewed at most once in a tick.
+
+
+class GapTimer:
+    def __init__(self, grid: SlotGrid, state: ReplicatedState) -> None:
+        self._state = state
+        report_us = GAP_TIMEOUT_CYCLES * grid.cycle_us
+        self._timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + report_us
+        self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
+        self._contact_addresses: set[int] = set()
+        self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
+
+    def update_contacts(self, now_us: int) -> None:
+        since_us = now_us - self._contact_timeout_us
+        heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []
+        addresses = {address for address, time_us in enumerate(heard_us) if time_us > since_us}
+        self._returned_us |= dict.fromkeys(addresses - self._contact_addresses, now_us)
+        self._contact_addresses = addresses
+
+    def get_deadline_us(self, sender: int) -> int:
+        """Return when the predecessors of the sender's first blocked message may be given up."""
+        inbox = self._state.inbox
+        message, _, since_us = inbox.blocked_messages[sender][0]
+        if inbox.is_beyond_ring(sender):
+            return since_us
+        prospect_us = max(self._returned_us.values(), default=0)
+        session = self._state.sessions.get_session(sender)
+        if session is not None and session.history_id == message.session.history_id:
+            since_us = max(since_us, self._returned_us.get(sender, 0))
+            prospect_us = max(prospect_us, self._state.replica.heard_us[sender])
+        since_us = max(since_us, inbox.get_delivery_us(message))
+        # A sender can lose its disk without noticing, so no prospect lasts for ever.
+        return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self._timeout_us
