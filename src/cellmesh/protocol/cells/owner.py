@@ -1,7 +1,7 @@
 """The node's own session and cells."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -32,8 +32,16 @@ from cellmesh.protocol.values import CellCopy
 
 SESSION_KEY = "session"
 WRITE_KEY_PREFIX = "write/"
+ORIGIN_KEY_PREFIX = "origin/"
 MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
 MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+
+
+class RowOrigin(NamedTuple):
+    """The run in which a client wrote a row cell. Its mesh clock may have been behind."""
+
+    session: Session
+    clock_offset_s: int | None  # Its wall clock, if that was set, minus its mesh clock.
 
 
 class Owner:
@@ -48,6 +56,9 @@ class Owner:
         )
         self._writes: dict[int, CellWrite] = {
             write.kind: write for _, write in context.load_records(WRITE_KEY_PREFIX, CellWrite)
+        }
+        self._origins: dict[int, RowOrigin | None] = {
+            int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
@@ -82,6 +93,7 @@ class Owner:
         clockless_ids = () if previous is None else previous.clockless_ids
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
+            self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
             clockless_ids = ()
@@ -99,6 +111,7 @@ class Owner:
         for kind in ROW_KINDS:
             if kind in self.written_us and not self.is_ended:
                 write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
+                self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
                 if stamp > write.stamp:
                     self._republish_write(write, now_us, stamp=stamp)
 
@@ -115,6 +128,7 @@ class Owner:
             return
         if own is None or not self._is_own_write_later(own, other):
             self.written_us.pop(other.kind, None)
+            self._set_origin(other.kind, None)
             self._republish_write(other, now_us)
         else:
             self._republish_write(own, now_us, stamp=other.stamp + 1)
@@ -130,9 +144,26 @@ class Owner:
         """`other` has the higher stamp, which proves nothing if `own` had no wall clock."""
         if own.kind in self.written_us:
             return True
+        if (origin := self._origins.get(own.kind)) and origin.session != other.session:
+            tick_count, offset_s = 0, self._get_clock_offset_s()
+            if origin.clock_offset_s is not None and offset_s is not None:
+                tick_count = round((origin.clock_offset_s - offset_s) * SECOND_US / TICK_US)
+                tick_count += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
+            is_other_history = origin.session.history_id != other.session.history_id
+            return tick_count > 0 if tick_count else is_other_history
         if not own.clockless_ids or len(other.clockless_ids) == MAX_CLOCKLESS_ID_COUNT:
             return False
         return own.clockless_ids[-1] not in other.clockless_ids
+
+    def _get_clock_offset_s(self) -> int | None:
+        if self._context.boot_wall_clock_s < MIN_SET_WALL_CLOCK_S:
+            return None
+        return round(self._context.boot_wall_clock_s - self._clock.offset_us / SECOND_US)
+
+    def _set_origin(self, kind: int, origin: RowOrigin | None) -> None:
+        if origin != self._origins.get(kind):
+            self._origins[kind] = origin
+            self._context.store_record(f"{ORIGIN_KEY_PREFIX}{kind}", origin)
 
     def _get_tick_stamp(self, time_us: int) -> int:
         return (time_us + self._clock.offset_us) // TICK_US << SUBTICK_BITS
