@@ -75,6 +75,8 @@ class ReplicatedState:
             self.owner.note_other_write(entry, now_us)
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
+            if isinstance(entry, Message) and entry.owner == self._context.address:
+                self.outbox.note_recovered_message(entry)
         if isinstance(entry, Session):
             if self.sessions.get_session(entry.owner) == entry:
                 self._fresh_addresses.add(entry.owner)
@@ -203,8 +205,8 @@ class ReplicatedState:
             self._publish_entry(self.inbox.receipts.pop(0), now_us)
 
     def _add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
-        self.store.add_entry(entry, created_us, now_us)
-        self.unacknowledged_entries.pop(entry.key, None)
+        for key in (entry.key, *self.store.add_entry(entry, created_us, now_us)):
+            self.unacknowledged_entries.pop(key, None)
         self.new_entries.append(entry)
         self._apply_entry(entry, created_us, now_us)
         self._publish_receipts(now_us)

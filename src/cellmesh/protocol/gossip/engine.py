@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
     Digest,
     Fragment,
     FrameOrigin,
+    Inventory,
     LivenessSet,
     Route,
     Rows,
@@ -154,6 +155,8 @@ class Gossip:
             elif isinstance(item, Digest):
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
+            elif isinstance(item, Inventory):
+                self._repair.receive_inventory(item, origin.salt, exposure, demand, now_us)
             elif isinstance(item, Sketch):
                 result = merge_sketch(state, item, origin, now_us)
                 if self.relay is not None:
@@ -291,7 +294,8 @@ class Gossip:
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:
                 unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
-                self.relay.note_differences(False, max(unknown_count, not is_bound), len(rows))
+                is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
+                self.relay.note_differences(False, max(unknown_count, is_stale), len(rows))
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):
@@ -330,6 +334,9 @@ class Gossip:
                 self.uplink.note_echo(entry)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
+            receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
+            if demand and receipt is not None and not is_new:
+                self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
                 needs_echo = not (origin.is_turn or isinstance(entry, Session))
