@@ -50,6 +50,15 @@ class Backbone:
         route = self.route
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
 
+    def list_peers(self, now_us: int) -> set[int]:
+        """Return the relays among this node's parent and children."""
+        parent, address = self.get_parent(), self._context.address
+        return {
+            key
+            for key, relay in self._neighbours.list_relays(now_us).items()
+            if relay is parent or (relay.route and relay.route.parent == address)
+        }
+
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.lap_us
         return is_expired and not (self._context.is_repeater or self._is_root)
@@ -64,7 +73,7 @@ class Backbone:
             return not self.is_relay
         # A relay's route is often about to improve without help, so it must be seen twice.
         is_stable = neighbour.turn_us < now_us or (previous and previous[0] == route.root_rank)
-        if is_stable and self._can_improve_route(neighbour):
+        if is_stable and self._can_improve_route(sender):
             self._offer_addresses.add(sender)
         else:
             self._offer_addresses.discard(sender)
@@ -115,7 +124,7 @@ class Backbone:
                 key=lambda key: (
                     self._compute_link_cost(neighbours[key])
                     + RECRUIT_COST * (not self._is_relaying(neighbours[key], now_us))
-                    + RADIO_COST * (key not in grid.repeaters)
+                    + (RADIO_COST + BYPASS_COST) * (key not in grid.repeaters)
                 ),
             )
             power_dbm = context.provisioning.max_tx_power_dbm
@@ -124,7 +133,7 @@ class Backbone:
         is_recruited = now_us < self._recruited_us + (LEASE_LAPS + RESIGNATION_LAPS) * grid.lap_us
         self.is_relay = context.is_repeater or self._is_root or is_recruited
         self._offer_addresses = {
-            key for key in self._offer_addresses if self._can_improve_route(self._neighbours[key])
+            key for key in self._offer_addresses if self._can_improve_route(key)
         }
 
     def _is_relaying(self, neighbour: Neighbour, now_us: int) -> bool:
@@ -156,7 +165,7 @@ class Backbone:
             cost += RADIO_COST
             score += RADIO_COST + BYPASS_COST * context.is_repeater
         elif context.is_repeater:
-            cost = route.cost + min(link_cost, RADIO_COST)
+            cost = route.cost + HOP_COST  # A constant, so that fading does not move the radios.
         if cost > MAX_COST:
             return None
         score -= HYSTERESIS_COST * (neighbour is self.get_parent())
@@ -165,9 +174,11 @@ class Backbone:
         power_dbm = context.provisioning.max_tx_power_dbm
         return route.root_rank, score, Route(route.root_rank, tick, cost, address, power_dbm)
 
-    def _can_improve_route(self, neighbour: Neighbour) -> bool:
+    def _can_improve_route(self, address: int) -> bool:
+        neighbour = self._neighbours[address]
         own, other = self.route, neighbour.route
         if own is None or other is None:
             return False
         cost = own.cost + self._compute_link_cost(neighbour) + RADIO_COST + RECRUIT_COST
+        cost += BYPASS_COST * (address in self._grid.repeaters)
         return (own.root_rank, cost + HYSTERESIS_COST) < (other.root_rank, other.cost)

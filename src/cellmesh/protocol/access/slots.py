@@ -22,7 +22,7 @@ WINDOW_SIZE_BYTES = 49  # Holds nine in ten field messages whole.
 MIN_TURN_SIZE_BYTES = 110  # A beacon, a liveness set, a fragment and a few rows.
 MAX_TURN_SIZE_BYTES = 250
 TURN_BASE_SIZE_BYTES = 60  # For everything but rows.
-ROW_SIZE_BYTES = 11  # Of turns, for each owner that has a report slot in the round.
+ROW_SIZE_BYTES = 15  # Of turns, for each owner that has a report slot in the round.
 # Independent relays capture different reports from one slot; their number grows as a square root.
 LANE_FACTOR = 0.9
 OWNERS_PER_RELAY = 16  # Assumed where radios must relay.

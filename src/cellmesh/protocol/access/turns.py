@@ -1,5 +1,6 @@
 """A relay's turn in the lap, its colour, chosen from what it and its neighbours hear."""
 
+from collections import deque
 from dataclasses import dataclass
 
 from cellmesh.protocol.access.neighbours import Neighbours
@@ -17,6 +18,10 @@ MOVE_RATE = 1.5
 MOVE_COST_RATIO = 0.8
 MENTION_COUNT = 3  # Other relays' claims in a beacon.
 COST_EXPONENT = 2
+LOSS_SMOOTHING = 0.15
+NORMAL_LOSS = 0.2
+LOSS_COST = 6
+SECOND_LIMIT = 99
 
 
 @dataclass(slots=True)
@@ -37,6 +42,9 @@ class TurnScheduler:
         self._lap_count = 0
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
+        self._heard_turns: deque[int] = deque(maxlen=grid.colour_count)
+        self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
+        self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
         self.needs_beacon = True
 
     def start_relaying(self) -> None:
@@ -44,6 +52,18 @@ class TurnScheduler:
 
     def has_news(self) -> bool:
         return any(known.claim.lap and not known.send_count for known in self._claims.values())
+
+    def note_turn(self, slot: int, is_own: bool) -> None:
+        (self._sent_turns if is_own else self._heard_turns).append(
+            self._grid.count_slots(SlotKind.TURN, slot)
+        )
+
+    def note_peer_usage(self, usage: TurnUsage, slot: int) -> None:
+        """Interference that no relay can decode shows only as turns that a peer misses."""
+        colour = self._claim.colour
+        if self._get_mask(self._sent_turns, slot) >> colour & 1:
+            is_lost = not usage.heard_mask >> colour & 1
+            self._losses[colour] += LOSS_SMOOTHING * (is_lost - self._losses[colour])
 
     def note_usage(self, usage: TurnUsage, now_us: int) -> None:
         for index, claim in enumerate(usage.claims):
@@ -59,7 +79,7 @@ class TurnScheduler:
                 known.mentioned_us = now_us
                 known.send_count = max(known.send_count, 1)
 
-    def build_usage(self, is_resigning: bool, now_us: int) -> TurnUsage:
+    def build_usage(self, slot: int, is_resigning: bool, now_us: int) -> TurnUsage:
         relays = self._neighbours.list_relays(now_us)
         claims = [known for address, known in self._claims.items() if address in relays]
         self._context.rng.shuffle(claims)
@@ -72,7 +92,9 @@ class TurnScheduler:
         for known in self._claims.values():
             known.send_count += known in claims or known.claim.address not in relays
         mentions = (known.claim for known in claims)
-        return TurnUsage((self._claim, *mentions), is_resigning)
+        return TurnUsage(
+            (self._claim, *mentions), self._get_mask(self._heard_turns, slot), is_resigning
+        )
 
     def find_turn(self, first_slot: int, now_us: int) -> int:
         grid = self._grid
@@ -84,6 +106,12 @@ class TurnScheduler:
                 for colour in sorted(self._plan_lap(now_us))
             ]
         return next(slot for slot in self._slots if slot >= first_slot)
+
+    def _get_mask(self, turns: deque[int], slot: int) -> int:
+        """Return the colours of those `turns` that lie in the lap before `slot`."""
+        colour_count = self._grid.colour_count
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        return sum({1 << turn % colour_count for turn in turns if turn >= first_turn})
 
     def _plan_lap(self, now_us: int) -> list[int]:
         context, rng, colour_count = self._context, self._context.rng, self._grid.colour_count
@@ -109,7 +137,7 @@ class TurnScheduler:
             colours.remove(colour)
             return [rng.choice(colours[: colour_count // 2])]
         second_colour = (colour + colour_count // 2) % colour_count
-        is_free = context.is_repeater and len(self._grid.repeaters) <= colour_count // 2
+        is_free = context.is_repeater and len(self._grid.repeaters) <= SECOND_LIMIT
         return [colour, second_colour] if is_free and not costs[second_colour] else [colour]
 
     def _compute_costs(self, now_us: int) -> list[float]:
@@ -122,7 +150,8 @@ class TurnScheduler:
             for address, known in self._claims.items()
             if known.confirmed_us > since_us or address in grid.initial_colours
         }
-        costs = [0.0] * grid.colour_count
+        self._losses = [loss * (1 - 1 / CLAIM_TIMEOUT_LAPS) for loss in self._losses]
+        costs = [LOSS_COST * two_hop_cost * max(0, loss - NORMAL_LOSS) for loss in self._losses]
         for address, colour in colours.items():
             if address in neighbours:
                 costs[colour] += (

@@ -78,10 +78,6 @@ class Replica:
         for address in sorted(self._gone_addresses):
             context.emit_event(OwnerGone(address, is_restored=True))
 
-    @property
-    def alive_count(self) -> int:
-        return len(self._member_addresses) - len(self._gone_addresses)
-
     def add_member(self, address: int, now_us: int) -> None:
         self._member_addresses.add(address)
         self._update_view(address, now_us)

@@ -72,6 +72,8 @@ def split_scope(store: EntryStore, scope: Scope) -> Iterator[Scope]:
     entry_count = len(store.list_entries(scope))
     if entry_count > MAX_PART_ENTRY_COUNT and scope.depth < INDEX_BITS:
         for bit in range(2):
-            yield from split_scope(store, Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit))
+            yield from split_scope(
+                store, Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit)
+            )
     elif entry_count:
         yield scope

@@ -136,6 +136,8 @@ class Gossip:
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
             neighbour.turn_us = now_us
+            if self.relay is not None:
+                self._turns.note_turn(frame.slot, is_own=False)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
@@ -166,7 +168,7 @@ class Gossip:
                 if self.relay is not None:
                     self.relay.note_differences(False, difference_count, len(item.addresses))
             elif isinstance(item, LivenessSet):
-                self._liveness.merge_set(item, exposure, now_us)
+                self._liveness.merge_set(item, now_us)
             else:
                 neighbour = neighbours.get(sender) or neighbours.note_frame(
                     sender, margin_db, now_us
@@ -174,6 +176,8 @@ class Gossip:
                 if not isinstance(item, Route):
                     neighbour.usage = item
                     self._turns.note_usage(item, now_us)
+                    if self.relay is not None and sender in self.relay.queue.peers:
+                        self._turns.note_peer_usage(item, frame.slot)
                 elif self._backbone.note_route(sender, neighbour, item, now_us):
                     self._review_us = now_us
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -249,6 +253,8 @@ class Gossip:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
+        turns.note_turn(slot, is_own=True)
+        relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
         is_resigning = backbone.is_resigning(now_us)
         is_beacon = (
             turns.needs_beacon
@@ -262,7 +268,7 @@ class Gossip:
         form = HeaderForm.WITH_CLOCK if is_beacon else HeaderForm.SHORT
         body = self._envelope.create_body(form, slot)
         if is_beacon or turns.has_news():
-            body.add_item(turns.build_usage(is_resigning, now_us))
+            body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
             if (route := backbone.get_advertisement(now_us)) is not None:
@@ -345,7 +351,7 @@ class Gossip:
                     return
         if relay is not None:
             self._spread_new_entries(now_us)
-            relay.queue.add_exposure(content.key, exposure)
+            relay.queue.add_exposure(content.key, exposure, origin.sender)
             if entry is None and not origin.is_turn:
                 relay.queue.request_item(content, created_us, demand, now_us)
 

@@ -1,23 +1,23 @@
 """Liveness sets, which renew the evidence of hundreds of owners in a few bytes.
 
-A set lists the owners heard since a tick that all relays round alike, so the sets merge from relay
-to relay. Sets are bit masks by address.
+A set dates most owners of an address range to one tick, and lists the older ones with their ages.
+Ticks are rounded alike on all relays, so evidence loses nothing more from relay to relay.
 """
 
-import bisect
+import numpy as np
 
-from cellmesh.protocol.cells.replica import Replica
-from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, Replica
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
-LIVENESS_AGE_TICKS = 11
-LIVENESS_STEP_TICKS = 2
-LIVENESS_SIZE_BITS = 160
-HOLE_SIZE_BITS = 50
-LIVENESS_EXPOSURE_LIMIT = 2
+LIVENESS_SIZE_BITS = 100
+# An older set is shorter, because it has fewer exceptions. After this many steps, evidence still has
+# half of the timeout left in which to reach every reader.
+MAX_AGE_STEPS = 7
+EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
+HEADER_SIZE_BITS = 28
 
 
 class Liveness:
@@ -25,53 +25,59 @@ class Liveness:
         self._context = context
         self._clock = clock
         self._replica = replica
-        self._tick = -1
-        self._listed_mask = 0  # The owners in the sets of `_tick` that were sent or heard.
-        self._exposure = 0.0  # Of those sets, each weighted by the share of owners that it covers.
+        self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
 
-    def merge_set(self, item: LivenessSet, exposure: float, now_us: int) -> None:
-        self._advance_tick(item.tick)
-        new_mask = item.mask
-        if item.tick == self._tick:
-            new_mask &= ~self._listed_mask
-            self._listed_mask |= item.mask
-            share = item.mask.bit_count() / max(1, self._replica.alive_count)
-            self._exposure += exposure * min(1, share)
-        addresses = []
-        while new_mask:
-            addresses.append(new_mask.bit_length() - 1)
-            new_mask ^= 1 << addresses[-1]
-        self._replica.note_evidence(addresses, item.tick * TICK_US - self._clock.offset_us, now_us)
+    def merge_set(self, item: LivenessSet, now_us: int) -> None:
+        masks = self._merged_masks
+        if item.step not in masks and len(masks) > MAX_AGE_STEPS:
+            del masks[min(masks)]
+        new_mask = item.mask & ~masks.get(item.step, 0)
+        masks[item.step] = masks.get(item.step, 0) | new_mask
+        evidence_us = item.step * LIVENESS_STEP_US - self._clock.offset_us
+        if new_mask:
+            bits = np.frombuffer(
+                new_mask.to_bytes(new_mask.bit_length() // 8 + 1, "little"), np.uint8
+            )
+            addresses = np.flatnonzero(np.unpackbits(bits, bitorder="little")).tolist()
+            self._replica.note_evidence(addresses, evidence_us, now_us)
+        heard_us = self._replica.heard_us
+        for address, lag in item.exceptions:
+            if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
+                self._replica.note_evidence((address,), time_us, now_us)
 
     def add_set(self, body: FrameBody, now_us: int) -> None:
-        """Add a set while the newest is underexposed, or a short one that fills a hole in it."""
-        tick = body.origin.time_us // TICK_US - LIVENESS_AGE_TICKS
-        if (tick := tick - tick % LIVENESS_STEP_TICKS) < 0:
+        """Add the newest set that covers all owners, or else the oldest for as many as fit."""
+        heard_us = np.array(self._replica.heard_us)
+        heard_us[self._context.address] = now_us
+        is_live = heard_us > now_us - GONE_TIMEOUT_US
+        end = int(np.flatnonzero(is_live)[-1]) + 1
+        steps = np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]
+        frame_step = body.origin.time_us // LIVENESS_STEP_US
+        if frame_step < MAX_AGE_STEPS:
             return
-        self._advance_tick(tick)
-        since_us = tick * TICK_US - self._clock.offset_us
-        addresses = [
-            address
-            for address, heard_us in enumerate(self._replica.heard_us)
-            if heard_us >= since_us or address == self._context.address
-        ]
-        mask, end = sum(1 << address for address in addresses), addresses[-1] + 1
-        unlisted = [address for address in addresses if not self._listed_mask >> address & 1]
-        is_exposed = self._exposure >= LIVENESS_EXPOSURE_LIMIT
-        if is_exposed and not unlisted:
-            return
-        anchor = self._context.rng.choice(unlisted or addresses)
-        size_bits = HOLE_SIZE_BITS if is_exposed else LIVENESS_SIZE_BITS
+        for step in range(frame_step - 1, frame_step - MAX_AGE_STEPS - 1, -1):
+            older = np.flatnonzero(steps < step)
+            sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
+            # The owners of a run that has no evidence share one exception.
+            sizes_bits[1:] *= (
+                (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
+            )
+            if sizes_bits.sum() <= LIVENESS_SIZE_BITS - HEADER_SIZE_BITS:
+                break
+        part_count = min(
+            int(sizes_bits.sum() // (LIVENESS_SIZE_BITS - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT
+        )
+        while part_count <= end:
+            part = self._context.rng.randrange(part_count)
+            span = range(end * part // part_count, end * (part + 1) // part_count)
+            exceptions = tuple(
+                (address, step - int(steps[address]) if steps[address] >= 0 else 0)
+                for address in older.tolist()
+                if address in span
+            )
+            if body.add_item(LivenessSet(step, span, exceptions), None, body.free_bits // 2):
+                return
+            part_count *= 2
 
-        def build_set(count: int) -> LivenessSet:
-            first = min(anchor - anchor % count, end - count)
-            return LivenessSet(tick, first, count, mask & (1 << count) - 1 << first)
 
-        counts = range(1, end + 1)
-        count = bisect.bisect(counts, size_bits, key=lambda n: body.count_bits(build_set(n)))
-        if body.add_item(item := build_set(max(1, count))):
-            self.merge_set(item, 1, now_us)
-
-    def _advance_tick(self, tick: int) -> None:
-        if tick > self._tick:
-            self._tick, self._listed_mask, self._exposure = tick, 0, 0
+MAX_PART_COUNT = 16

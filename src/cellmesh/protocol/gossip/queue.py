@@ -5,7 +5,7 @@ overheard one. A new item is due until its exposure reaches a limit. A requested
 it has had as much exposure as the request demanded.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cellmesh.protocol.entries import (
     CellWrite,
@@ -31,6 +31,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
 }
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
+PATH_SEND_COUNT = 14
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 
 
@@ -42,12 +43,20 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_urgent: bool = False
+    holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
+    retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
 
 
 class GossipQueue:
     def __init__(self, round_us: int) -> None:
         self._round_us = round_us
         self._items: dict[Key, QueuedItem] = {}
+        self._retry_count = 0
+        self.peers: set[int] = set()
+
+    def set_peers(self, peers: set[int], relay_count: int) -> None:
+        """The fewer relays this one hears, the fewer parallel paths its `peers` have."""
+        self.peers, self._retry_count = peers, PATH_SEND_COUNT // (1 + relay_count)
 
     def add_item(
         self, content: Entry | Fragment, limit: float, created_us: int, now_us: int
@@ -55,6 +64,7 @@ class GossipQueue:
         self.remove_item(content.key)
         self.request_item(content, created_us, 0, now_us)
         self._items[content.key].deficit = limit
+        self._items[content.key].retry_count = self._retry_count
 
     def request_item(
         self, content: Entry | Fragment, created_us: int, demand: float, now_us: int
@@ -67,10 +77,15 @@ class GossipQueue:
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
-    def add_exposure(self, key: Key, exposure: float) -> None:
+    def add_exposure(self, key: Key, exposure: float, sender: int | None) -> None:
+        """`sender` is None for this relay's own send."""
         if (item := self._items.get(key)) is not None:
             item.deficit -= exposure
             item.demand -= exposure
+            if sender is None:
+                item.retry_count -= 1
+            else:
+                item.holders.add(sender)
 
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
         """Return (remaining deficit, item), least exposed first. Repairs have no deficit."""
@@ -80,7 +95,7 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if deficit or item.demand > 0:
+            if deficit or item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders):
                 due_items.append((deficit, item))
             else:
                 del self._items[key]

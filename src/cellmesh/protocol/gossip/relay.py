@@ -23,7 +23,7 @@ MIN_ENTRY_SIZE_BITS = 48
 TRANSIT_EXPOSURE_LIMIT = 1.3
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
-MIN_DIGEST_PRIORITY = 0.3
+MIN_DIGEST_PRIORITY = 0.7
 SPARE_DIGEST_COUNT = 4
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
@@ -136,7 +136,7 @@ class Relay:
                 break
             update = Update(item.content, item.created_us + self._clock.offset_us)
             if body.add_item(update, None if deficit else Purpose.REPAIR, reserved_bits):
-                self.queue.add_exposure(item.content.key, 1)
+                self.queue.add_exposure(item.content.key, 1, None)
 
     def _split_entry(self, entry: Entry) -> list[Entry] | list[Fragment]:
         if len(encode_entry(self._context.network, entry)) <= self._max_entry_size_bytes:

@@ -23,8 +23,10 @@ from cellmesh.protocol.wire.frames import Rows
 MIN_ROW_SIZE_BITS = 10  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.3  # Of a relay's readers, in one of its turns.
 # journal/exposure.md has the measurements behind the rest. Lags are in cycles.
-HEARTBEAT_WEIGHT = 0.3
-TELEMETRY_WEIGHT = 0.5
+KEEP = 1
+NEIGHBOUR_GAIN = 2.5
+HEARTBEAT_WEIGHT = 0.7
+TELEMETRY_WEIGHT = 0.8
 UNCHANGED_WEIGHT = 0.2  # Of a full row that only lets restarted readers vouch for their copies.
 AGEING_FACTOR = 0.4  # Applies over a cycle, by which time a row is about to be replaced.
 PRIORITY_STEP = 0.5  # In natural logarithms. Ties go by address, which keeps a crew together.
@@ -52,7 +54,7 @@ class RowSelector:
             self._ticks[address], self._reported_us[address] = tick, now_us
             if position != self._positions[address]:
                 self._positions[address] = position
-                fix_lags[address] += 1
+                fix_lags[address] = 1 + KEEP * fix_lags[address]
             if form is Form.FULL:
                 is_changed, self._telemetry[address] = (
                     telemetry != self._telemetry[address],
@@ -75,8 +77,12 @@ class RowSelector:
         heard_us = np.array(self._state.replica.heard_us)
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
-        ages = (now_us - np.array(self._reported_us)[addresses]) / self._grid.cycle_us
-        lags = (np.array(self._lags)[:, addresses] * AGEING_FACTOR ** np.minimum(ages, 1)).T.ravel()
+        ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
+        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(ages, 1)
+        # A row beside another costs half as much, so it may go along with it.
+        for shift in (1, -1, 2, -2, 1, -1):
+            lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
+        lags = lags[:, addresses].T.ravel()
         order = np.argsort(np.round(np.log(lags + MIN_LAG) / -PRIORITY_STEP), kind="stable")[
             :max_count
         ]

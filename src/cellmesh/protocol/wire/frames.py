@@ -1,13 +1,16 @@
 """The items that frames carry. All their times are on the mesh clock."""
 
+from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.rows import Row
+from cellmesh.protocol.cells.rows import TICK_US, Row
 from cellmesh.protocol.entries import Entry, Key
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.store import Scope
 
 CHECK_BITS = 32
+LIVENESS_STEP_US = 2 * TICK_US
 SKETCH_FIELD_COUNT = 7
 INVENTORY_HASH_BITS = 10  # A full inventory hides a missing entry in 1 frame of 43.
 
@@ -51,13 +54,19 @@ class Rows(NamedTuple):
     session_check: int = 0  # In a turn; see `cells/binding.py`.
 
 
-class LivenessSet(NamedTuple):
-    """Of `address_count` addresses from `first_address`, those that ran in or after `tick`."""
+@dataclass(frozen=True)
+class LivenessSet:
+    """The owners in `span` ran in or after `step`; see `gossip/liveness.py`."""
 
-    tick: int
-    first_address: int
-    address_count: int
-    mask: int  # One bit for each address, from address 0.
+    step: int
+    span: range
+    exceptions: tuple[tuple[int, int], ...]  # (address, steps earlier, or 0 for no evidence)
+
+    @cached_property
+    def mask(self) -> int:
+        """One bit for each address in `span` that is not an exception."""
+        mask = (1 << self.span.stop) - (1 << self.span.start)
+        return mask - sum(1 << address for address, _ in self.exceptions)
 
 
 class Sketch(NamedTuple):
@@ -100,6 +109,7 @@ class TurnUsage(NamedTuple):
     """What a relay's neighbours need to choose their turns."""
 
     claims: tuple[Claim, ...]  # The sender's own, then those of some relays that it hears.
+    heard_mask: int  # The colours of the turns that the sender received in the last lap.
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 

@@ -14,11 +14,13 @@ from cellmesh.protocol.cells.rows import (
 from cellmesh.protocol.entries import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
-from cellmesh.protocol.wire.frames import FrameOrigin, LivenessSet, Rows
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet, Rows
 from cellmesh.protocol.wire.value_codec import read_value, write_value
 
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
+RICE_ORDER_BITS = 3
+TICK_ORDERS = (1, 3, 2)  # Of the difference from the previous row's tick of the same kind.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
@@ -58,8 +60,14 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         any(cell and cell.sequence & SUBTICK_MASK for row in rows for cell in row[3:5])
     )
 
-    def write_sequence(sequence: int, order: int) -> None:
-        writer.write_unsigned(frame_tick - (sequence >> SUBTICK_BITS), order)
+    previous_ticks = [frame_tick - 2] * 3  # Of a row, of telemetry, and of a full row's position.
+
+    def write_tick(tick: int, index: int) -> None:
+        writer.write_signed(tick - previous_ticks[index], TICK_ORDERS[index])
+        previous_ticks[index] = tick
+
+    def write_sequence(sequence: int, index: int) -> None:
+        write_tick(sequence >> SUBTICK_BITS, index)
         if has_subticks:
             writer.write_unsigned(sequence & SUBTICK_MASK)
 
@@ -69,7 +77,7 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         if origin.is_turn:
             _write_gap(writer, gap, gap_order)
         if not writer.write_flag(form is Form.FIX):
-            writer.write_unsigned(frame_tick - tick, 1)
+            write_tick(tick, 0)
             if not writer.write_flag(form is Form.FULL):
                 continue
             start_bits = writer.size_bits
@@ -77,12 +85,12 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
                 writer.write_unsigned(sequence)
             writer.write_unsigned(2 * (position is None) + (telemetry is None))
             if telemetry is not None:
-                write_sequence(telemetry.sequence, 3)
+                write_sequence(telemetry.sequence, 1)
                 write_value(writer, TELEMETRY, telemetry.value)
             telemetry_bits += writer.size_bits - start_bits
         if position is None:
             continue
-        write_sequence(position.sequence, 2 if form is Form.FULL else 1)
+        write_sequence(position.sequence, 2 if form is Form.FULL else 0)
         _write_point(writer, position.value, previous_point, gap, widths)
         previous_point = position.value
     return telemetry_bits
@@ -124,8 +132,16 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
     has_subticks = reader.read_flag()
 
-    def read_sequence(order: int) -> int:
-        sequence = frame_tick - reader.read_unsigned(order, frame_tick) << SUBTICK_BITS
+    previous_ticks = [frame_tick - 2] * 3
+
+    def read_tick(index: int) -> int:
+        previous_ticks[index] += reader.read_signed(TICK_ORDERS[index])
+        if not 0 <= previous_ticks[index] <= frame_tick:
+            raise MalformedFrameError(f"tick={previous_ticks[index]} is outside 0 to {frame_tick}")
+        return previous_ticks[index]
+
+    def read_sequence(index: int) -> int:
+        sequence = read_tick(index) << SUBTICK_BITS
         return sequence | reader.read_unsigned(0, SUBTICK_MASK) if has_subticks else sequence
 
     rows, point = [], None
@@ -134,10 +150,10 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         if (address := address + gap) >= MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
         if reader.read_flag():
-            sequence, point = read_sequence(1), _read_point(reader, point, gap, widths)
+            sequence, point = read_sequence(0), _read_point(reader, point, gap, widths)
             rows.append(Row(address, Form.FIX, sequence >> SUBTICK_BITS, Cell(sequence, point)))
             continue
-        tick = frame_tick - reader.read_unsigned(1, frame_tick)
+        tick = read_tick(0)
         if not reader.read_flag():
             rows.append(Row(address, Form.HEARTBEAT, tick))
             continue
@@ -145,12 +161,16 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         lacks_position, lacks_telemetry = divmod(reader.read_unsigned(0, 3), 2)
         position = telemetry = None
         if not lacks_telemetry:
-            telemetry = Cell(read_sequence(3), read_value(reader, TELEMETRY))
+            telemetry = Cell(read_sequence(1), read_value(reader, TELEMETRY))
         if not lacks_position:
             sequence, point = read_sequence(2), _read_point(reader, point, gap, widths)
             position = Cell(sequence, point)
         rows.append(Row(address, Form.FULL, tick, position, telemetry, text_sequences))
     return Rows(tuple(rows), session_check)
+
+
+def _choose_rice_order(total: int, count: int) -> int:
+    return min((total * 2 // (3 * count)).bit_length(), (1 << RICE_ORDER_BITS) - 1)
 
 
 def write_address_set(writer: BitWriter, span: range, addresses: tuple[int, ...]) -> None:
@@ -161,8 +181,8 @@ def write_address_set(writer: BitWriter, span: range, addresses: tuple[int, ...]
             runs[-1] += 1
         else:
             runs.append(0)
-    order = min(max(0, (len(addresses) * 2 // (3 * len(runs))).bit_length()), 7)
-    writer.write_bits(order, 3)
+    order = _choose_rice_order(len(addresses), len(runs))
+    writer.write_bits(order, RICE_ORDER_BITS)
     writer.write_unsigned(len(runs) - 1, 2)
     for length in runs:
         writer.write_rice(length, order)
@@ -170,7 +190,7 @@ def write_address_set(writer: BitWriter, span: range, addresses: tuple[int, ...]
 
 def read_address_set(reader: BitReader, span: range) -> tuple[int, tuple[int, ...]]:
     """Return how many addresses of `span` the set covers, and its members."""
-    order, index = reader.read_bits(3), -1
+    order, index = reader.read_bits(RICE_ORDER_BITS), -1
     addresses: list[int] = []
     for _ in range(reader.read_unsigned(2) + 1):
         start, index = index + 1, index + 1 + reader.read_rice(order)
@@ -181,15 +201,44 @@ def read_address_set(reader: BitReader, span: range) -> tuple[int, tuple[int, ..
 
 
 def write_liveness_set(writer: BitWriter, item: LivenessSet, origin: FrameOrigin) -> None:
-    writer.write_unsigned(origin.time_us // TICK_US - item.tick, 4)
-    writer.write_bits(item.first_address, ADDRESS_BITS)
-    span = range(item.first_address, item.first_address + item.address_count)
-    write_address_set(writer, span, tuple(address for address in span if item.mask >> address & 1))
+    """Write each exception's distance and lag. Adjacent owners without evidence form one run."""
+    runs: list[list[int]] = []  # Distance, lag and length.
+    next_address = item.span.start
+    for address, lag in item.exceptions:
+        if runs and address == next_address and not (lag or runs[-1][1]):
+            runs[-1][2] += 1
+        else:
+            runs.append([address - next_address, lag, 1])
+        next_address = address + 1
+    order = _choose_rice_order(len(item.span) - len(item.exceptions), len(runs) + 1)
+    writer.write_unsigned(origin.time_us // LIVENESS_STEP_US - item.step, 3)
+    if writer.write_flag(item.span.start > 0):
+        writer.write_bits(item.span.start, ADDRESS_BITS)
+    writer.write_bits(order, RICE_ORDER_BITS)
+    writer.write_unsigned(len(runs), 3)
+    for distance, lag, length in runs:
+        writer.write_rice(distance, order)
+        if writer.write_flag(lag > 0):
+            writer.write_rice(lag - 1, 0)
+        else:
+            writer.write_unsigned(length - 1)
+    writer.write_rice(item.span.stop - next_address, order)
 
 
 def read_liveness_set(reader: BitReader, origin: FrameOrigin) -> LivenessSet:
-    frame_tick = origin.time_us // TICK_US
-    tick = frame_tick - reader.read_unsigned(4, frame_tick)
-    span = range(reader.read_bits(ADDRESS_BITS), MAX_NODE_COUNT)
-    address_count, addresses = read_address_set(reader, span)
-    return LivenessSet(tick, span.start, address_count, sum(1 << each for each in addresses))
+    frame_step = origin.time_us // LIVENESS_STEP_US
+    step = frame_step - reader.read_unsigned(3, frame_step)
+    address = first_address = reader.read_bits(ADDRESS_BITS) if reader.read_flag() else 0
+    order = reader.read_bits(RICE_ORDER_BITS)
+    exceptions: list[tuple[int, int]] = []
+    for _ in range(reader.read_unsigned(3)):
+        address += reader.read_rice(order)
+        if reader.read_flag():
+            lag, length = reader.read_rice(0) + 1, 1
+        else:
+            lag, length = 0, reader.read_unsigned(0, MAX_NODE_COUNT - address) + 1
+        exceptions += ((address + index, lag) for index in range(length))
+        address += length
+    if (address := address + reader.read_rice(order)) > MAX_NODE_COUNT:
+        raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
+    return LivenessSet(step, range(first_address, address), tuple(exceptions))
