@@ -10,7 +10,6 @@ import math
 import multiprocessing
 import random
 import statistics
-import struct
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -21,12 +20,7 @@ from matplotlib.figure import Figure
 
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.effects import Effects, MessageDelivered, Purpose
-from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import CellCopy, CellKind
-from cellmesh.protocol.wire.crypto import decrypt_data
-from cellmesh.protocol.wire.envelope import ASSOCIATED_DATA, COUNTER_BITS, COUNTERS_PER_TICK
-from cellmesh.protocol.wire.frame_codec import Author, Body, decode_body
-from cellmesh.protocol.wire.frames import Role
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import NodeKind
 from cellmesh.simulation.setup import RunSetup
@@ -41,16 +35,14 @@ PAUSE_DURATION_S = 60
 WINDOW_S = 300
 POLL_INTERVAL_S = 5
 CATCH_UP_LIMIT_S = 120
-ENVELOPE_FORMAT = struct.Struct(">II")
-REPAIR_PURPOSES = (Purpose.REPAIR, Purpose.SUMMARIES)  # The latter: digests and complete records.
+REPAIR_PURPOSES = (Purpose.REPAIR, Purpose.SUMMARIES)
 
 
 class Result(NamedTuple):
     paused_count: int
-    transmit_time_s: float  # Of requests and replies, summed over their senders.
+    transmit_time_s: float  # Of repair and summaries, summed over their senders.
     channel_time_s: float  # During which at least one of them was on the air.
-    request_count: int
-    reply_count: int
+    frame_count: int  # With any bytes of repair.
     catch_up_times_s: list[float]  # Of the paused radios; infinite after the window.
 
     @property
@@ -59,38 +51,25 @@ class Result(NamedTuple):
         return statistics.fmean(on_time) if on_time else math.nan
 
 
-def decode_frame(network: Network, payload: bytes) -> Body:
-    prefix, session_id = ENVELOPE_FORMAT.unpack_from(payload)
-    sender, counter = divmod(prefix, 1 << COUNTER_BITS)
-    ciphertext = payload[ENVELOPE_FORMAT.size :]
-    data = decrypt_data(network.key, sender, session_id, counter, ciphertext, ASSOCIATED_DATA)
-    assert data is not None
-    return decode_body(network, Author(sender, session_id, counter // COUNTERS_PER_TICK), data)
-
-
 class RepairMeter:
-    """A reply counts whole. Any other frame counts by repair's share of its content."""
+    """A frame counts by repair's share of its content."""
 
     def __init__(self, mesh: Simulation) -> None:
         self._network = mesh.provisionings[0].network
         self.intervals_us: list[tuple[int, int]] = []
-        self.request_count = self.reply_count = 0
+        self.frame_count = 0
         for index in range(len(mesh.provisionings)):
             mesh.get_host(index).effects_observer = self._note_effects
 
     def _note_effects(self, time_us: int, effects: Effects) -> None:
         if (transmission := effects.transmission) is None:
             return
-        _, header, content = decode_frame(self._network, transmission.payload)
-        has_request = content.request is not None and header.role is not Role.PASS
-        self.request_count += has_request
-        is_repair = header.role is Role.REPLY
-        self.reply_count += is_repair and bool(content.records or content.items)
         sizes_bytes = dict(transmission.purpose_sizes_bytes)
+        self.frame_count += bool(sizes_bytes.get(Purpose.REPAIR))
         for purpose in (Purpose.OVERHEAD, Purpose.SCHEDULING):
             sizes_bytes.pop(purpose, None)
         repair_size_bytes = sum(sizes_bytes.get(purpose, 0) for purpose in REPAIR_PURPOSES)
-        share = 1 if is_repair else repair_size_bytes / max(1, sum(sizes_bytes.values()))
+        share = repair_size_bytes / max(1, sum(sizes_bytes.values()))
         airtime_us = self._network.radio.airtime_us[len(transmission.payload)]
         self.intervals_us.append((time_us, time_us + int(share * airtime_us)))
 
@@ -147,8 +126,7 @@ def run_case(mesh: Simulation, paused_count: int) -> Result:
         paused_count,
         sum(end_us - start_us for start_us, end_us in meter.intervals_us) / 1e6,
         meter.measure_channel_time_us() / 1e6,
-        meter.request_count,
-        meter.reply_count,
+        meter.frame_count,
         sorted(catch_up_times_s.values()),
     )
 
@@ -183,8 +161,7 @@ def format_row(seed: int, result: Result) -> str:
     cells = [
         seed,
         result.paused_count,
-        result.request_count,
-        result.reply_count,
+        result.frame_count,
         f"{result.transmit_time_s:.0f}",
         f"{result.channel_time_s:.0f}",
         *catch_up,
@@ -218,17 +195,17 @@ def draw_chart(results_by_seed: dict[int, list[Result]], protocol: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
-    parser.add_argument("--protocol", choices=["cells", "cells-contention"], default="cells")
+    parser.add_argument("--protocol", default="cells", help="a name, or MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=2)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.jobs) as executor:
         results = executor.map(partial(measure_seed, protocol=arguments.protocol), arguments.seeds)
         results_by_seed = dict(zip(arguments.seeds, results, strict=True))
     print(
-        "| Seed | Paused radios | Requests | Local replies | Transmit time (s) | Channel time (s) "
+        "| Seed | Paused radios | Frames with repair | Transmit time (s) | Channel time (s) "
         f"| Median catch-up (s) | Within {CATCH_UP_LIMIT_S} s | Behind after {WINDOW_S} s |"
     )
-    print("|---" * 9 + "|")
+    print("|---" * 8 + "|")
     for seed, seed_results in results_by_seed.items():
         for result in seed_results:
             print(format_row(seed, result))

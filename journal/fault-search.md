@@ -64,8 +64,8 @@ seeds; the envelope no longer has such a field.
 
 ## With version vectors
 
-Seeds 1 to 10,000 were the tuning set; [deep-meshes.md](deep-meshes.md) has the steps, and
-[missing-messages.md](missing-messages.md) the fixes to message order. Before them, 16 of 930 tiny and
+Seeds 1 to 10,000 were the tuning set; [deep-meshes.md](../alternatives/journal/deep-meshes.md) has the steps, and
+[missing-messages.md](../alternatives/journal/missing-messages.md) the fixes to message order. Before them, 16 of 930 tiny and
 31 of 42 medium seeds failed. On fresh seeds it is now 48 of 9,443 and 147 of 312.
 
 - **One replayed frame gave a wrong version.** Its false age made an old session seem to start with the
@@ -87,7 +87,7 @@ within a row were made together, so none has a figure of its own.
 | Ranges with a length; one budget for searches; an exhausted root resigns | 7 | 14 | 12.1 s |
 
 Later steps were judged on the 208 canyons and chains of 6 to 12 nodes among seeds 1 to 1,000, where
-nearly all tiny failures are. Repeats driven by acknowledgement ([deep-meshes.md](deep-meshes.md))
+nearly all tiny failures are. Repeats driven by acknowledgement ([deep-meshes.md](../alternatives/journal/deep-meshes.md))
 took them from 20 failures to 11. A higher cost for failed parents gave 15, and with fewer copies for
 leaves 12. Differences of that size are noise: any change redraws every collision.
 
@@ -122,7 +122,7 @@ What the search found:
 - **A radio as root used up its duty cycle** and kept the role, which held 17 radios to 10 bytes a second.
 - **The root took a relay's pass of its own short record as an acknowledgement,** although the relay
   could not resolve it (`ack_without_second_holder`). Its own record is now always complete.
-- **Rounds repair badly in a small mesh.** See [carrier-sense.md](carrier-sense.md).
+- **Rounds repair badly in a small mesh.** See [carrier-sense.md](../alternatives/journal/carrier-sense.md).
 
 The test of a message behind a lost one relied on a sender transmitting a later entry before an
 earlier one was acknowledged, which go-back-N prevents. It now makes the hole by stopping the only
@@ -142,7 +142,7 @@ In the protocol, most with a test in `tests/soak/test_regressions.py` or `tests/
 - A new sequencer handed over to the silent repeater that it had just replaced.
 - Two writes with equal epochs were ordered by their random session ids.
 - A wiped sender that learned of its old messages did not order its next one after them.
-- The cases in [missing-messages.md](missing-messages.md).
+- The cases in [missing-messages.md](../alternatives/journal/missing-messages.md).
 
 In the checker: order was judged against what a reader held before its own wipe. Three further
 outcomes turned out to be undecidable for any protocol; docs/guarantees.md lists them.

@@ -43,4 +43,4 @@ def test_airtime_table_matches_meshtastic_long_fast(size_bytes, expected_us):
 def test_default_timing_carries_four_small_frames_a_second():
     timing = compute_radio_timing(RadioConfig())
     assert timing.airtime_us[11] == 247_808
-    assert (timing.symbol_us, timing.carrier_sense_us, timing.lock_us) == (8_192, 16_384, 40_960)
+    assert (timing.symbol_us, timing.carrier_sense_us, timing.lock_us) == (8_192, 40_960, 40_960)

@@ -88,11 +88,17 @@ def test_hidden_terminals_sense_no_carrier_and_collide():
     assert medium.end_transmission(first).receivers.size == 0
 
 
-def test_carrier_sense_needs_the_frame_during_both_symbols():
+def test_frame_at_the_minimum_power_is_received():
+    medium = create_medium(50)
+    frame = medium.start_transmission(0, 1, SIZE_BYTES, -9)
+    assert medium.end_transmission(frame).receivers.tolist() == [RECEIVER]
+
+
+def test_carrier_sense_needs_the_frame_during_all_five_symbols():
     medium = create_medium(500)
     frame = medium.start_transmission(0, 1, SIZE_BYTES, 22)
-    assert not medium.sense_carrier(frame.start_us + 2 * SYMBOL_US - 1, RECEIVER)
-    assert medium.sense_carrier(frame.start_us + 2 * SYMBOL_US, RECEIVER)
+    assert not medium.sense_carrier(frame.start_us + 5 * SYMBOL_US - 1, RECEIVER)
+    assert medium.sense_carrier(frame.start_us + 5 * SYMBOL_US, RECEIVER)
     medium.end_transmission(frame)
     assert medium.sense_carrier(frame.end_us, RECEIVER)
     assert not medium.sense_carrier(frame.end_us + 1, RECEIVER)
@@ -173,6 +179,7 @@ def test_aborted_frame_is_lost_and_frees_the_channel(abort_us):
         ((10, 0, 0, 22), "payload_size_bytes=0"),
         ((10, 0, 256, 22), "payload_size_bytes=256"),
         ((10, 0, 11, 23), "tx_power_dbm=23"),
+        ((10, 0, 11, -10), "tx_power_dbm=-10 of sender=0 is below min_tx_power_dbm=-9"),
         ((10, 1, 11, 22), "already transmitting"),
         ((9, 0, 11, 22), "now_us=9 precedes"),
     ],

@@ -195,11 +195,44 @@ def test_stored_run_results_are_reported(release_directory):
     assert summary["history_sha256"] in (run_directory / "report.html").read_text()
 
 
-def test_mesh_created_with_the_retired_option_resumes(release_directory, stored_states):
-    manifest_path = DataDirectory(release_directory / "mesh").manifest_path
-    manifest = json.loads(manifest_path.read_bytes())
-    manifest_path.write_text(json.dumps(manifest | {"options": {"second_pass": "copy"}}))
-    request = MeshRequest(None, None, {}, None)
-    mesh = load_mesh(DataDirectory(release_directory / "mesh"), request)
-    assert mesh.manifest.options == {}
-    assert set(stored_states) <= set(mesh.manifest.node_names)
+def edit_manifest(release_directory, **fields):
+    directory = DataDirectory(release_directory / "mesh")
+    manifest = json.loads(directory.manifest_path.read_bytes())
+    directory.manifest_path.write_text(json.dumps(manifest | fields))
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("protocol", "options"),
+    [
+        ("cells", {"second_pass": "copy"}),
+        ("cells", {"access": "contention"}),
+        ("cells", {"access": "rounds"}),
+        ("cells-contention", {}),
+    ],
+)
+def test_retired_protocol_and_options_load_as_cells(
+    release_directory, stored_states, protocol, options
+):
+    directory = edit_manifest(release_directory, protocol=protocol, options=options)
+    for requested_protocol in (None, "cells"):
+        manifest = load_mesh(directory, MeshRequest(None, requested_protocol, {}, None)).manifest
+        assert (manifest.protocol, manifest.options) == ("cells", {})
+        assert set(stored_states) <= set(manifest.node_names)
+
+
+def test_mesh_of_the_retired_protocol_delivers_its_pending_message(
+    release_directory, stored_states
+):
+    edit_manifest(release_directory, protocol="cells-contention", options={"access": "contention"})
+    with LiveMesh(release_directory, release_directory / "mesh" / "scenario") as mesh:
+        assert mesh.get_status().protocol == "cells"
+        expected = list_undelivered_messages(stored_states, "ben", "ana")
+        assert expected[0][1] == "pending direct message"
+        assert_new_entries(mesh, stored_states, "ben", "ana", expected)
+
+
+def test_own_protocol_keeps_an_option_with_a_retired_name(release_directory):
+    options = {"access": "contention"}
+    directory = edit_manifest(release_directory, protocol="module:factory", options=options)
+    assert directory.read_manifest().options == options

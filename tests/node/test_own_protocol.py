@@ -98,6 +98,7 @@ def test_unusable_protocol_is_input_error(directory, command, protocol, source, 
         ("bytes(256), power_dbm, {purpose: 256}", "size_bytes=256"),
         ("b'', power_dbm, {}", "size_bytes=0"),
         ("payload, 99, {purpose: len(payload)}", "tx_power_dbm=99"),
+        ("payload, -10, {purpose: len(payload)}", "tx_power_dbm=-10"),
     ],
 )
 def test_invalid_transmission_ends_run(directory, arguments, expected):

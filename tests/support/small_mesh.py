@@ -1,17 +1,16 @@
-"""A pytest fixture for in-process tests of both cells protocols."""
+"""A pytest fixture for in-process tests of the cells protocol."""
 
 import pytest
 
 from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from cellmesh.soak.case import PROTOCOLS
 
 SETTLING_TIME_S = 300
 
 
-@pytest.fixture(params=PROTOCOLS)
-def start_mesh(request, tmp_path_factory):
+@pytest.fixture
+def start_mesh(tmp_path_factory):
     """Return a settled mesh of "ridge", a repeater, and radios within 1 km of each other.
 
     Periodic writes stop after two minutes. Walk-in radios are off until the test starts them.
@@ -31,7 +30,7 @@ def start_mesh(request, tmp_path_factory):
             walk_ins = tuple(range(1 + len(radio_names), len(nodes)))
             events.append(Event(settings.end_s + 1, Action.START, walk_ins))
         scenario = Scenario("field", settings, tuple(nodes), events=tuple(events))
-        mesh = Simulation(RunSetup(scenario, request.param), tmp_path_factory.mktemp("run"))
+        mesh = Simulation(RunSetup(scenario), tmp_path_factory.mktemp("run"))
         mesh.advance(SETTLING_TIME_S)
         return mesh
 

@@ -17,6 +17,7 @@ from alternatives.rooted.wire.value_codec import SESSION_ID_BITS
 from cellmesh.protocol.effects import Purpose, Transmission
 from cellmesh.protocol.wire.bits import BitWriter, count_bytes
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_data, encrypt_data
+from cellmesh.scenario.limits import MIN_TX_POWER_DBM
 
 WIRE_VERSION = 3
 ASSOCIATED_DATA = bytes([WIRE_VERSION])  # The nonce already binds every field of the envelope.
@@ -92,7 +93,7 @@ class Envelope:
         sizes_bytes[largest] += attributed_bytes - sum(sizes_bytes.values())
         sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
         power_dbm = context.provisioning.max_tx_power_dbm - header.power_reduction_db
-        return Transmission(payload, power_dbm, sizes_bytes)
+        return Transmission(payload, max(power_dbm, MIN_TX_POWER_DBM), sizes_bytes)
 
     def open_frame(self, arrival_us: int, payload: bytes) -> Frame | None:
         """Accept the frame if it is authentic and follows all accepted from its sender.

@@ -8,7 +8,8 @@ from cellmesh.scenario.model import RadioConfig
 MAX_PAYLOAD_SIZE_BYTES = 255
 TURNAROUND_US = 5_000
 LOCK_SYMBOL_COUNT = 5
-CARRIER_SENSE_SYMBOL_COUNT = 2
+# Semtech advises 4 symbols at SF9 to SF12, which measure 4.8 with processing.
+CARRIER_SENSE_SYMBOL_COUNT = 5
 # The datasheet recommends low-data-rate optimisation from this symbol duration on.
 LOW_DATA_RATE_SYMBOL_US = 16_380
 

@@ -20,6 +20,7 @@ from cellmesh.channel.draws import (
     select_quantiles,
 )
 from cellmesh.channel.propagation import Propagation, convert_from_db
+from cellmesh.scenario.limits import MIN_TX_POWER_DBM
 from cellmesh.scenario.model import Scenario
 
 MAIN_GROUP = 0
@@ -106,6 +107,11 @@ class Medium:
         if not 1 <= payload_size_bytes <= MAX_PAYLOAD_SIZE_BYTES:
             raise ValueError(
                 f"payload_size_bytes={payload_size_bytes} is outside 1 to {MAX_PAYLOAD_SIZE_BYTES}"
+            )
+        if tx_power_dbm < MIN_TX_POWER_DBM:
+            raise ValueError(
+                f"tx_power_dbm={tx_power_dbm} of sender={sender} is below "
+                f"min_tx_power_dbm={MIN_TX_POWER_DBM}"
             )
         if tx_power_dbm > self._max_tx_power_dbm[sender]:
             raise ValueError(

@@ -11,9 +11,9 @@ from cellmesh.errors import InputError
 
 FORMAT_VERSION = 1
 _MAX_SOCKET_PATH_SIZE_BYTES = 100  # sun_path holds 104 bytes on macOS and 108 on Linux.
-
-
-RETIRED_OPTION = "second_pass"  # Directories of wire version 1 may hold it.
+# Earlier releases stored these with the protocol that "cells" replaced.
+_RETIRED_PROTOCOL = "cells-contention"
+_RETIRED_OPTIONS = ("access", "second_pass")
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -59,9 +59,7 @@ class DataDirectory:
                     f"{self.manifest_path} has format_version={version}; "
                     f"this program supports format_version={FORMAT_VERSION}"
                 )
-            manifest = msgspec.json.decode(contents, type=Manifest)
-            manifest.options.pop(RETIRED_OPTION, None)
-            return manifest
+            return _upgrade_manifest(msgspec.json.decode(contents, type=Manifest))
         except FileNotFoundError as error:
             raise InputError(
                 f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"
@@ -96,3 +94,10 @@ def resolve_name(noun: str, name: str, known_names: Sequence[str]) -> str:
         if get_lookup_key(known_name) == key:
             return known_name
     raise InputError(f"unknown {noun} {quote_value(name)}{format_suggestion(name, known_names)}")
+
+
+def _upgrade_manifest(manifest: Manifest) -> Manifest:
+    if manifest.protocol not in ("cells", _RETIRED_PROTOCOL):
+        return manifest
+    options = {key: value for key, value in manifest.options.items() if key not in _RETIRED_OPTIONS}
+    return msgspec.structs.replace(manifest, protocol="cells", options=options)

@@ -35,6 +35,7 @@ from cellmesh.protocol.values import (
     pack_position,
     pack_telemetry,
 )
+from cellmesh.scenario.limits import MIN_TX_POWER_DBM
 from cellmesh.storage.store import InboxEvent, Store, StoreError
 
 NEVER_US = 1 << 62
@@ -394,6 +395,10 @@ class NodeHost:
             raise ContractViolationError(f"{size_bytes=} is outside 1 to {max_size_bytes}")
         if tx_power_dbm > max_tx_power_dbm:
             raise ContractViolationError(f"{tx_power_dbm=} exceeds {max_tx_power_dbm=}")
+        if tx_power_dbm < MIN_TX_POWER_DBM:
+            raise ContractViolationError(
+                f"{tx_power_dbm=} is below min_tx_power_dbm={MIN_TX_POWER_DBM}"
+            )
 
     def _get_timer_us(self, node: MeshNode) -> int:
         return min(self.clock.to_true_us(node.next_deadline_us), NEVER_US)

@@ -9,7 +9,7 @@ import random
 import sys
 import traceback
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass
 
 from cellmesh.errors import InputError
 from cellmesh.protocol.interface import BootContext, MeshNode, NodeFactory
@@ -26,14 +26,10 @@ _MESH_NODE_MEMBERS = [
 class ProtocolEntry:
     factory_name: str  # "module:attribute"
     makes_promises: bool  # A baseline's violations are reported but do not fail a command.
-    default_options: Mapping[str, str] = field(default_factory=dict)
 
 
 PROTOCOLS = {
     "cells": ProtocolEntry("cellmesh.protocol.node:CellNode", True),
-    "cells-contention": ProtocolEntry(
-        "cellmesh.protocol.node:CellNode", True, {"access": "contention"}
-    ),
     "flood": ProtocolEntry("cellmesh.baselines.managed_flood:create_flood_node", False),
     "flood-repeaters": ProtocolEntry(
         "cellmesh.baselines.repeater_flood:create_repeater_flood_node", False
@@ -52,16 +48,11 @@ def get_protocol_entry(protocol: str) -> ProtocolEntry:
 
 
 def get_node_factory(protocol: str) -> NodeFactory:
-    """Return a factory that adds the protocol's default options to those of the boot context."""
     entry = get_protocol_entry(protocol)
     if protocol not in PROTOCOLS:
         return _import_user_factory(protocol)
     factory: NodeFactory = pkgutil.resolve_name(entry.factory_name)
-
-    def create_node(context: BootContext) -> MeshNode:
-        return factory(replace(context, options={**entry.default_options, **context.options}))
-
-    return create_node
+    return factory
 
 
 def run_trial_boot(

@@ -8,7 +8,6 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, PercentFormatter
 
-from cellmesh.node.protocols import PROTOCOLS
 from cellmesh.planning.capacity import (
     MAX_STALENESS_P95_S,
     MIN_DELIVERY_RATIO,
@@ -19,7 +18,7 @@ from cellmesh.planning.comparison import Row
 from cellmesh.planning.tables import format_ratio, format_seconds
 
 # From Okabe and Ito's palette for colour-blind readers.
-COLORS = dict(zip(PROTOCOLS, ("#0072b2", "#56b4e9", "#d55e00", "#e69f00"), strict=True))
+COLORS = {"cells": "#0072b2", "flood": "#d55e00", "flood-repeaters": "#e69f00"}
 USER_PROTOCOL_COLOR = "#009e73"
 WIDTH_INCHES = 11
 DOTS_PER_INCH = 110

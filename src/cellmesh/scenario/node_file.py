@@ -52,7 +52,7 @@ NODE_SCHEMA = Schema(
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 SITE_HEIGHT_RANGE_M = (0, 3000)
-TX_POWER_RANGE_DBM = (-9, 36)
+TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
 
 logger = logging.getLogger(__name__)
 
