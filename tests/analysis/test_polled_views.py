@@ -62,11 +62,7 @@ class RecordedViews:
     "events",
     [
         pytest.param(ENDED_SESSION_EVENTS, id="gone from alive"),
-        pytest.param(
-            CATCHING_UP_EVENTS,
-            id="gone from catching up",
-            marks=pytest.mark.xfail(strict=True, reason="rooted protocol"),
-        ),
+        pytest.param(CATCHING_UP_EVENTS, id="gone from catching up"),
     ],
 )
 def test_history_agrees_with_polled_views(tmp_path, events):

@@ -22,8 +22,6 @@ from tests.support.inbox import read_texts
 
 CASES_DIRECTORY = Path(__file__).parents[1] / "cases"
 
-fails_on_rooted_protocol = pytest.mark.xfail(strict=True, reason="rooted protocol")
-
 
 @pytest.fixture
 def start_case(tmp_path):
@@ -61,7 +59,6 @@ def describe_inbox(mesh):
     ]
 
 
-@fails_on_rooted_protocol
 @pytest.mark.parametrize(
     "name", ["restore_with_connected_holder", "wipe_and_restart_before_rejoin"]
 )
@@ -74,7 +71,6 @@ def test_later_status_wins_across_the_owners_lost_disk(start_case, name):
     assert (result.violations, result.summary["unordered_after_disk_loss_count"]) == ([], 0)
 
 
-@fails_on_rooted_protocol
 @pytest.mark.parametrize(
     ("name", "late_entries"),
     [("wiped_sender_reorder", [("go to the ridge", True)]), ("wiped_sender_silent_loss", [])],
@@ -85,7 +81,6 @@ def test_reader_is_told_that_a_senders_history_was_reset(start_case, name, late_
     assert describe_inbox(mesh) == [HistoryReset, ("leave the ridge", False), *late_entries]
 
 
-@fails_on_rooted_protocol
 def test_gap_notice_on_a_marginal_link_discards_no_message(tmp_path):
     """The link passes few frames. After the last send, "east" drives to the repeater "rw"."""
     scenario = load_scenario(CASES_DIRECTORY / "marginal_link")
@@ -117,14 +112,12 @@ def test_truck_that_leaves_coverage_lowers_the_leading_figure(start_case):
     assert result.violations == []
 
 
-@fails_on_rooted_protocol
 def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case):
     result = start_case("slow_modem").finish()
     assert result.stuck_copies == []
     assert (result.violations, result.summary["intended_delivery_ratio"]) == ([], 1)
 
 
-@fails_on_rooted_protocol
 def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settled_mesh):
     mesh = settled_mesh
     shown_copies = {1: [], 2: []}
@@ -145,7 +138,6 @@ def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settle
     assert mesh.finish().violations == []
 
 
-@fails_on_rooted_protocol
 @pytest.mark.parametrize("action", ["shutdown", "crash"])
 def test_gone_owner_stays_gone_across_the_readers_restart(settled_mesh, action):
     mesh = settled_mesh

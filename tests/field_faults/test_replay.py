@@ -1,12 +1,16 @@
 """The limits that docs/guarantees.md states for a replay to a node that has just restarted."""
 
+import pytest
+
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import CellKind
 from tests.support.inbox import read_texts
 
+DISK_ACTIONS = [(), ("wipe",)]
 
-def record_then_restart_reader(start_mesh, is_owner_dead):
+
+def record_then_restart_reader(start_mesh, is_owner_dead, disk_actions):
     """Replay to "ben" all frames from the time at which the status of "ana" was "old"."""
     mesh = start_mesh(duration_s=3000)
     frames = mesh.capture_frames()
@@ -21,28 +25,34 @@ def record_then_restart_reader(start_mesh, is_owner_dead):
     if is_owner_dead:
         mesh.apply_action("crash", ["ana"])
         mesh.advance(1000)
-    for action in ("crash", "start"):
+    for action in ("crash", *disk_actions, "start"):
         mesh.apply_action(action, ["ben"])
     mesh.advance(0.1)
     mesh.apply_action("partition", ["ben"])
     mesh.advance(60)
-    for frame in frames:
+    offset_us = mesh.now_us - frames[0].start_us
+    for frame in frames:  # At their original intervals, so that none is of a past slot.
+        mesh.advance_to(frame.end_us + offset_us)
         mesh.inject_frame("ben", frame.payload)
-        mesh.advance(0.5)
-    assert mesh.read_cell("ben", "ana", CellKind.STATUS).value == "old"
+    copy = mesh.read_cell("ben", "ana", CellKind.STATUS)
+    # Only a node that has lost its stored mesh clock accepts the replay.
+    assert (copy and copy.value) == ("old" if disk_actions else None)
     mesh.apply_action("heal")
     return mesh
 
 
-def test_replayed_value_yields_to_the_current_one_and_repeats_no_message(start_mesh):
-    mesh = record_then_restart_reader(start_mesh, is_owner_dead=False)
-    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.STATUS).value == "new", 120)
-    assert mesh.read_cell("cho", "ana", CellKind.STATUS).value == "new"
+@pytest.mark.parametrize("disk_actions", DISK_ACTIONS, ids=str)
+def test_replayed_value_yields_to_the_current_one_and_repeats_no_message(start_mesh, disk_actions):
+    mesh = record_then_restart_reader(start_mesh, is_owner_dead=False, disk_actions=disk_actions)
+    expected = mesh.read_cell("cho", "ana", CellKind.STATUS)
+    assert expected.value == "new"
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.STATUS) == expected, 120)
     assert read_texts(mesh, "ben") == ["once"]
 
 
-def test_dead_owner_that_a_replay_revived_is_gone_again_after_the_timeout(start_mesh):
-    mesh = record_then_restart_reader(start_mesh, is_owner_dead=True)
+@pytest.mark.parametrize("disk_actions", DISK_ACTIONS, ids=str)
+def test_dead_owner_that_a_replay_revived_is_gone_again_after_the_timeout(start_mesh, disk_actions):
+    mesh = record_then_restart_reader(start_mesh, is_owner_dead=True, disk_actions=disk_actions)
     mesh.advance(930 + 120)
     states = {mesh.get_owner(reader, "ana").state for reader in ("ridge", "ben", "cho")}
     assert states == {OwnerState.GONE}

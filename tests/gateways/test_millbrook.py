@@ -14,15 +14,6 @@ from tests.support.live_mesh import LiveMesh, wait_until
 DIRECT_TEXT = "Direct from the west end"
 CHANNEL_TEXT = "To all from the west end"
 MESH_TIMEOUT_S = 420
-COLD_START_SPEED = 2
-COLD_START_TIMEOUT_S = 900  # Real time. The last walk-in's name can take 1,700 mesh seconds.
-
-
-def find_end_radios(scenario):
-    """Return the names of the westernmost and the easternmost handheld on the roster."""
-    radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
-    radios.sort(key=lambda node: node.longitude)
-    return radios[0].name, radios[-1].name
 
 
 def expect_both_messages(page):
@@ -35,7 +26,9 @@ def expect_both_messages(page):
 @pytest.mark.slow
 def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path):
     scenario = load_scenario("millbrook")
-    sender, reader = find_end_radios(scenario)
+    radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
+    sender = min(radios, key=lambda node: node.longitude).name
+    reader = max(radios, key=lambda node: node.longitude).name
     reader_id = format_node_id(get_node_number(scenario.node_index_by_name[reader]))
 
     with LiveMesh(tmp_path, "millbrook", speed=1, arguments=("--protocol", "cells")) as mesh:
@@ -62,13 +55,8 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
             states = {message.text: message.state for message in node.list_sent_messages()}
         assert (states[DIRECT_TEXT], states[CHANNEL_TEXT]) == ("delivered", "acknowledged")
 
-
-@pytest.mark.slow
-def test_meshtastic_cli_lists_all_nodes_after_cold_start(tmp_path):
-    name, _ = find_end_radios(load_scenario("millbrook"))
-    with LiveMesh(tmp_path, "millbrook", COLD_START_SPEED, ("--protocol", "cells")) as mesh:
-        with mesh.connect(name) as node:  # It learns of the 15 walk-in radios on air.
-            wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, COLD_START_TIMEOUT_S)
-        with run_gateway("meshtastic", mesh.data_directory, name) as gateway:
+        with mesh.connect(sender) as node:  # It learns of the 15 walk-in radios on air.
+            wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
+        with run_gateway("meshtastic", mesh.data_directory, sender) as gateway:
             node_table = run_meshtastic_cli(gateway, "--nodes")
-    assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
+        assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640

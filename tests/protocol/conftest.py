@@ -2,26 +2,50 @@ import random
 
 import pytest
 
-from cellmesh.protocol.provisioning import Enrolment, NodeKind, RadioSettings, provision_network
+from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.scenario.model import RadioConfig
+from cellmesh.simulation.provisioning import create_radio_settings
+from tests.support.protocol_stack import ProtocolStack
 from tests.support.small_mesh import start_mesh
 
-__all__ = ["network", "provisionings", "start_mesh"]
-
-RADIO_NAMES = ("ana", "ben")
+__all__ = ["start_mesh"]
 
 
 @pytest.fixture(scope="session")
 def provisionings():
-    """Return two radios and three repeaters, for tests that use no channel."""
+    """Return the nodes by name, for tests that use no channel. "dee" is not on the roster."""
     enrolments = [
-        *(Enrolment(name, NodeKind.HANDHELD, ("#all", "#crew"), True, 22) for name in RADIO_NAMES),
-        *(Enrolment(f"repeater-{index}", NodeKind.REPEATER, (), True, 27) for index in range(3)),
+        Enrolment("ana", NodeKind.HANDHELD, ("#all", "#crew"), True, 22),
+        Enrolment("ben", NodeKind.HANDHELD, ("#all", "#crew"), True, 22),
+        Enrolment("cho", NodeKind.HANDHELD, ("#all",), True, 22),
+        Enrolment("ridge", NodeKind.REPEATER, (), True, 27),
+        Enrolment("dee", NodeKind.HANDHELD, ("#all",), False, 22),
     ]
-    airtime_us = tuple(166_000 + 7500 * size_bytes for size_bytes in range(256))
-    radio = RadioSettings(airtime_us, 8192, -131.5, 1000, 16_384)
-    return provision_network(enrolments, radio, 45, -120, 20, random.Random(1))
+    radio = create_radio_settings(RadioConfig())
+    nodes = provision_network(enrolments, radio, 45, -120, 20, random.Random(1))
+    return {node.member.name: node for node in nodes}
 
 
 @pytest.fixture(scope="session")
 def network(provisionings):
-    return provisionings[0].network
+    return provisionings["ana"].network
+
+
+@pytest.fixture
+def ana(provisionings):
+    return ProtocolStack(provisionings["ana"])
+
+
+@pytest.fixture
+def ben(provisionings):
+    return ProtocolStack(provisionings["ben"])
+
+
+@pytest.fixture
+def cho(provisionings):
+    return ProtocolStack(provisionings["cho"])
+
+
+@pytest.fixture
+def ridge(provisionings):
+    return ProtocolStack(provisionings["ridge"])

@@ -1,180 +1,145 @@
-"""Round trips of every wire structure. `repr` compares them, because some compare by identity."""
+"""Round trips of every item and entry, and the decoder's response to other input."""
 
 import contextlib
-import random
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cellmesh.protocol.cells.records import Form, describe_row
-from cellmesh.protocol.cells.rows import MAX_COORDINATE, Cell, create_row
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.entries import SESSION_ID_MODULUS
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import Body, decode_body
-from cellmesh.protocol.wire.frames import Role
-from cellmesh.protocol.wire.header_codec import encode_header, read_header
-from cellmesh.protocol.wire.item_codec import decode_preface, encode_item, encode_preface, read_item
-from cellmesh.protocol.wire.record_codec import (
-    encode_own_record,
-    encode_records,
-    read_own_record,
-    read_records,
+from cellmesh.protocol.wire.frame_codec import (
+    AGE_UNIT_US,
+    FrameBody,
+    decode_entry,
+    decode_items,
+    encode_entry,
 )
-from cellmesh.protocol.wire.value_codec import ROW_AGE_UNIT_US, read_age, write_age
-from tests.support.valley import Sender, get_author
-from tests.support.wire_generator import WireGenerator
+from cellmesh.protocol.wire.frames import FrameOrigin, Update
+from tests.support.item_generator import ENTRY_TYPES, ITEM_TYPES, ItemGenerator, encode_items
 
-COUNTER = 1000
-AUTHOR = get_author(0, 0, COUNTER)
+TEN_YEARS_US = 10 * 365 * 86_400 * SECOND_US
 
-property_settings = settings(max_examples=60, deadline=None, derandomize=True, database=None)
-random_generators = st.randoms(use_true_random=True)
-orders = st.integers(0, 9)
-codes = st.one_of(
-    st.tuples(st.just("unsigned"), st.integers(0, MAX_UNSIGNED), orders),
-    st.tuples(st.just("signed"), st.integers(-(1 << 30), (1 << 30) - 1), orders),
-    st.tuples(st.just("rice"), st.integers(0, 1023), orders),
-    st.tuples(st.just("bits"), st.integers(0, 127), st.integers(7, 40)),
+reproducible = settings(max_examples=60, deadline=None, derandomize=True, database=None)
+origins = st.builds(
+    FrameOrigin,
+    st.integers(0, MAX_NODE_COUNT - 1),
+    st.integers(0, SESSION_ID_MODULUS - 1),
+    st.integers(0, TEN_YEARS_US),
+    st.booleans(),
 )
+rngs = st.randoms(use_true_random=True)
+item_type_lists = st.lists(st.sampled_from(ITEM_TYPES), min_size=1, max_size=5)
 
 
-def read_whole(writer, read_value, *arguments):
-    reader = BitReader(writer.to_bytes())
-    value = read_value(reader, *arguments)
-    reader.expect_end()
-    return value
+def assert_equivalent(decoded_items, expected_items):
+    """Only a creation time may differ, by being rounded down."""
+    for decoded, expected in zip(decoded_items, expected_items, strict=True):
+        assert type(decoded) is type(expected)
+        if not isinstance(expected, Update):
+            assert decoded == expected
+            continue
+        assert decoded.content == expected.content
+        if expected.created_us < 0:
+            assert decoded.created_us < 0
+        else:
+            assert 0 <= expected.created_us - decoded.created_us < AGE_UNIT_US
 
 
-@property_settings
-@given(st.lists(codes), st.binary(max_size=255))
+@reproducible
+@given(
+    st.lists(st.tuples(st.integers(0, MAX_UNSIGNED), st.integers(0, 9))), st.binary(max_size=255)
+)
 def test_integer_codes_and_bytes_round_trip(fields, data):
     writer = BitWriter()
-    for code, value, parameter in fields:
-        getattr(writer, f"write_{code}")(value, parameter)
+    for value, order in fields:
+        writer.write_unsigned(value, order)
+        writer.write_signed(value - (1 << 30), order)
+        writer.write_rice(value % 1024, order)
     writer.write_sized_bytes(data)
     reader = BitReader(writer.to_bytes())
-    for code, value, parameter in fields:
-        assert getattr(reader, f"read_{code}")(parameter) == value
+    for value, order in fields:
+        assert reader.read_unsigned(order) == value
+        assert reader.read_signed(order) == value - (1 << 30)
+        assert reader.read_rice(order) == value % 1024
     assert reader.read_sized_bytes() == data
     reader.expect_end()
 
 
-@property_settings
-@given(st.integers(-ROW_AGE_UNIT_US, 1 << 62))
-def test_age_rounds_up_and_saturates(age_us):
-    write_age(writer := BitWriter(), age_us)
-    expected_us = min(max(age_us, 0), MAX_UNSIGNED * ROW_AGE_UNIT_US)
-    assert expected_us <= read_whole(writer, read_age) < expected_us + ROW_AGE_UNIT_US
+@pytest.mark.parametrize("item_type", ITEM_TYPES)
+@reproducible
+@given(origin=origins, rng=rngs)
+def test_item_round_trips(network, item_type, origin, rng):
+    items = [ItemGenerator(rng, origin).draw_item(item_type) for _ in range(3)]
+    assert_equivalent(decode_items(network, origin, encode_items(network, origin, items)), items)
 
 
-@settings(property_settings, max_examples=200)
-@given(rng=random_generators)
-def test_records_round_trip(network, rng):
-    generator = WireGenerator(rng, network)
-    records = generator.draw_records(12) or (generator.draw_record(0),)
-    assert repr(read_whole(encode_records(network, records), read_records, network)) == repr(
-        records
-    )
+@pytest.mark.parametrize("entry_type", ENTRY_TYPES)
+@reproducible
+@given(origin=origins, rng=rngs)
+def test_entry_round_trips_without_a_frame(network, entry_type, origin, rng):
+    entry = ItemGenerator(rng, origin).draw_content(entry_type)
+    decoded = decode_entry(network, encode_entry(network, entry))
+    assert (decoded, decoded.fingerprint) == (entry, entry.fingerprint)
 
 
-@property_settings
-@given(rng=random_generators, frame_tick=st.integers(0, 140_000))
-def test_own_record_round_trips(network, rng, frame_tick):
-    record = WireGenerator(rng, network).draw_own_record((9, 1))
-    writer = encode_own_record(network, record, frame_tick)
-    assert repr(read_whole(writer, read_own_record, network, 9, frame_tick)) == repr(record)
+@reproducible
+@given(origin=origins, rng=rngs, delays_us=st.lists(st.integers(0, 10**9), min_size=2))
+def test_relaying_adds_no_error_to_a_creation_time(network, origin, rng, delays_us):
+    items = expected = [ItemGenerator(rng, origin).draw_item(rng.choice(ENTRY_TYPES))]
+    for delay_us in delays_us:
+        origin = origin._replace(time_us=origin.time_us + delay_us)
+        items = decode_items(network, origin, encode_items(network, origin, items))
+    assert_equivalent(items, expected)
 
 
-@property_settings
-@given(rng=random_generators, ages_us=st.lists(st.integers(0, 10**10), min_size=1, max_size=8))
-def test_no_record_arrives_younger_than_it_was_sent(network, rng, ages_us):
-    generator = WireGenerator(rng, network)
-    records = [generator.draw_record(0) for _ in ages_us]
-    for address, (record, age_us) in enumerate(zip(records, ages_us, strict=True)):
-        record.address, record.age_us = address, age_us
-    decoded = read_whole(encode_records(network, records), read_records, network)
-    assert all(each.age_us >= age_us for each, age_us in zip(decoded, ages_us, strict=True))
+@reproducible
+@given(origin=origins, rng=rngs, item_types=item_type_lists, size_bytes=st.integers(0, 255))
+def test_body_holds_only_the_items_that_fit(network, origin, rng, item_types, size_bytes):
+    body = FrameBody(network, origin, size_bytes)
+    items = list(filter(body.add_item, map(ItemGenerator(rng, origin).draw_item, item_types)))
+    assert len(body.writer.to_bytes()) <= size_bytes
+    assert body.purpose_sizes_bits.total() == body.writer.size_bits
+    assert_equivalent(decode_items(network, origin, body.writer.to_bytes()), items)
 
 
-def test_position_difference_that_leaves_the_coordinate_range_is_malformed(network):
-    rows = [
-        create_row(network, address, 1, 1, 0, (None, Cell(0, (east, 0)), None, None))
-        for address, east in enumerate((MAX_COORDINATE, MAX_COORDINATE + 1))
-    ]
-    writer = encode_records(network, [describe_row(row, Form.FIX) for row in rows])
+@reproducible
+@given(origin=origins, rng=rngs, item_types=item_type_lists)
+def test_truncated_body_is_malformed_or_a_prefix_of_the_items(network, origin, rng, item_types):
+    items = list(map(ItemGenerator(rng, origin).draw_item, item_types))
+    data = encode_items(network, origin, items)
+    for size_bytes in range(len(data)):
+        with contextlib.suppress(MalformedFrameError):
+            decoded = decode_items(network, origin, data[:size_bytes])
+            assert len(decoded) < len(items)
+            assert_equivalent(decoded, items[: len(decoded)])
     with pytest.raises(MalformedFrameError):
-        read_whole(writer, read_records, network)
+        decode_items(network, origin, data + b"\0")
 
 
-@settings(property_settings, max_examples=200)
-@given(rng=random_generators)
-def test_item_round_trips_with_any_implied_stream(network, rng):
-    generator = WireGenerator(rng, network)
-    item, implied = generator.draw_item(), generator.draw_optional(generator.draw_session)
-    decoded = read_whole(
-        encode_item(item, implied),
-        lambda reader: read_item(reader, network, reader.read_rice(0), implied),
-    )
-    assert repr(decoded) == repr(item)
-
-
-@property_settings
-@given(rng=random_generators)
-def test_preface_round_trips(network, rng):
-    preface = WireGenerator(rng, network).draw_preface(9)
-    assert decode_preface(network, 9, encode_preface(network, preface)) == preface
-
-
-@settings(property_settings, max_examples=200)
-@given(rng=random_generators, role=st.sampled_from(Role))
-def test_header_round_trips(network, rng, role):
-    header = WireGenerator(rng, network).draw_header(role)
-    assert read_whole(encode_header(network, header), read_header, network) == header
-
-
-def draw_body(network, rng, role):
-    """Return a body of the sender `AUTHOR`, and its bytes."""
-    generator = WireGenerator(rng, network)
-    epoch, header = generator.draw_integer(), generator.draw_header(role)
-    content = generator.draw_content(role, AUTHOR[:2])
-    data = Sender(network, *AUTHOR[:2], epoch).encode_body(COUNTER, header, content)
-    return Body(epoch, header, content), data
-
-
-@pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
-@property_settings
-@given(rng=random_generators)
-def test_body_round_trips(network, role, rng):
-    body, data = draw_body(network, rng, role)
-    assert repr(decode_body(network, AUTHOR, data)) == repr(body)
-
-
-@pytest.mark.parametrize("role", Role, ids=lambda role: role.name)
-def test_truncated_or_extended_body_is_malformed(network, role):
-    rng = random.Random(1)
-    for _ in range(10):
-        data = draw_body(network, rng, role)[1]
-        for damaged in (data + b"\0", data + b"\x80", *(data[:end] for end in range(len(data)))):
-            with pytest.raises(MalformedFrameError):
-                decode_body(network, AUTHOR, damaged)
-
-
-@settings(property_settings, max_examples=500)
-@given(data=st.binary(max_size=243))
-def test_decoder_raises_no_other_error(network, data):
-    with contextlib.suppress(MalformedFrameError):
-        assert decode_body(network, AUTHOR, data) is not None
-
-
-@settings(property_settings, max_examples=300)
-@given(rng=random_generators, role=st.sampled_from(Role))
-def test_altered_body_is_malformed_or_can_be_encoded_again(network, rng, role):
-    """A relay encodes what it has decoded."""
-    data = draw_body(network, rng, role)[1]
-    data = (int.from_bytes(data) ^ 1 << rng.randrange(8 * len(data))).to_bytes(len(data))
+def assert_malformed_or_encodable(network, origin, data):
+    """A relay encodes again what it has decoded."""
     try:
-        epoch, header, content = decode_body(network, AUTHOR, data)
+        items = decode_items(network, origin, data)
     except MalformedFrameError:
         return
-    data = Sender(network, *AUTHOR[:2], epoch).encode_body(COUNTER, header, content)
-    assert decode_body(network, AUTHOR, data).header == header
+    assert decode_items(network, origin, encode_items(network, origin, items)) == items
+
+
+@settings(reproducible, max_examples=1000)
+@given(origin=origins, data=st.binary(max_size=255))
+def test_arbitrary_body_is_malformed_or_can_be_encoded_again(network, origin, data):
+    assert_malformed_or_encodable(network, origin, data)
+
+
+@pytest.mark.parametrize("item_type", ITEM_TYPES)
+@settings(reproducible, max_examples=15)
+@given(origin=origins, rng=rngs)
+def test_altered_body_is_malformed_or_can_be_encoded_again(network, item_type, origin, rng):
+    data = encode_items(network, origin, [ItemGenerator(rng, origin).draw_item(item_type)])
+    for bit_index in range(min(8 * len(data), 200)):
+        altered = bytearray(data)
+        altered[bit_index // 8] ^= 1 << bit_index % 8
+        assert_malformed_or_encodable(network, origin, bytes(altered))

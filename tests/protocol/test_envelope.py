@@ -1,162 +1,154 @@
-"""Nonces, forgeries and replays."""
+"""Frame headers, forgery, replay and nonces."""
 
+import random
 from dataclasses import replace
 
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.wire import envelope
-from cellmesh.protocol.wire.crypto import encrypt_data
-from cellmesh.protocol.wire.frames import Content, Header, Role
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Rows, Update
 from tests.support.detached_node import DetachedNode
-from tests.support.valley import Sender, get_node_state
-
-EMPTY_FRAME = Header(Role.OFFER), Content()
+from tests.support.protocol_stack import ProtocolStack
 
 
 @pytest.fixture
-def nonces(monkeypatch):
-    """Return a list that collects (address, session id, counter) of every sealed frame."""
-    collected = []
-
-    def record_nonce(key, *arguments):
-        collected.append(arguments[:3])
-        return encrypt_data(key, *arguments)
-
-    monkeypatch.setattr(envelope, "encrypt_data", record_nonce)
-    return collected
+def slot(ana):
+    return ana.grid.get_slot(SlotKind.WINDOW, 1000)
 
 
-def seal_empty_frame(node):
-    return get_node_state(node.node).envelope.seal_frame(node.now_us, *EMPTY_FRAME).payload
+def open_in_slot(receiver, slot, payload):
+    return receiver.envelope.open_frame(receiver.grid.get_start_us(slot) + 1, payload)
 
 
-def record_traffic(mesh):
-    """Return the frames that "ben" receives while "ana" writes."""
-    frames = mesh.capture_frames()
-    for text in ("one", "two"):
-        mesh.write_cell("ana", StatusWrite(text))
-        mesh.send_message("ana", "ben", text)
-        mesh.advance(30)
-    return [frame for frame in frames if mesh.get_index("ben") in frame.receivers]
+@pytest.mark.parametrize("form", HeaderForm)
+def test_frame_opens_once(ana, ben, slot, form):
+    ben.merge_entries(ana.session)
+    items = (Update(ana.send_message("#all", "copy"), 0),)
+    payload = ana.seal_items(slot, items, form)
+    frame = open_in_slot(ben, slot, payload)
+    assert (frame.slot, frame.items) == (slot, items)
+    assert frame.origin[:2] == (ana.session.owner, ana.session.session_id)
+    assert open_in_slot(ben, slot, payload) is None
 
 
-def test_nonces_never_repeat_across_reboots_wipes_and_restores(start_mesh, nonces):
-    mesh = start_mesh()
-    mesh.apply_action("snapshot", ["ana", "ridge"])
-    for action in ("restore", "wipe", "restore", "wipe"):
-        for step in ("crash", action, "start"):
-            mesh.apply_action(step, ["ana", "ridge"])
-        mesh.send_message("ana", "#all", action)
-        mesh.advance(90)
-    assert len({session_id for _, session_id, _ in nonces}) >= 12
-    assert len(set(nonces)) == len(nonces)
+@pytest.mark.parametrize("form", HeaderForm)
+def test_only_a_short_header_needs_the_senders_session(ana, ben, slot, form):
+    frame = open_in_slot(ben, slot, ana.seal_items(slot, [], form))
+    assert (frame is None) == (form is HeaderForm.SHORT)
 
 
-def test_burst_gets_distinct_nonces_and_is_accepted_in_order(start_mesh, nonces):
-    mesh = start_mesh()
-    sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
-    payloads = [seal_empty_frame(sender) for _ in range(2000)]
-    assert len(set(nonces)) == len(nonces)
-    assert all(map(receiver.receive_frame, payloads[::2]))
-    receiver.assert_ignored(payloads[:-1])
+@pytest.mark.parametrize("form", HeaderForm)
+def test_only_a_header_with_the_clock_opens_without_it(ana, ben, slot, form):
+    ben.merge_entries(ana.session)
+    frame = open_in_slot(ben, 0, ana.seal_items(slot, [], form))
+    assert (frame is not None) == (form is HeaderForm.WITH_CLOCK)
 
 
-def test_session_is_renewed_before_its_counter_overflows(start_mesh, nonces):
-    node = DetachedNode(start_mesh(), "ana")
-    previous = get_node_state(node.node).owner.row
-    node.now_us = envelope.MAX_SESSION_COUNTER * SECOND_US
-    node.advance(90)
-    seal_empty_frame(node)
-    row = get_node_state(node.node).owner.row
-    assert row.epoch == previous.epoch + 1
-    assert nonces[-1][1] == row.session_id != previous.session_id
-    assert nonces[-1][2] < 1000
+@pytest.mark.parametrize("form", HeaderForm)
+def test_frame_of_a_past_slot_is_refused_by_a_node_that_missed_it(ana, ben, slot, form):
+    ben.merge_entries(ana.session)
+    payload = ana.seal_items(slot, [], form)
+    assert not any(open_in_slot(ben, slot + delay, payload) for delay in range(1, 300))
 
 
-def test_frame_opens_at_a_node_that_has_never_heard_its_sender(start_mesh):
-    mesh = start_mesh()
-    sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
-    sender.now_us += 30 * 86_400 * SECOND_US
-    receiver.records.clear()
-    receiver.reboot()
-    assert receiver.receive_frame(seal_empty_frame(sender))
+@pytest.mark.parametrize("age_s", [0, 15, 29])
+@pytest.mark.parametrize("position", [(45.09, -119.88), (44.91, -120.12), (45, -120)])
+def test_position_report_within_10_km_takes_at_most_11_bytes(ana, position, age_s):
+    slot = ana.grid.get_slot(SlotKind.REPORT, 3000)
+    now_us = ana.grid.get_start_us(slot)
+    ana.state.owner.write_position(now_us - age_s * SECOND_US, *position)
+    row = ana.state.get_row(ana.session.owner, Form.FIX, now_us)
+    assert row.position is not None
+    assert len(ana.seal_items(slot, [Rows((row,))], HeaderForm.SHORT)) <= 11
 
 
-def test_frame_is_on_time_only_if_its_counter_matches_the_time_since_the_previous_one(start_mesh):
-    node = DetachedNode(start_mesh(), "ben")
-    sender, opener = Sender(node.network, 900, 5, 1), get_node_state(node.node).envelope
-    steps = (
-        (0, 0, False),
-        (100, 100, True),
-        (200, 260, False),
-        (300, 360, True),
-        (400, 361, False),
+def test_nonces_never_repeat_across_restarts_wipes_and_restores(start_mesh, monkeypatch):
+    nonces, encrypt = [], envelope.encrypt_with_nonce
+
+    def record_nonce(key, nonce, *arguments):
+        nonces.append(nonce)
+        return encrypt(key, nonce, *arguments)
+
+    monkeypatch.setattr(envelope, "encrypt_with_nonce", record_nonce)
+    mesh = start_mesh(duration_s=3000)
+    all_nodes = range(len(mesh.provisionings))
+    mesh.apply_action("snapshot", all_nodes)
+    # When all disks are lost together, the mesh clock repeats its slot numbers.
+    for nodes in (["ana"], ["ridge"], all_nodes, all_nodes):
+        for disk_actions in ((), ("wipe",), ("restore",), ("wipe", "clock_unset")):
+            for action in ("crash", *disk_actions, "start"):
+                mesh.apply_action(action, nodes)
+            frames = mesh.capture_frames()
+            mesh.advance(120)
+            assert {frame.sender for frame in frames} >= set(map(mesh.get_index, nodes))
+    assert len(set(nonces)) == len(nonces) > 200
+
+
+@pytest.fixture
+def mesh(start_mesh):
+    return start_mesh()
+
+
+@pytest.mark.parametrize("form", HeaderForm)
+def test_altered_truncated_extended_and_random_frames_change_nothing(mesh, form):
+    reader, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    assert reader.receive_frame(sender.seal_items(reader.wait_for_slot(), []))
+    slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
+    payload = sender.seal_items(slot, [Update(sender.send_message("#all", "copy"), 0)], form)
+    value, size_bytes, rng = int.from_bytes(payload), len(payload), random.Random(0)
+    reader.assert_ignored(
+        [
+            *((value ^ 1 << bit).to_bytes(size_bytes) for bit in range(8 * size_bytes)),
+            *(payload[:size] for size in range(1, size_bytes)),
+            payload + b"\0",
+            *(rng.randbytes(size) for size in range(1, 256)),
+        ]
     )
-    for counter, arrival_s, expected in steps:
-        frame = opener.open_frame(arrival_s * SECOND_US, sender.seal_frame(counter, *EMPTY_FRAME))
-        assert frame.is_on_time == expected
+    assert reader.receive_frame(payload)
 
 
-def test_altered_truncated_and_extended_frames_change_nothing(start_mesh):
-    mesh = start_mesh()
-    node = DetachedNode(mesh, "ben")
-    frames = record_traffic(mesh)
-    assert len(frames) >= 4
-    for frame in frames:
-        payload, node.now_us = (
-            frame.payload,
-            mesh.get_host("ben").clock.to_monotonic_us(frame.end_us),
-        )
-        value, size_bytes = int.from_bytes(payload), len(payload)
-        node.assert_ignored(
-            [
-                *((value ^ 1 << bit).to_bytes(size_bytes) for bit in range(8 * size_bytes)),
-                *(payload[:end] for end in range(size_bytes)),
-                payload + b"\0",
-            ]
-        )
-        assert node.receive_frame(payload)
-
-
-def test_frame_under_another_key_or_with_the_own_address_changes_nothing(start_mesh):
-    mesh = start_mesh()
-    node = DetachedNode(mesh, "ben")
-    sender = Sender(node.network, address=900, session_id=5, epoch=1)
-    impostors = (
-        sender._replace(network=replace(node.network, key=bytes(32))),
-        sender._replace(address=mesh.get_index("ben")),
-    )
-    node.assert_ignored(each.seal_frame(0, *EMPTY_FRAME) for each in impostors)
-    assert node.receive_frame(sender.seal_frame(0, *EMPTY_FRAME))
-
-
-def test_frame_of_another_wire_version_changes_nothing(start_mesh, monkeypatch):
-    mesh = start_mesh()
-    sender, receiver = DetachedNode(mesh, "ana"), DetachedNode(mesh, "ben")
+def test_frame_of_another_key_or_wire_version_or_the_own_address_changes_nothing(mesh, monkeypatch):
+    reader, provisioning = DetachedNode(mesh, "ben"), mesh.get_host("ana").provisioning
+    foreign = replace(provisioning, network=replace(provisioning.network, key=bytes(32)))
+    slot = reader.wait_for_slot()
+    payloads = [ProtocolStack(each).seal_items(slot, []) for each in (foreign, reader.provisioning)]
     with monkeypatch.context() as patch:
-        patch.setattr(envelope, "ASSOCIATED_DATA", bytes([envelope.WIRE_VERSION + 1]))
-        payload = seal_empty_frame(sender)
-    receiver.assert_ignored([payload])
+        patch.setattr(envelope, "ASSOCIATED_DATA", bytes([envelope.WIRE_VERSION - 1]))
+        payloads.append(ProtocolStack(provisioning).seal_items(slot, []))
+    reader.assert_ignored(payloads)
+    assert reader.receive_frame(ProtocolStack(provisioning).seal_items(slot, []))
 
 
-def test_replayed_frames_change_nothing(start_mesh):
-    mesh = start_mesh()
-    payloads = [frame.payload for frame in record_traffic(mesh)]
-    node = DetachedNode(mesh, "ben")
-    for _ in range(5):
-        node.assert_ignored(payloads)
-        node.advance(128)
+def test_authentic_frame_with_a_malformed_body_changes_nothing(mesh):
+    reader, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
+    body = sender.envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+    assert body.add_item(Update(sender.send_message("#all", "copy"), 0))
+    data = body.writer.to_bytes()
+    reader.assert_ignored([sender.seal_data(slot, each) for each in (data[:-1], data + b"\0\1")])
+    assert reader.receive_frame(sender.seal_data(slot, data))
 
 
-def test_frame_of_an_earlier_session_is_refused_and_proves_no_liveness(start_mesh):
-    mesh = start_mesh()
-    payload = seal_empty_frame(DetachedNode(mesh, "ana"))
-    for action in ("crash", "start"):
-        mesh.apply_action(action, ["ana"])
+@pytest.mark.parametrize("actions", [(), ("crash", "start"), ("crash", "wipe", "start")], ids=str)
+def test_replayed_frames_change_no_view_and_prove_no_liveness(mesh, actions):
+    frames = mesh.capture_frames()
+    mesh.write_cell("ana", StatusWrite("old"))
+    mesh.send_message("ana", "#all", "once")
     mesh.advance(90)
-    node = DetachedNode(mesh, "ben")
-    owners = node.node.list_owners(node.now_us)
-    assert not node.receive_frame(payload)
-    assert node.node.list_owners(node.now_us) == owners
+    mesh.capture_frames()
+    for action in actions:
+        mesh.apply_action(action, ["ana"])
+    mesh.write_cell("ana", StatusWrite("new"))
+    mesh.advance(90)
+    reader = DetachedNode(mesh, "ben")
+    assert {mesh.get_index("ana"), mesh.get_index("ridge")} <= {each.sender for each in frames}
+    expected = reader.node.list_owners(reader.now_us)
+    for frame in frames:
+        assert not reader.node.receive_frame(reader.now_us, frame.payload, -90)
+    assert reader.node.take_effects() is None
+    assert reader.node.list_owners(reader.now_us) == expected

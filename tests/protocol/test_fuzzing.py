@@ -1,157 +1,70 @@
-"""Frames that pass the tag check, against copies of running nodes in each access mode."""
+"""No authenticated body makes a node raise, or prevents it from sending."""
 
 import random
-from functools import cache
 
 import pytest
 
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.wire.bits import MalformedFrameError
-from cellmesh.protocol.wire.envelope import OVERHEAD_SIZE_BYTES
-from cellmesh.protocol.wire.frame_codec import decode_body
-from cellmesh.protocol.wire.frames import MAX_FRAME_SIZE_BYTES, Role
-from tests.support.detached_node import DetachedNode
-from tests.support.valley import (
-    Sender,
-    decrypt_frame,
-    find_root,
-    generate_valley,
-    get_author,
-    get_node_state,
-    list_nodes,
-    start_valley,
-)
-from tests.support.wire_generator import WireGenerator
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Rows
+from tests.support.detached_node import MAX_FRAME_SIZE_BYTES, DetachedNode
+from tests.support.item_generator import ITEM_TYPES, ItemGenerator, encode_items
+from tests.support.protocol_stack import ProtocolStack
 
-MAX_BODY_SIZE_BYTES = MAX_FRAME_SIZE_BYTES - OVERHEAD_SIZE_BYTES
-FRAMES_PER_CASE = 25
-# (radio count, repeater count, settling time in seconds, access option)
-MESHES = {
-    "rounds": (42, 6, 300, "rounds"),
-    "contention": (18, 3, 200, "contention"),
-    "shared-slots": (122, 6, 400, "rounds"),
-}
+FRAME_COUNT = 25
+SEND_TIMEOUT_S = 120
 
 
-class Target:
-    """A node of a settled mesh, and the real bodies that were sent just after it was copied."""
-
-    def __init__(self, node, other_addresses, real_bodies):
-        self.node = node
-        self._real_bodies = real_bodies
-        state = get_node_state(node.node)
-        records = [state.replica.records[address] for address in other_addresses]
-        self._senders = [
-            Sender(node.network, each.row.address, each.row.session_id, each.row.epoch)
-            for each in records
-            if each is not None
-        ]
-        self._sessions = [sender[1:3] for sender in self._senders]
-        self._sessions += [(state.context.address, state.owner.row.session_id)] * 2
-        self._root, self._tick = state.router.root, state.owner.row.tick
-
-    def draw_frame(self, rng, counter, is_generated):
-        """Return (sender, body)."""
-        sender = rng.choice(self._senders)
-        if is_generated:
-            generator = WireGenerator(rng, sender.network, self._sessions, self._root, self._tick)
-            role, body = rng.choice((*Role, Role.BROADCAST)), None
-            while body is None or len(body) > MAX_BODY_SIZE_BYTES:
-                content = generator.draw_content(role, sender[1:3])
-                body = sender.encode_body(counter, generator.draw_header(role), content)
-        elif rng.random() < 0.3:
-            body = rng.randbytes(rng.randint(0, rng.choice((4, 12, MAX_BODY_SIZE_BYTES))))
-        else:
-            body = bytearray(rng.choice(self._real_bodies))
-            for _ in range(rng.randint(1, 3)):
-                body[rng.randrange(len(body))] ^= 1 << rng.randrange(8)
-            body = bytes(body[: rng.choice((len(body), len(body), rng.randrange(len(body))))])
-        return sender, body
+def draw_payload(rng, target, sender):
+    """Return a frame with well-formed items, with such items altered, or with random bytes."""
+    slot = target.wait_for_slot(rng.randrange(12))
+    origin = sender.envelope.create_body(HeaderForm.WITH_CLOCK, slot).origin
+    table = target.state.sessions
+    generator = ItemGenerator(rng, origin, map(table.get_session, target.network.roster))
+    items = [generator.draw_item(rng.choice(ITEM_TYPES)) for _ in range(rng.randint(1, 3))]
+    for index, item in enumerate(items):
+        if isinstance(item, Rows) and rng.random() < 0.8:
+            owners = [row.address for row in item.rows if row.form]
+            items[index] = item._replace(session_check=table.compute_check(slot, owners))
+    data = bytearray(encode_items(target.network, origin, items))
+    if rng.random() < 0.2:
+        data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+    elif rng.random() < 0.1:
+        data = rng.randbytes(rng.randrange(40))
+    return sender.seal_data(slot, bytes(data))[:MAX_FRAME_SIZE_BYTES]
 
 
-@cache
-def create_targets(mesh_name):
-    radio_count, repeater_count, settling_time_s, access = MESHES[mesh_name]
-    mesh = start_valley(
-        generate_valley(radio_count, repeater_count), settling_time_s=settling_time_s, access=access
-    )
-    root = find_root(mesh)
-    repeaters = [index for index in list_nodes(mesh, is_repeater=True) if index != root]
-    radios = list_nodes(mesh, is_repeater=False)
-    indexes = [root, repeaters[0], radios[0]]
-    assert (get_node_state(mesh.get_node(root)).schedule is not None) == (access == "rounds")
-    others, real_bodies = [*indexes, repeaters[1], radios[1]], []
-    targets = [
-        Target(DetachedNode(mesh, index), [each for each in others if each != index], real_bodies)
-        for index in indexes
-    ]
-    frames = mesh.capture_frames()
-    mesh.send_message(radios[2], "#all", "smoke on the east ridge")
-    mesh.apply_action("crash", [radios[3]])
-    mesh.apply_action("start", [radios[3]])
-    mesh.advance(60)
-    network = mesh.provisionings[0].network
-    real_bodies += [decrypt_frame(network, frame.payload)[-1] for frame in frames]
-    return targets
+def assert_able_to_send(target, observer_provisioning):
+    """A new node decodes a frame of the target, and a pending message is on the air."""
+    target.use_client_interface()
+    target.transmissions.clear()
+    target.advance(SEND_TIMEOUT_S)
+    observer = ProtocolStack(observer_provisioning)
+    observer.merge_entries(target.state.owner.session)
+    for mesh_us, transmission in target.transmissions:
+        assert observer.envelope.open_frame(mesh_us + 1, transmission.payload) is not None
+    senders = {each.sender for _, sent in target.transmissions for each in sent.message_ids}
+    assert target.provisioning.member.address in senders
 
 
-def get_counter(node, frame_index):
-    """The counter is above that of every real frame, and grows with the node's clock."""
-    return 100 + frame_index + node.now_us // SECOND_US
-
-
-def is_malformed(sender, counter, body):
-    try:
-        decode_body(sender.network, get_author(sender.address, sender.session_id, counter), body)
-    except MalformedFrameError:
-        return True
-    return False
-
-
-def run_case(target, seed):
-    """Return how many frames the node accepted."""
-    rng, node = random.Random(seed), target.node.clone()
+@pytest.mark.parametrize("seed_count", [60, pytest.param(1500, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("name", ["ridge", "ana"])
+def test_node_still_sends_after_random_authenticated_bodies(start_mesh, name, seed_count):
+    mesh = start_mesh()
+    mesh.send_message(name, "ben", "before")
+    mesh.advance(30)
+    original, provisioning = DetachedNode(mesh, name), mesh.get_host("cho").provisioning
     accepted_count = 0
-    for index in range(FRAMES_PER_CASE):
-        counter = get_counter(node, index)
-        sender, body = target.draw_frame(rng, counter, is_generated=seed % 3 > 0)
-        accepted_count += node.receive_frame(
-            sender.seal_body(counter, body), rng.randint(-140, -20)
-        )
-        node.advance(rng.choice((0.25, 0.25, 1, 6)))
-    for _ in range(2):
-        node.use_client_interface()
-        node.advance(1000 if seed % 10 == 0 else 70)
-        node.reboot(seed)
-    return accepted_count
-
-
-MESH_NAMES = ["rounds", "contention", pytest.param("shared-slots", marks=pytest.mark.slow)]
-
-
-def check_malformed_frames(target):
-    rng, node = random.Random(1), target.node.clone()
-    counter = get_counter(node, 0)
-    frames = [target.draw_frame(rng, counter, is_generated=False) for _ in range(1000)]
-    payloads = [
-        sender.seal_body(counter, body)
-        for sender, body in frames
-        if is_malformed(sender, counter, body)
-    ]
-    assert len(payloads) > 300
-    node.assert_ignored(payloads)
-
-
-@pytest.mark.parametrize("mesh_name", MESH_NAMES)
-def test_malformed_frames_change_nothing_and_no_frame_crashes_a_node(mesh_name):
-    for target in create_targets(mesh_name):
-        check_malformed_frames(target)
-        accepted_count = sum(run_case(target, seed) for seed in range(15))
-        assert accepted_count > 15 * FRAMES_PER_CASE // 2
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("mesh_name", MESHES)
-def test_no_frame_crashes_a_node_in_many_cases(mesh_name):
-    for target in create_targets(mesh_name):
-        assert sum(run_case(target, seed) for seed in range(15, 400)) > 0
+    for seed in range(seed_count):
+        rng, target = random.Random(seed), original.clone()
+        sender = ProtocolStack(provisioning)
+        try:
+            for _ in range(FRAME_COUNT):
+                payload = draw_payload(rng, target, sender)
+                accepted_count += target.receive_frame(payload, rng.randint(-131, -40))
+            assert_able_to_send(target, provisioning)
+            target.reboot(seed)
+            assert_able_to_send(target, provisioning)
+        except Exception as error:
+            error.add_note(f"{seed=}")
+            raise
+    assert 0.5 < accepted_count / (FRAME_COUNT * seed_count) < 1

@@ -1,18 +1,11 @@
-"""Messages and receipts in rounds, when frames collide or are missed."""
+"""Messages and receipts when frames collide or are missed."""
 
 from functools import partial
 
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.wire.frames import Entry
 from cellmesh.scenario.loading import load_scenario
 from tests.support.inbox import read_texts
-from tests.support.valley import (
-    SETTLING_TIME_S,
-    decode_frame,
-    generate_valley,
-    list_nodes,
-    start_rounds,
-)
+from tests.support.valley import generate_valley, list_nodes, record_message_ids, start_valley
 
 
 def has_state(mesh, message_id, state):
@@ -25,7 +18,7 @@ def block_reception(mesh, receiver, is_blocked):
 
 
 def test_many_senders_do_not_jam_the_message_window():
-    mesh = start_rounds(load_scenario("crew"), SETTLING_TIME_S)
+    mesh = start_valley(load_scenario("crew"))
     message_ids = [
         mesh.send_message(sender, "#all", f"report {number} of {sender}")
         for sender in list_nodes(mesh, is_repeater=False)[:20]
@@ -38,27 +31,19 @@ def test_many_senders_do_not_jam_the_message_window():
 
 def test_unheard_sender_repeats_its_oldest_entries():
     """Any later entry that a reader overheard would leave it with a hole to repair."""
-    mesh = start_rounds(load_scenario("crew"), SETTLING_TIME_S)
+    mesh = start_valley(load_scenario("crew"))
     sender = list_nodes(mesh, is_repeater=False)[15]
     for receiver in set(range(len(mesh.provisionings))) - {sender}:
         mesh.set_link_blocked(sender, receiver, True)
     message_ids = [mesh.send_message(sender, "#all", f"backlog {index}") for index in range(60)]
-    frames = mesh.capture_frames()
+    sent_ids = record_message_ids(mesh, [sender])
     mesh.advance(90)
-    network = mesh.provisionings[sender].network
-    sent_ids = {
-        item.id
-        for frame in frames
-        if frame.sender == sender
-        for item in decode_frame(network, frame.payload).content.items
-        if isinstance(item, Entry)
-    }
     assert message_ids[0] in sent_ids
     assert sent_ids.isdisjoint(message_ids[8:])
 
 
 def test_root_repeats_a_missed_receipt_although_the_recipient_has_stopped():
-    mesh = start_rounds(generate_valley(), SETTLING_TIME_S)
+    mesh = start_valley(generate_valley())
     sender, *_, recipient = list_nodes(mesh, is_repeater=False)
     message_id = mesh.send_message(sender, mesh.provisionings[recipient].member.name, "call in")
     mesh.wait_until(partial(has_state, mesh, message_id, WriteState.ACKNOWLEDGED), 60, 0.1)

@@ -1,51 +1,30 @@
-"""Repair in rounds: what a reader missed comes from its neighbours, without a storm of requests."""
+"""Repair of missed messages and shutdown notices in generated valleys."""
 
 import pytest
 
 from cellmesh.protocol.interface import OwnerState
-from cellmesh.protocol.wire.frames import Entry, Role
 from tests.support.inbox import read_texts
-from tests.support.valley import (
-    decode_frame,
-    find_root,
-    generate_valley,
-    get_scheduled_share,
-    list_nodes,
-    start_valley,
-)
+from tests.support.valley import generate_valley, list_nodes, record_message_ids, start_valley
 
 
 @pytest.fixture
 def mesh():
-    mesh = start_valley(generate_valley(duration_s=1800), settling_time_s=400)
-    assert get_scheduled_share(mesh) > 0.9
-    return mesh
-
-
-def decode_frames(mesh, frames):
-    return [decode_frame(mesh.provisionings[0].network, frame.payload) for frame in frames]
+    return start_valley(generate_valley(duration_s=1800), settling_time_s=400)
 
 
 def wait_for_text(mesh, readers, text, timeout_s):
     mesh.wait_until(lambda: all(text in read_texts(mesh, each) for each in readers), timeout_s, 5)
 
 
-def test_missed_message_comes_from_a_neighbour_and_not_from_the_root(mesh):
+def test_resumed_reader_gets_a_missed_message(mesh):
     sender, *others = list_nodes(mesh, is_repeater=False)
     reader = others.pop(20)
     mesh.apply_action("pause", [reader])
-    message_id = mesh.send_message(sender, "#all", "missed")
+    mesh.send_message(sender, "#all", "missed")
     mesh.advance(90)
     assert all("missed" in read_texts(mesh, each) for each in others)
     mesh.apply_action("resume", [reader])
-    frames = mesh.capture_frames()
     wait_for_text(mesh, [reader], "missed", timeout_s=120)
-    roles = {
-        body.header.role
-        for body in decode_frames(mesh, frames)
-        if any(isinstance(item, Entry) and item.id == message_id for item in body.content.items)
-    }
-    assert roles == {Role.REPLY}
 
 
 def test_message_that_only_radios_overheard_outlives_its_sender(mesh):
@@ -57,19 +36,6 @@ def test_message_that_only_radios_overheard_outlives_its_sender(mesh):
     mesh.apply_action("crash", [sender])
     assert not all("help" in read_texts(mesh, each) for each in readers)
     wait_for_text(mesh, readers, "help", timeout_s=240)
-
-
-def test_loss_of_the_root_causes_few_requests(mesh):
-    """Every reader misses several rounds, but none has missed what another holds."""
-    frames = mesh.capture_frames()
-    mesh.apply_action("crash", [find_root(mesh)])
-    mesh.advance(180)
-    assert get_scheduled_share(mesh) > 0.9
-    bodies = decode_frames(mesh, frames)
-    request_count = sum(
-        body.content.request is not None and not body.header.role.is_downlink for body in bodies
-    )
-    assert request_count < len(mesh.provisionings) / 2
 
 
 def test_both_sides_of_a_heal_get_the_messages_of_the_other(mesh):
@@ -93,30 +59,19 @@ def get_owner_states(mesh, readers, owner):
     return {mesh.get_owner(reader, owner).state for reader in readers}
 
 
-def test_shutdown_notice_is_in_the_frames_of_owner_repeaters_and_root(mesh):
+def test_shutdown_notice_reaches_every_reader(mesh):
     owner, *readers = list_nodes(mesh, is_repeater=False)
-    frames = mesh.capture_frames()
     mesh.apply_action("shutdown", [owner])
     mesh.wait_until(lambda: get_owner_states(mesh, readers, owner) == {OwnerState.GONE}, 120)
-    mesh.advance(60)
-    roles = {
-        body.header.role
-        for body in decode_frames(mesh, frames)
-        if any(each.address == owner for each in body.content.ended_sessions)
-    }
-    assert roles >= {Role.OFFER, Role.GATHER, Role.BROADCAST, Role.PASS}
 
 
-def test_owner_without_a_schedule_still_announces_its_shutdown(mesh):
-    owner = list_nodes(mesh, is_repeater=False)[0]
+def test_owner_that_hears_no_node_still_announces_its_shutdown(mesh):
+    owner, *readers = list_nodes(mesh, is_repeater=False)
     for sender in set(range(len(mesh.provisionings))) - {owner}:
         mesh.set_link_blocked(sender, owner, True)
     mesh.advance(20)
-    frames = mesh.capture_frames()
     mesh.apply_action("shutdown", [owner])
-    mesh.advance(30)
-    bodies = decode_frames(mesh, [frame for frame in frames if frame.sender == owner])
-    assert [each.address for body in bodies for each in body.content.ended_sessions] == [owner]
+    mesh.wait_until(lambda: get_owner_states(mesh, readers, owner) == {OwnerState.GONE}, 120)
 
 
 def test_notice_of_an_earlier_session_does_not_hide_the_next(mesh):
@@ -138,19 +93,13 @@ def test_restarted_reader_is_sent_only_the_entries_that_it_lacks(mesh):
     missed_id = mesh.send_message(senders[0], "#all", "missed")
     mesh.advance(120)
     mesh.apply_action("start", [reader])
-    frames = mesh.capture_frames()
+    sent_ids = record_message_ids(mesh, range(len(mesh.provisionings)))
     wait_for_text(mesh, [reader], "missed", timeout_s=120)
-    sent_ids = {
-        item.id
-        for body in decode_frames(mesh, frames)
-        for item in body.content.items
-        if isinstance(item, Entry)
-    }
     assert missed_id in sent_ids
     assert sent_ids.isdisjoint(held_ids)
 
 
-def test_wiped_readers_of_a_large_mesh_call_for_exchanges_until_they_have_the_history():
+def test_wiped_readers_of_a_large_mesh_get_the_history():
     mesh = start_valley(generate_valley(250, 16, duration_s=1800), settling_time_s=300)
     radios = list_nodes(mesh, is_repeater=False)
     texts = {f"history {sender}" for sender in radios[5::25]}
@@ -161,7 +110,4 @@ def test_wiped_readers_of_a_large_mesh_call_for_exchanges_until_they_have_the_hi
     readers = radios[1::20]
     for action in ("crash", "wipe", "start"):
         mesh.apply_action(action, readers)
-    frames = mesh.capture_frames()
     mesh.wait_until(lambda: all(texts <= set(read_texts(mesh, each)) for each in readers), 400, 10)
-    schedules = filter(None, (body.header.schedule for body in decode_frames(mesh, frames)))
-    assert any(schedule.has_exchange for schedule in schedules)

@@ -1,10 +1,9 @@
-"""Meshes without rounds: chains of repeaters, chains of radios, and the limits on their load."""
+"""Chains of repeaters or radios, two nodes, and meshes without repeaters."""
 
 import pytest
 
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.replication.duty import AirtimeBudget
 from cellmesh.protocol.values import CellKind
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -71,13 +70,36 @@ def test_a_chain_catches_up_after_its_middle_repeaters_return(tmp_path):
     mesh.wait_until(lambda: read_texts(mesh, "north") == ["sent across the gap"], 180)
 
 
-def test_a_budget_allows_a_burst_and_then_only_its_share():
-    budget, now_us, airtime_us = AirtimeBudget(share=0.01, burst_us=SECOND_US), 0, 0
-    while now_us < 1000 * SECOND_US:
-        budget.charge_airtime(SECOND_US // 4, now_us)
-        airtime_us += SECOND_US // 4
-        if now_us == 0:
-            burst_us = airtime_us
-        now_us = max(now_us, budget.get_refill_us())
-    assert burst_us == pytest.approx(SECOND_US, abs=SECOND_US // 4)
-    assert airtime_us - burst_us == pytest.approx(10 * SECOND_US, abs=SECOND_US // 4)
+@pytest.mark.parametrize(
+    "others",
+    [
+        [create_radio("north", 300)],
+        [Node("north", NodeKind.REPEATER, 45.01, -120, 15, 27, ("#all",))],
+        [create_radio("north", 600), *(create_radio(f"radio-{n}", 30 * n) for n in range(1, 19))],
+    ],
+    ids=["two radios", "radio and repeater", "twenty radios"],
+)
+def test_small_mesh_acknowledges_delivers_and_converges(others, tmp_path):
+    mesh = start_mesh([create_radio("south", 0), *others], tmp_path)
+    for sender, reader in (("south", "north"), ("north", "south")):
+        message_ids = [mesh.send_message(sender, each, each) for each in (reader, "#all")]
+        copy = mesh.write_cell(sender, StatusWrite("on scene"))
+        mesh.advance(60)
+        assert read_texts(mesh, reader) == [reader, "#all"]
+        assert mesh.read_cell(reader, sender, CellKind.STATUS) == copy
+        states = list(map(mesh.get_message_state, message_ids))
+        assert states == [WriteState.DELIVERED, WriteState.ACKNOWLEDGED]
+    result = mesh.finish()
+    assert (result.violations, result.summary["intended_delivery_ratio"]) == ([], 1)
+    assert result.summary["convergence_s"] <= 120
+
+
+def test_lone_radio_keeps_a_message_pending_until_a_second_one_starts(tmp_path):
+    mesh = start_mesh([create_radio("south", 0), create_radio("north", 300)], tmp_path)
+    mesh.apply_action("crash", ["north"])
+    message_id = mesh.send_message("south", "north", "call in")
+    mesh.advance(300)
+    assert mesh.get_message_state(message_id) is WriteState.PENDING
+    mesh.apply_action("start", ["north"])
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
+    assert mesh.finish().violations == []

@@ -1,4 +1,4 @@
-"""Rounds on a generated valley, with faults, radios that join, and other modem settings."""
+"""Delivery, shutdowns and catching up in generated valleys."""
 
 from dataclasses import replace
 from functools import partial
@@ -8,19 +8,10 @@ import pytest
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.values import CellKind
-from cellmesh.protocol.wire.frames import Role
 from tests.support.inbox import read_texts
-from tests.support.valley import (
-    decode_frame,
-    find_root,
-    generate_valley,
-    get_scheduled_share,
-    list_nodes,
-    start_rounds,
-    start_valley,
-)
+from tests.support.valley import generate_valley, list_nodes, start_valley
 
-# (radio count, repeater count): one turn in each slot, and several.
+# (radio count, repeater count)
 VALLEY_SIZES = [(42, 6), (80, 7)]
 
 
@@ -41,28 +32,20 @@ def wait_for_writes(mesh, readers, copy, timeout_s):
     mesh.wait_until(lambda: all(map(has_writes, readers)), timeout_s, step_s=5)
 
 
-def test_valley_enters_rounds_delivers_and_survives_the_root(tmp_path):
+def find_root(mesh):
+    """The first repeater is the root of the spanning tree that selects the relays."""
+    return list_nodes(mesh, is_repeater=True)[0]
+
+
+def test_valley_delivers_and_survives_the_root(tmp_path):
     mesh = start_valley(generate_valley(duration_s=780), tmp_path / "run")
-    assert get_scheduled_share(mesh) > 0.9
     deliver_writes(mesh, "before", timeout_s=120)
     root = find_root(mesh)
     mesh.apply_action("crash", [root])
     deliver_writes(mesh, "after", timeout_s=180)
-    assert find_root(mesh) != root
-    assert get_scheduled_share(mesh) > 0.9
     summary = mesh.finish().summary
     assert summary["safety_violation_count"] == 0
     assert summary["message_delivery_ratio"] == 1
-
-
-def test_rounds_use_broadcasts_passes_and_gathering():
-    mesh = start_valley(generate_valley(), settling_time_s=240)
-    frames = mesh.capture_frames()
-    deliver_writes(mesh, "hello", timeout_s=180)
-    mesh.advance(60)
-    network = mesh.provisionings[0].network
-    roles = {decode_frame(network, frame.payload).header.role for frame in frames}
-    assert roles >= {Role.OFFER, Role.GATHER, Role.BROADCAST, Role.PASS}
 
 
 @pytest.fixture(params=VALLEY_SIZES, ids=str)
@@ -71,7 +54,7 @@ def valley(request):
 
 
 def test_shutdown_of_a_radio_and_of_the_root_is_reported_within_two_minutes(valley):
-    mesh = start_rounds(valley)
+    mesh = start_valley(valley, settling_time_s=300)
     radio, *readers = list_nodes(mesh, is_repeater=False)
     for owner in (radio, find_root(mesh)):
         mesh.apply_action("shutdown", [owner])
@@ -100,7 +83,7 @@ def test_late_joiner_gets_earlier_messages_and_every_row(valley):
 
 @pytest.mark.parametrize("pause_s", [60, 400])
 def test_paused_radios_get_the_status_and_the_message_that_they_missed(valley, pause_s):
-    mesh = start_rounds(valley)
+    mesh = start_valley(valley, settling_time_s=300)
     sender, *readers = list_nodes(mesh, is_repeater=False)
     mesh.apply_action("pause", readers[::8])
     mesh.send_message(sender, "#all", "missed")
@@ -126,7 +109,8 @@ def is_delivered(mesh, message_id):
 
 def test_walk_in_radio_exchanges_direct_messages(valley):
     *nodes, walk_in = valley.nodes
-    mesh = start_rounds(replace(valley, nodes=(*nodes, replace(walk_in, on_roster=False))))
+    valley = replace(valley, nodes=(*nodes, replace(walk_in, on_roster=False)))
+    mesh = start_valley(valley, settling_time_s=300)
     exchange_messages(mesh, len(nodes), list_nodes(mesh, is_repeater=False)[0], timeout_s=300)
 
 
@@ -137,14 +121,7 @@ def test_radio_that_no_repeater_hears_works_through_other_radios(valley):
         mesh.set_link_blocked(remote, repeater, True)
         mesh.set_link_blocked(repeater, remote, True)
     mesh.advance(300)
-    assert get_scheduled_share(mesh) > 0.9
     exchange_messages(mesh, remote, reader, timeout_s=300)
-
-
-def test_contention_option_delivers_without_rounds():
-    mesh = start_valley(generate_valley(42, 6), settling_time_s=300, access="contention")
-    deliver_writes(mesh, "hello", timeout_s=300)
-    assert get_scheduled_share(mesh) == 0
 
 
 @pytest.mark.parametrize("spreading_factor", [7, 12])
@@ -155,9 +132,8 @@ def test_other_spreading_factors_deliver(spreading_factor):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("access", ["rounds", "contention"])
 @pytest.mark.parametrize("modem", [(7, 500, 5), (7, 125, 8), (12, 125, 8)], ids=str)
-def test_fastest_and_slowest_modem_settings_are_safe(modem, access, tmp_path):
+def test_fastest_and_slowest_modem_settings_are_safe(modem, tmp_path):
     settings = dict(zip(("spreading_factor", "bandwidth_khz", "coding_rate"), modem, strict=True))
-    mesh = start_valley(generate_valley(42, 6, 600, **settings), tmp_path / "run", access=access)
+    mesh = start_valley(generate_valley(42, 6, 600, **settings), tmp_path / "run")
     assert mesh.finish().summary["safety_violation_count"] == 0

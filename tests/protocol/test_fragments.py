@@ -1,0 +1,74 @@
+"""Fragmentation of the longest entries."""
+
+import random
+
+import pytest
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.entries import WalkIn
+from cellmesh.protocol.gossip.fragments import MAX_TRACKED_ENTRY_COUNT, Fragmenter
+from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Update
+from cellmesh.scenario import limits
+from tests.support.raw_text import create_raw_text
+
+
+def create_fragmenter(stack):
+    return Fragmenter(stack.context.network, stack.grid.sizes_bytes[SlotKind.WINDOW])
+
+
+@pytest.fixture(params=["message", "walk-in"])
+def entry(request, ana):
+    if request.param == "message":
+        return ana.send_message("ben", create_raw_text(limits.MAX_MESSAGE_SIZE_BYTES))
+    channels = tuple(
+        "#" + create_raw_text(limits.MAX_CHANNEL_NAME_SIZE_BYTES - 1, seed)
+        for seed in range(limits.MAX_CHANNELS_PER_NODE)
+    )
+    name = create_raw_text(limits.MAX_NAME_SIZE_BYTES)
+    return WalkIn(Member(1023, name, NodeKind.VEHICLE, channels, bytes(range(32))))
+
+
+@pytest.fixture
+def fragments(ana, entry):
+    fragments = create_fragmenter(ana).split_entry(entry)
+    assert len(fragments) > 1
+    return fragments
+
+
+def test_fragments_of_the_greatest_age_fit_windows_and_reassemble(ana, ben, entry, fragments):
+    first_slot = ana.grid.find_next_slot(limits.MAX_DURATION_S * SECOND_US)
+    fragmenter, results = create_fragmenter(ben), []
+    for index, fragment in enumerate(fragments):
+        slot = ana.grid.find_slot(SlotKind.WINDOW, first_slot, index)
+        payload = ana.seal_items(slot, [Update(fragment, 0)], HeaderForm.WITH_SESSION)
+        assert len(payload) <= ana.grid.get_size_bytes(slot)
+        (update,) = ben.envelope.open_frame(ben.grid.get_start_us(slot) + 1, payload).items
+        results.append(fragmenter.add_fragment(update.content))
+    assert results == [None] * (len(fragments) - 1) + [entry]
+
+
+def test_reordered_and_duplicated_fragments_reassemble(ben, entry, fragments):
+    fragmenter = create_fragmenter(ben)
+    last, *others = random.Random(0).sample(fragments, len(fragments))
+    assert not any(map(fragmenter.add_fragment, others * 2))
+    assert list(filter(fragmenter.is_new, fragments)) == [last]
+    assert fragmenter.add_fragment(last) == entry
+    assert set(map(fragmenter.get_entry, fragments)) == {entry}
+
+
+def test_fragment_of_another_entry_with_the_same_hash_yields_no_entry(ben, entry, fragments):
+    fragmenter = create_fragmenter(ben)
+    colliding = fragments[-1]._replace(data=bytes(byte ^ 1 for byte in fragments[-1].data))
+    assert not any(map(fragmenter.add_fragment, [*fragments[:-1], colliding]))
+    assert list(map(fragmenter.add_fragment, fragments))[-1] == entry
+    assert fragmenter.get_entry(colliding) is None
+
+
+def test_oldest_incomplete_entry_is_evicted(ben, fragments):
+    fragmenter, first = create_fragmenter(ben), fragments[0]
+    for offset in range(MAX_TRACKED_ENTRY_COUNT + 1):
+        fragmenter.add_fragment(first._replace(entry_hash=first.entry_hash + offset))
+        assert fragmenter.is_new(first) == (offset == MAX_TRACKED_ENTRY_COUNT)
