@@ -24,6 +24,7 @@ from tests.support.live_mesh import write_test_scenario
 
 PAYLOAD = bytes(11)
 FRAME_DURATION_US = 5_000 + 247_808  # The turnaround and the airtime.
+CARRIER_SENSE_US = 5 * 8_192
 
 
 @pytest.fixture
@@ -44,7 +45,7 @@ def test_late_request_is_placed_at_its_timestamp(channel):
     scheduler.handle_message(1_060_000, SenseCarrier(2, 1_050_000))
     scheduler.handle_message(1_061_000, Transmit(1, 1_000_000, PAYLOAD, 22))
     scheduler.resolve_results(2_000_000)
-    assert results[0] == CarrierSensed(2, 1_066_384, True)
+    assert results[0] == CarrierSensed(2, 1_050_000 + CARRIER_SENSE_US, True)
     assert list_frame_ends(results) == [1_000_000 + FRAME_DURATION_US]
     assert set(results[1].rssi_dbm_by_receiver) == {0, 2, 3}
     assert scheduler.counts == TransmissionCounts(on_time=1)
@@ -53,11 +54,11 @@ def test_late_request_is_placed_at_its_timestamp(channel):
 def test_request_behind_resolved_time_is_shifted_or_dropped(channel):
     scheduler, results = channel
     scheduler.handle_message(1_000_000, SenseCarrier(2, 1_000_000))
-    scheduler.resolve_results(1_020_000)
-    scheduler.handle_message(1_020_000, Transmit(1, 1_000_000, PAYLOAD, 22))
-    scheduler.handle_message(1_020_000, Transmit(3, 500_000, PAYLOAD, 22))
+    scheduler.resolve_results(1_045_000)
+    scheduler.handle_message(1_045_000, Transmit(1, 1_000_000, PAYLOAD, 22))
+    scheduler.handle_message(1_045_000, Transmit(3, 500_000, PAYLOAD, 22))
     scheduler.resolve_results(2_000_000)
-    assert list_frame_ends(results) == [1_016_384 + FRAME_DURATION_US]
+    assert list_frame_ends(results) == [1_000_000 + CARRIER_SENSE_US + FRAME_DURATION_US]
     assert scheduler.counts == TransmissionCounts(shifted=1, dropped=1)
 
 
@@ -122,17 +123,17 @@ def deliver_inputs(now_us, timer_us, frame_times_us, sense_time_us):
 
 
 def test_slightly_late_inputs_keep_their_timestamps_and_order():
-    assert deliver_inputs(1_030_000, 1_010_000, [400_000, 1_005_000, 1_020_000], 1_000_000) == [
+    assert deliver_inputs(1_030_000, 1_010_000, [400_000, 1_005_000, 1_045_000], 1_000_000) == [
         ("idle", 1_000_000),
         ("frame", 1_005_000),
         ("timer", 1_010_000),
-        ("frame", 1_020_000),
+        ("frame", 1_045_000),
     ]
 
 
 def test_stalled_process_drops_buffered_frames_and_does_not_backdate():
     now_us = 1_000_000 + 60 * STALL_LIMIT_US
-    assert deliver_inputs(now_us, 1_010_000, [1_020_000, now_us - 10], 1_000_000) == [
+    assert deliver_inputs(now_us, 1_010_000, [1_045_000, now_us - 10], 1_000_000) == [
         ("timer", now_us),
         ("busy", now_us),
         ("frame", now_us - 10),

@@ -78,6 +78,9 @@ def test_largest_row_and_message_of_a_rebooted_walk_in_arrive(radio_count, repea
     assert view.cells[CellKind.STATUS].copy.value == status
 
     mesh.apply_action("crash", [reader])  # A wiped reader needs both through repair.
+    # A message that was delivered to the lost disk may be omitted, so this one is undelivered.
+    mesh.send_message(sender, nodes[reader].name, text)
+    mesh.advance(300 * time_scale)
     for action in ("wipe", "start"):
         mesh.apply_action(action, [reader])
     mesh.wait_until(lambda: mesh.read_cell(reader, sender, CellKind.STATUS), timeout_s)
