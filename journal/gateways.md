@@ -11,7 +11,7 @@ The official package, generated protobuf modules included, is GPL-3.0-only.
 |---|---|
 | `pure-protobuf` 3.1.5, typed dataclasses | First choice, dropped after reading its source: it reads `fixed64` with a 4-byte format, and treats a message that ends inside a tag as complete. |
 | Own `.proto` file and generated code | Not built. It needs `protoc` in the build, or a generated file in the repository. |
-| `protobuf`, with descriptors built from a table | Chosen. 19 messages. The messages are untyped, so a test compares each field number, type and constant with the official descriptors. |
+| `protobuf`, with descriptors built from a table | Chosen. The messages are untyped, so a test compares each field number, type and constant with the official descriptors. |
 
 The descriptors use edition 2023, where every field has presence. Under proto3 a zero `error_reason`
 is not encoded, and the official client then fails on the acknowledgement.
@@ -34,12 +34,55 @@ port's name with its number and never runs.
 | No backlog | A text sent just before `--listen` starts is never shown. |
 | The next connection consumes it | `--info` discards texts that nobody saw. |
 | A connection of 5 s consumes it | `--sendtext --ack` often waits longer than that, and prints no texts. |
-| The same, but not while a packet is unacknowledged, nor for 5 s after | Chosen. It can repeat a text, under the same packet ID. |
+| The same, but not while a packet is unacknowledged, nor for 5 s after | Kept, as one condition of three; see the next section. It can repeat a text, under the same packet ID. |
 
 The backlog broke `--info`, which the benchmark found on a busy mesh: the CLI serializes its node
 list while its receiving thread adds raw packets to it, and aborts. Forwarding now starts 2 s after
 the handshake: on the live Millbrook mesh, 1 of 10 runs aborted without the delay and 0 of 10 with
 it. A stub node with 999 queued texts did not reproduce the race.
+
+## Evidence that a client read a text
+
+The backlog advanced on a timer, so a client under `SIGSTOP` consumed every text that fitted in its
+socket buffer. The protocol has no receipts.
+
+| Option | Result |
+|---|---|
+| Advance at the client's next frame | Not enough. The library's heartbeat has its own thread, so it continues when the reader hangs. It also comes only every 300 s, so each `--listen` would repeat up to 5 minutes. |
+| Advance at an orderly close | Chosen. A socket that closes with unread data sends a reset. The library shuts down its sending side first, so the gateway waits 1 s for a reset after the end of the stream. |
+| Both | Chosen for phone apps, which are recognized by their two-stage handshake. A port forwarder reads and closes in order for a phone that hangs. |
+
+The cost is that a reset repeats the whole connection's texts. A client that reads a text from its
+socket and hangs before showing it is not detected.
+
+Healthy clients then sometimes got repeats. The first guess was a stall between the 1 s wait and the
+next session's start; a lock against that left 5 of 9 trials failing. A log of the writes showed the
+cause: a text that arrived just after the close was written to the closed socket, which answered
+with a reset. With a check for the end of the stream before each change, 0 of 9 failed.
+
+## Phone apps
+
+The firmware version is the oldest that both apps accept without a warning and that answers
+heartbeats; a later one switches on app features that the gateway lacks. The official library counts
+down `queueStatus.free` once it has seen one, so answering only heartbeats would block it after 16
+packets. Each packet gets a status too. No `device` configuration is sent, because iOS answers one
+that has no time zone with a write.
+
+## Unread marks, retries and silence
+
+- Marking a message read when it is on screen was rejected without building it: the page is left
+  open on a desk, which is exactly when a direct message scrolls away. Only input marks it.
+- The marks are in the browser, not in the gateway's log, so that a second viewer cannot clear the
+  coordinator's. A new browser starts with everything unread, which errs on the safe side.
+- The idempotency key is stored by the node, in the message's transaction. A table in the gateway
+  cannot know whether a node that died during the request had stored the message.
+- Receiving a channel that the radio is not provisioned for would change the protocol's recipients.
+  The page warns instead, and shows the members' direct answers in the crew's conversation.
+- An age is an upper bound, and a restarted node's is looser, so the log keeps the later of two
+  "last heard" times.
+- "Cut off" needs 180 s without evidence of any other radio: the telemetry interval plus the
+  staleness bound. At the coordinator of a live `district`, sampled each second for 7 minutes, the
+  newest evidence was 1.9 s old at the median and 8.2 s at worst (wire version 3).
 
 ## Positions never regress
 

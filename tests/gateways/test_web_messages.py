@@ -76,6 +76,9 @@ def test_reply_goes_to_sender_and_drafts_keep_their_recipients(page, stub_node):
     expect_draft(page, "#all", "weather update")
     open_conversation(page, "direct")
     expect_draft(page, "ana", "")
+    open_conversation(page, "all")
+    send_page_message(page, "#all", "radio check")
+    expect_draft(page, "", "")
 
 
 def test_other_crew_has_warning_and_shows_its_members_answers(page, stub_node):

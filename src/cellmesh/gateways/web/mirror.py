@@ -73,7 +73,7 @@ class NodeMirror(NodeFollower):
             (s.heard_at for s in sightings if s.heard_at and s.address != self.locator.address),
             default=self._boot_timestamp,
         )
-        silence_s = (now - last_heard_at) * self._speed
+        silence_s = (now - max(last_heard_at, self.inbox_position.received_at or 0)) * self._speed
         return RadioSnapshot(
             self.locator.mesh_id,
             self.locator.node_name,

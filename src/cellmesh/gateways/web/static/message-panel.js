@@ -7,6 +7,7 @@ import {
   createEntryFilter,
   getConversationId,
   getRecipient,
+  isChannel,
   isIncomingDirect,
 } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
@@ -121,6 +122,10 @@ export class MessagePanel {
   }
 
   #showSentMessage(message) {
+    // The next text may answer a direct message in this list.
+    if (this.#conversationId.value === "all" && isChannel(message.recipient)) {
+      this.#composer.selectRecipient("");
+    }
     if (this.#createListFilter()(message)) this.#showNewest();
     else this.#openConversation(getConversationId(message.recipient));
   }
