@@ -29,6 +29,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     WalkIn: 1.5,
     Receipt: 1.5,
 }
+OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
@@ -54,14 +55,15 @@ class GossipQueue:
     ) -> None:
         self.remove_item(content.key)
         self.request_item(content, created_us, 0, now_us)
-        self._items[content.key].deficit = limit
+        is_recent = self._is_recent(created_us, now_us)
+        self._items[content.key].deficit = limit if is_recent else min(limit, OLD_EXPOSURE_LIMIT)
 
     def request_item(
         self, content: Entry | Fragment, created_us: int, demand: float, now_us: int
     ) -> None:
         item = self._items.setdefault(content.key, QueuedItem(content, created_us, now_us))
         item.content, item.demand = content, max(item.demand, demand)
-        is_recent = now_us - created_us < URGENT_ROUNDS * self._round_us
+        is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
     def remove_item(self, key: Key) -> None:
@@ -85,3 +87,6 @@ class GossipQueue:
             else:
                 del self._items[key]
         return sorted(due_items, key=lambda pair: -pair[0])
+
+    def _is_recent(self, created_us: int, now_us: int) -> bool:
+        return now_us - created_us < URGENT_ROUNDS * self._round_us

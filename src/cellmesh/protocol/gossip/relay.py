@@ -25,6 +25,7 @@ READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 MIN_DIGEST_PRIORITY = 0.3
 SPARE_DIGEST_COUNT = 4
+BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
 CRITICAL_DENSITY = 0.01
@@ -89,6 +90,13 @@ class Relay:
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
             (recent_items if item.is_urgent else backlog).append((deficit, item))
+        backlog.sort(
+            key=lambda pair: (
+                not isinstance(pair[1].content, Session),
+                pair[1].demand <= 0,
+                pair[1].queued_us,
+            )
+        )
         self._add_updates(body, recent_items, 0)
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         if rng.random() < min(
@@ -107,9 +115,13 @@ class Relay:
             repair.add_digests(body, DIGEST_COUNT, MIN_DIGEST_PRIORITY, now_us)
         # The share varies, so that the largest entries fit at times.
         reserved_bits = min(due_bits, rng.randint(0, body.free_bits))
+        # Known differences mostly go first: finding more of them does not shorten a backlog.
+        if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
+            self._add_updates(body, backlog, reserved_bits)
         repair.add_requests(body, (body.free_bits + reserved_bits) // 2)
-        repair.add_replies(body, (body.free_bits + reserved_bits) // 2)
-        self._add_updates(body, backlog, reserved_bits)
+        repair.add_replies(body, reserved_bits)
+        if not is_backlog_first:
+            self._add_updates(body, backlog, reserved_bits)
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
