@@ -176,7 +176,8 @@ class ReplicatedState:
             if entry.owner == context.address:
                 self.merge_entry(entry, DISTANT_PAST_US, 0)
         if context.address not in context.network.roster:
-            self._publish_entry(WalkIn(context.member), 0)
+            self._publish_entry(walk_in := WalkIn(context.member), 0)
+            self.unacknowledged_entries[walk_in.key] = walk_in
         for message in filter(None, map(store.get_message, self.outbox.list_pending_ids())):
             self.unacknowledged_entries[message.key] = message
         self._publish_receipts(0)

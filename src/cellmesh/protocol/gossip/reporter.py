@@ -52,6 +52,10 @@ class Reporter:
         is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count
         return Row(self._address, Form.HEARTBEAT, row.tick) if is_due else None
 
+    def is_unheard(self) -> bool:
+        """Return whether the relays' evidence of this owner is over a tick behind its report."""
+        return self.unechoed_row is not None and self.unechoed_row.tick > self._echoed_tick + 1
+
     def note_echo(self, row: Row) -> None:
         self._echoed_tick = max(self._echoed_tick, row.tick)
         if row.position and (not self._echoed_position or row.position > self._echoed_position):

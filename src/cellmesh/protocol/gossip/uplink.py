@@ -121,7 +121,7 @@ class Uplink:
         self._failed_report_count = (self._failed_report_count + 1) * has_failed
         if parent is not None:
             parent.failure_count = (
-                parent.failure_count + 1 if has_failed else parent.failure_count / 2
+                parent.failure_count + 1 if reporter.is_unheard() else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
         if has_failed and not self._backbone.is_relay:
