@@ -30,7 +30,7 @@ def start_mesh(tmp_path_factory):
             walk_ins = tuple(range(1 + len(radio_names), len(nodes)))
             events.append(Event(settings.end_s + 1, Action.START, walk_ins))
         scenario = Scenario("field", settings, tuple(nodes), events=tuple(events))
-        mesh = Simulation(RunSetup(scenario, "cells"), tmp_path_factory.mktemp("run"))
+        mesh = Simulation(RunSetup(scenario), tmp_path_factory.mktemp("run"))
         mesh.advance(SETTLING_TIME_S)
         return mesh
 
