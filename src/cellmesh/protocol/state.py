@@ -75,6 +75,7 @@ class ReplicatedState:
             self.owner.note_other_write(entry, now_us)
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
+            self._publish_receipts(now_us)
             if isinstance(entry, Message) and entry.owner == self._context.address:
                 self.outbox.note_recovered_message(entry)
         if isinstance(entry, Session):
@@ -210,7 +211,6 @@ class ReplicatedState:
             self.unacknowledged_entries.pop(key, None)
         self.new_entries.append(entry)
         self._apply_entry(entry, created_us, now_us)
-        self._publish_receipts(now_us)
 
     def _apply_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
         is_own = entry.owner == self._context.address
