@@ -129,7 +129,8 @@ class Gossip:
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._envelope.open_frame(request_us, payload)) is None:
             return False
-        self._synchronize_clock(frame.slot, request_us, now_us)
+        if not self._synchronize_clock(frame.slot, request_us, now_us):
+            return False
         origin, sender = frame.origin, frame.origin.sender
         margin_db = rssi_dbm - radio.sensitivity_dbm
         exposure = demand = 0.0
@@ -179,13 +180,15 @@ class Gossip:
         state.replica.note_evidence((sender,), request_us, now_us)
         return True
 
-    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> None:
+    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
+        """Return whether the frame was on time. One that sets the clock may be a replay."""
         jump_us = self._clock.advance_to(self.grid.get_start_us(slot), request_us)
         if jump_us >= TICK_US:
             self._state.owner.note_clock_jump(now_us)
         if not self._has_clock:
             self._has_clock = True
             self._review_us = now_us + (0 if self._context.is_repeater else self.grid.lap_us)
+        return jump_us <= self.grid.get_deadline_us(slot) - self.grid.get_start_us(slot)
 
     def _review_role(self, now_us: int) -> None:
         context, grid, state = self._context, self.grid, self._state
