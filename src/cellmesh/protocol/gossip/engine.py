@@ -288,7 +288,7 @@ class Gossip:
         if self.relay is not None:
             self.relay.offer_entry(held, demand, now_us)
         else:
-            self.uplink.offered_entries[held.entry.key] = held.entry
+            self.uplink.offer_entry(held.entry, now_us)
 
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
@@ -328,12 +328,12 @@ class Gossip:
                 content.is_stored,
             )
             if origin.is_turn:
-                self.uplink.note_echo(content)
+                self.uplink.note_echo(content, now_us)
         else:
             entry, is_stored = content, True
         if entry is not None and self._is_relevant(entry):
             if origin.is_turn and is_stored:
-                self.uplink.note_echo(entry)
+                self.uplink.note_echo(entry, now_us)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None

@@ -58,10 +58,14 @@ class Repair:
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._audit_count = self._change_count = 0
 
-    def is_subscribed(self, topic: int) -> bool:
+    def is_subscribed(self, scope: Scope) -> bool:
+        topic = scope.topic
         if topic == CELLS_TOPIC or topic in self._state.inbox.recipient_names:
             return True
-        return self.is_relay and not is_direct(topic)
+        if self.is_relay:
+            return not is_direct(topic)
+        is_audit_part = topic == UNDELIVERED_TOPIC and scope.depth > ADDRESS_BITS
+        return is_audit_part and bool(self._store.list_entries(scope))
 
     def start_relaying(self) -> None:
         """A relay also advertises that it has nothing, so that a holder can supply it."""
@@ -99,7 +103,7 @@ class Repair:
         if value == store.compute_digest(scope):
             self._note_match(digest, exposure, demand, now_us)
             return
-        is_subscribed = self.is_subscribed(scope.topic)
+        is_subscribed = self.is_subscribed(scope)
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
@@ -141,7 +145,7 @@ class Repair:
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
-        if hashes - own_hashes and (is_answer or self.is_subscribed(scope.topic)):
+        if hashes - own_hashes and (is_answer or self.is_subscribed(scope)):
             self._narrow_requests(scope)
             self.request_scope(scope)
             self._surpluses[scope] = surplus

@@ -54,6 +54,7 @@ class Uplink:
         self.reporter = Reporter(context, grid, state)
         self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
         self._unechoed_fragments: dict[Entry, list[Fragment]] = {}
+        self._offered_us = 0  # When an offer was last made or echoed.
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0
@@ -93,6 +94,9 @@ class Uplink:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
 
+    def offer_entry(self, entry: Entry, now_us: int) -> None:
+        self.offered_entries[entry.key], self._offered_us = entry, now_us
+
     def add_token(self) -> None:
         self._token_us -= self._grid.cycle_us
 
@@ -101,18 +105,18 @@ class Uplink:
         self.add_token()
         self._retry_us = now_us
 
-    def note_echo(self, content: Entry | Fragment) -> None:
+    def note_echo(self, content: Entry | Fragment, now_us: int) -> None:
         """Take an entry or fragment from a relay's turn."""
         if isinstance(content, Fragment):
             for fragments in self._unechoed_fragments.values():
                 if (own := content._replace(is_stored=False)) in fragments:
                     fragments.remove(own)
-                    self._note_success()
+                    self._note_success(now_us)
             return
         self._unechoed_fragments.pop(content, None)
         is_offered = self.offered_entries.pop(content.key, None) is not None
         if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
-            self._note_success()
+            self._note_success(now_us)
 
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
@@ -129,7 +133,8 @@ class Uplink:
         reporter.start_cycle(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
         self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
-        self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
+        if now_us > self._offered_us + self._repair.settle_us:
+            self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
         return reporter.unechoed_row
 
     def build_report(
@@ -208,7 +213,8 @@ class Uplink:
         window_count = OVERDUE_WINDOW_LOAD * grid.cycle_us / grid.round_us
         return self._context.rng.random() * (1 + overdue_count) < window_count
 
-    def _note_success(self) -> None:
+    def _note_success(self, now_us: int) -> None:
+        self._offered_us = now_us
         self.add_token()
         self._window_attempt_count = 0
 
