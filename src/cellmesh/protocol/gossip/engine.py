@@ -245,8 +245,11 @@ class Gossip:
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
             relay.rows.note_rows([row], [row], 0, now_us)
-        for key in self._state.unacknowledged_entries:
-            relay.offer_entry(self._state.store.entries[key], 1, now_us)
+        for key, entry in list(self._state.unacknowledged_entries.items()):
+            if isinstance(entry, Receipt):  # A relay has it now, as if it had been echoed.
+                self._state.acknowledge_entry(entry)
+            else:
+                relay.offer_entry(self._state.store.entries[key], 1, now_us)
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
@@ -341,7 +344,8 @@ class Gossip:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
-                if not origin.is_turn or held.entry.order != entry.order:
+                is_repeat = origin.is_turn and origin.sender != entry.owner
+                if not is_repeat or held.entry.order != entry.order:
                     self._offer_entry(held, demand, now_us)
                     return
         if relay is not None:

@@ -63,8 +63,7 @@ class Uplink:
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
-        entries = self._state.unacknowledged_entries.values()
-        if any(not isinstance(entry, Session | Receipt) for entry in entries) or (
+        if self._has_own_entries(now_us) or (
             (self.offered_entries or self._needs_window) and self._has_token(now_us)
         ):
             return self._grid.find_slot(SlotKind.WINDOW, first_slot)
@@ -181,7 +180,7 @@ class Uplink:
         if self._context.rng.random() > max(probability, min_probability):
             return None
         entries = state.unacknowledged_entries.values()
-        has_own_entries = any(not isinstance(each, Session | Receipt) for each in entries)
+        has_own_entries = self._has_own_entries(now_us)
         may_offer = self._context.rng.random() * grid.owner_count < OFFER_WINDOW_LOAD
         if not (has_own_entries or self._needs_window or (may_offer and self.offered_entries)):
             return None
@@ -205,6 +204,15 @@ class Uplink:
             self._spend_token(now_us)
         self._window_attempt_count += has_own_entries
         return HeaderForm.WITH_SESSION, body
+
+    def _has_own_entries(self, now_us: int) -> bool:
+        """Return whether an entry needs a window. A relay's does only until its turn."""
+        since_us = now_us - self._grid.lap_us if self._backbone.is_relay else 0
+        return any(
+            not isinstance(entry, Session | Receipt)
+            and self._state.store.entries[key].received_us >= since_us
+            for key, entry in self._state.unacknowledged_entries.items()
+        )
 
     def _may_report_in_window(self, now_us: int) -> bool:
         """Let the owners whose reports fail, judged by this node's table, share a fixed load."""
