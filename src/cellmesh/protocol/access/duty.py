@@ -23,5 +23,9 @@ class AirtimeBudget:
         """Return whether there is airtime for repeats, beside a reserve of half the capacity."""
         return self.get_balance_us(now_us) > self._capacity_us / 2
 
+    def has_reserve(self, now_us: int) -> bool:
+        """Return whether there is airtime for a backlog, which may use most of that reserve."""
+        return self.get_balance_us(now_us) > self._capacity_us / 8
+
     def spend_airtime(self, now_us: int, airtime_us: int) -> None:
         self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us

@@ -38,6 +38,7 @@ class TurnScheduler:
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
         self.needs_beacon = True
+        self.has_backlog = False  # Then the relay also borrows colours that are free for two hops.
 
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
@@ -110,7 +111,10 @@ class TurnScheduler:
             return [rng.choice(colours[: colour_count // 2])]
         second_colour = (colour + colour_count // 2) % colour_count
         is_free = context.is_repeater and len(self._grid.repeaters) <= colour_count // 2
-        return [colour, second_colour] if is_free and not costs[second_colour] else [colour]
+        turns = {colour, second_colour} if is_free and not costs[second_colour] else {colour}
+        if self.has_backlog:
+            turns.update(each for each in colours if not costs[each] and rng.random() < probability)
+        return list(turns)
 
     def _compute_costs(self, now_us: int) -> list[float]:
         grid, neighbours = self._grid, self._neighbours

@@ -275,6 +275,7 @@ class Gossip:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)
         relay.fill_turn(body, slot, self._budget.has_surplus(now_us), now_us)
+        turns.has_backlog = relay.queue.has_demand() and self._budget.has_reserve(now_us)
         return form, body
 
     def _spread_new_entries(self, now_us: int) -> None:

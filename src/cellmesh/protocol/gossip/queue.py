@@ -74,6 +74,9 @@ class GossipQueue:
             item.deficit -= exposure
             item.demand -= exposure
 
+    def has_demand(self) -> bool:
+        return any(item.demand > 0 for item in self._items.values())
+
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
         """Return (remaining deficit, item), least exposed first. Repairs have no deficit."""
         due_items = []
