@@ -112,7 +112,7 @@ class Relay:
         if is_idle and not has_sketch:
             repair.add_digests(body, SPARE_DIGEST_COUNT, 0, now_us)
         else:
-            repair.add_digests(body, DIGEST_COUNT, MIN_DIGEST_PRIORITY, now_us)
+            repair.add_digests(body, DIGEST_COUNT, 0 if is_idle else MIN_DIGEST_PRIORITY, now_us)
         # The share varies, so that the largest entries fit at times.
         reserved_bits = min(due_bits, rng.randint(0, body.free_bits))
         # Known differences mostly go first: finding more of them does not shorten a backlog.
@@ -126,6 +126,7 @@ class Relay:
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
             add_sketch(body, self._state, self._densities[True], rng)
+            repair.add_digests(body, SPARE_DIGEST_COUNT, 0, now_us)
 
     def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
         """Take the result of comparing rows or sessions with those of another relay."""
