@@ -43,6 +43,16 @@ def find_missing_entries(store: EntryStore, scope: Scope, digest: int) -> list[H
     # The oldest entries count as one candidate, which a node with an empty disk lacks as a whole.
     old_count = max(0, len(entries) + len(groups) + 1 - MAX_CANDIDATE_COUNT)
     groups += [entries[:old_count], *([held] for held in entries[old_count:])]
+    if old_count and len(entries) < MAX_CANDIDATE_COUNT:  # This solves for any subset.
+        missing_entries = _solve_groups(store, scope, [[held] for held in entries], digest)
+        if missing_entries:
+            return missing_entries
+    return _solve_groups(store, scope, groups, digest)
+
+
+def _solve_groups(
+    store: EntryStore, scope: Scope, groups: list[list[HeldEntry]], digest: int
+) -> list[HeldEntry] | None:
     values = [0] * len(groups)
     for index, group in enumerate(groups):
         for held in group:
@@ -72,6 +82,8 @@ def split_scope(store: EntryStore, scope: Scope) -> Iterator[Scope]:
     entry_count = len(store.list_entries(scope))
     if entry_count > MAX_PART_ENTRY_COUNT and scope.depth < INDEX_BITS:
         for bit in range(2):
-            yield from split_scope(store, Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit))
+            yield from split_scope(
+                store, Scope(scope.topic, scope.depth + 1, 2 * scope.prefix + bit)
+            )
     elif entry_count:
         yield scope

@@ -81,7 +81,9 @@ class Repair:
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
         while replica.incomplete_owners:
-            self.request_scope(get_bucket_scope(CELLS_TOPIC, replica.incomplete_owners.pop()))
+            scope = Scope(CELLS_TOPIC, ADDRESS_BITS, replica.incomplete_owners.pop())
+            if self._requests.keys().isdisjoint(scope.list_ancestors()):
+                self.request_scope(scope.get_bucket_scope())
         is_changed, self._change_count = (
             self._change_count < self._store.change_count,
             self._store.change_count,
