@@ -31,6 +31,7 @@ from cellmesh.protocol.entries import (
 from cellmesh.protocol.values import CellCopy
 
 SESSION_KEY = "session"
+LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
@@ -63,6 +64,7 @@ class Owner:
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
         self.is_ended = False
+        self.has_lost_disk: bool = context.load_record(LOST_DISK_KEY, False)  # As far as it knows.
         self._acknowledged_sequences: dict[int, int] = {}
 
     @property
@@ -118,6 +120,8 @@ class Owner:
     def note_other_session(self, other: Session, now_us: int) -> None:
         """Raise the epoch above that of a session which this disk does not know of."""
         if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
+            self.has_lost_disk = True
+            self._context.store_record(LOST_DISK_KEY, True)
             is_fork = other.history_id == self.session.history_id
             self._open_session(other.epoch + 1, 0 if is_fork else self.session.history_id, now_us)
 

@@ -7,6 +7,7 @@ is in prospect: the sender is out of contact or has lost its disk, and no other 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
 
 GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
@@ -38,7 +39,11 @@ class GapTimer:
             return since_us
         prospect_us = max(self._returned_us.values(), default=0)
         session = self._state.sessions.get_session(sender)
-        if session is not None and session.history_id == message.session.history_id:
+        # Nobody spreads a direct message that this node's earlier disk has confirmed.
+        may_be_delivered = self._state.owner.has_lost_disk and all(
+            is_direct(link.recipient) for link in inbox.list_missing_links(message)
+        )
+        if session and session.history_id == message.session.history_id and not may_be_delivered:
             since_us = max(since_us, self._returned_us.get(sender, 0))
             prospect_us = max(prospect_us, self._state.replica.heard_us[sender])
         since_us = max(since_us, inbox.get_delivery_us(message))
