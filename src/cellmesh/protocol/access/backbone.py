@@ -50,6 +50,9 @@ class Backbone:
         route = self.route
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
 
+    def renew_lease(self, now_us: int) -> None:
+        self._recruited_us = now_us
+
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.lap_us
         return is_expired and not (self._context.is_repeater or self._is_root)

@@ -43,6 +43,9 @@ class TurnScheduler:
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
 
+    def count_free_colours(self, now_us: int) -> int:
+        return self._compute_costs(now_us).count(0)
+
     def has_news(self) -> bool:
         return any(known.claim.lap and not known.send_count for known in self._claims.values())
 

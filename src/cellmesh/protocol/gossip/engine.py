@@ -196,6 +196,11 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
+        # If every radio has a backlog, as many start to relay as there are free colours.
+        if self.uplink.has_backlog() and (
+            context.rng.random() * grid.owner_count < self._turns.count_free_colours(now_us)
+        ):
+            self._backbone.renew_lease(now_us)
         self._backbone.choose_route(now_us)
         self._repair.is_relay = self._backbone.is_relay
         if not self._backbone.is_relay:
@@ -213,6 +218,8 @@ class Gossip:
             )
             self._turns.start_relaying()
             state.new_entries += state.unacknowledged_entries.values()
+            state.new_entries += self.uplink.offered_entries.values()
+            self.uplink.offered_entries.clear()
         self._repair.review_blocked_messages(now_us)
 
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:

@@ -24,6 +24,7 @@ MAX_EXTRA_SHARE = 0.1
 EXTRA_SHARE_SMOOTHING = 0.08
 OVERDUE_WINDOW_LOAD = 0.3
 OFFER_WINDOW_LOAD = 8
+BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 PERSISTENT_ATTEMPT_COUNT = 5  # Windows without an echo before the sender backs off,
@@ -58,6 +59,7 @@ class Uplink:
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0
+        self._contended_slot = -1  # The window after the last one in which a frame was heard.
         self._failed_report_count = 0
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
@@ -92,6 +94,12 @@ class Uplink:
         if self._grid.get_kind(slot) is SlotKind.REPORT:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
+        else:
+            self._contended_slot = self._grid.find_slot(SlotKind.WINDOW, slot + 1)
+
+    def has_backlog(self) -> bool:
+        entry_count = len(self._state.unacknowledged_entries) + len(self.offered_entries)
+        return entry_count >= BACKLOG_ENTRY_COUNT
 
     def offer_entry(self, entry: Entry, now_us: int) -> None:
         self.offered_entries[entry.key], self._offered_us = entry, now_us
@@ -181,7 +189,8 @@ class Uplink:
             return None
         entries = state.unacknowledged_entries.values()
         has_own_entries = self._has_own_entries(now_us)
-        may_offer = self._context.rng.random() * grid.owner_count < OFFER_WINDOW_LOAD
+        offer_load = grid.lane_count if slot == self._contended_slot else OFFER_WINDOW_LOAD
+        may_offer = self._context.rng.random() * grid.owner_count < offer_load
         if not (has_own_entries or self._needs_window or (may_offer and self.offered_entries)):
             return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
