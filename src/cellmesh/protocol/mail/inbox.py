@@ -180,7 +180,7 @@ class Inbox:
                 for link in message.links
             )
         )
-        if state.is_reset_due or not is_successor:
+        if state.is_reset_due or session.session_id in state.unordered_ids or not is_successor:
             state.is_reset_due, state.has_reset = False, True
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
