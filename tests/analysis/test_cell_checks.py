@@ -77,18 +77,33 @@ def test_owner_must_raise_its_epoch_on_the_same_disk(history):
     assert count_violations(history) == {"epoch_not_raised": 1}
 
 
-@pytest.mark.parametrize("interruption", [None, "crash", "wipe"])
-def test_republished_value_must_not_displace_a_later_write(history, interruption):
-    older = history.write(0, 10, "older")
+@pytest.mark.parametrize(
+    ("kind", "interruption", "expected_kind"),
+    [
+        (STATUS, None, "later_write_displaced"),
+        (STATUS, "crash", "later_write_displaced"),
+        (STATUS, "wipe", "unordered_after_disk_loss"),
+        (TELEMETRY, None, "later_write_displaced"),
+        (TELEMETRY, "crash", "unordered_after_disk_loss"),
+    ],
+)
+def test_republished_value_must_not_displace_a_later_write(
+    history, kind, interruption, expected_kind
+):
+    older_value, newer_value = ("older", "newer") if kind == STATUS else (1, 2)
+    older = history.write(0, 10, older_value, kind)
     history.apply(0, 11, "snapshot")
-    history.show(1, 13, history.write(0, 12, "newer"))
+    history.show(1, 13, history.write(0, 12, newer_value, kind))
     history.restart(0, 20, "restore")
     republished = history.republish(older, 21)
     history.restart(0, 25)
     if interruption:
         history.restart(1, 20, "wipe" if interruption == "wipe" else None)
     history.show(1, 30, history.republish(republished, 26))
-    assert count_violations(history) == {"later_write_displaced": 1}
+    summary = history.check().summary
+    is_violation = expected_kind == "later_write_displaced"
+    assert summary["safety_violation_counts"] == ({expected_kind: 1} if is_violation else {})
+    assert summary["unordered_after_disk_loss_count"] == (not is_violation)
 
 
 @pytest.mark.parametrize(

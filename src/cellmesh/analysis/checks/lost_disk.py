@@ -79,7 +79,9 @@ class InboxExemptions:
         event, message, later_messages, overtaken_us, _, resets = delivery
         if event.is_late and (
             self.is_announced(message, resets)
-            or self.is_undetectable(message, later_messages, event.node, overtaken_us)
+            or self.is_undetectable(
+                message, self._list_unannounced(delivery), event.node, overtaken_us
+            )
         ):
             return ViolationKind.LATE_AFTER_DISK_LOSS
         if (
@@ -95,12 +97,8 @@ class InboxExemptions:
 
         It precedes all later messages, and names a session that started without `message`.
         """
-        sessions = self._run.sessions[message.sender]
         return any(
-            reset.newest_order < message.order
-            and (session := sessions.get(reset.event.session_id))
-            and session.started_us > message.sent_us
-            and not self._is_inherited(message, session.started_us)
+            reset.newest_order < message.order and self._names_later_run(reset, message)
             for reset in resets
         )
 
@@ -118,6 +116,24 @@ class InboxExemptions:
                 reader, overtaken_us, message.sender, message.sent_us, first_later_us
             )
         )
+
+    def _names_later_run(self, reset: ResetNotice, message: Message) -> bool:
+        session = self._run.sessions[message.sender].get(reset.event.session_id)
+        return (
+            session is not None
+            and session.started_us > message.sent_us
+            and not self._is_inherited(message, session.started_us)
+        )
+
+    def _list_unannounced(self, delivery: LateDelivery) -> list[Message]:
+        """Return the overtaking messages that came before the first notice, or else all."""
+        orders = (
+            reset.newest_order
+            for reset in delivery.resets
+            if self._names_later_run(reset, delivery.message)
+        )
+        last_order, messages = min(orders, default=-1), delivery.later_messages
+        return [message for message in messages if message.order <= last_order] or messages
 
     def _is_inherited(self, message: Message, time_us: int) -> bool:
         synced_us = message.get_first_held_us(message.sender)
