@@ -23,7 +23,6 @@ MIN_ENTRY_SIZE_BITS = 48
 TRANSIT_EXPOSURE_LIMIT = 1.3
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
-MIN_DIGEST_PRIORITY = 0.3
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
@@ -109,10 +108,8 @@ class Relay:
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog
         has_sketch = is_idle and rng.random() < SKETCH_SHARE
-        if is_idle and not has_sketch:
-            repair.add_digests(body, SPARE_DIGEST_COUNT, 0, now_us)
-        else:
-            repair.add_digests(body, DIGEST_COUNT, 0 if is_idle else MIN_DIGEST_PRIORITY, now_us)
+        digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
+        repair.add_digests(body, digest_count, now_us)
         # The share varies, so that the largest entries fit at times.
         reserved_bits = min(due_bits, rng.randint(0, body.free_bits))
         # Known differences mostly go first: finding more of them does not shorten a backlog.
@@ -126,7 +123,7 @@ class Relay:
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
             add_sketch(body, self._state, self._densities[True], rng)
-            repair.add_digests(body, SPARE_DIGEST_COUNT, 0, now_us)
+            repair.add_digests(body, SPARE_DIGEST_COUNT, now_us)
 
     def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
         """Take the result of comparing rows or sessions with those of another relay."""

@@ -174,9 +174,7 @@ class Repair:
             if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
                 del self._replies[scope]
 
-    def add_digests(
-        self, body: FrameBody, max_count: int, min_priority: float, now_us: int
-    ) -> None:
+    def add_digests(self, body: FrameBody, max_count: int, now_us: int) -> None:
         """Advertise each settled bucket at intervals that grow with the time since it changed."""
         priorities = []
         undelivered_topics = self._state.store.list_undelivered_recipients()
@@ -189,9 +187,9 @@ class Repair:
             if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
                 priorities.append((elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
-        for priority, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
+        for _, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
             digest = Digest(scope, self._store.compute_digest(scope), False)
-            if priority >= min_priority and body.add_item(digest):
+            if body.add_item(digest):
                 self._advertised_us[scope] = now_us
 
     def add_audit(self, body: FrameBody, now_us: int) -> None:
