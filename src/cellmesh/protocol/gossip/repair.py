@@ -52,6 +52,7 @@ class Repair:
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
+        self._listed_us: dict[Scope, int] = {}  # When another relay last sent an inventory.
         # The XOR of the entries that the last inventory lacked. The next request leaves them out.
         self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
@@ -119,7 +120,7 @@ class Repair:
             if not missing_entries or (
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
-                self._answer_unsolved_request(scope, demand)
+                self._answer_unsolved_request(scope, demand, now_us)
         elif missing_entries is None and is_subscribed and not is_request:
             self._narrow_requests(scope)
             # A relay's parts omit the ranges in which only this node has entries.
@@ -136,6 +137,7 @@ class Repair:
     ) -> None:
         """Offer what the sender lacks, and request the rest with a digest that it can solve."""
         scope, hashes = inventory.scope, set(inventory.hashes)
+        self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure
         surplus, own_hashes = 0, set()
@@ -235,6 +237,8 @@ class Repair:
         if state.unacknowledged_entries:
             for held in self._store.list_entries(scope):
                 state.acknowledge_entry(held.entry)
+        if digest.is_request and scope in self._requests and scope not in self._surpluses:
+            self._sent_requests[scope] = self._requests.pop(scope)  # One answer serves both.
         if digest.is_request and self.is_relay and scope.topic >= 0:
             self._replies[scope] = MIN_NEARNESS
         if exposure and not digest.is_request:
@@ -253,8 +257,9 @@ class Repair:
             self._requests.pop(ancestor, None)
             self.has_progress |= self._sent_requests.pop(ancestor, None) is not None
 
-    def _answer_unsolved_request(self, scope: Scope, demand: float) -> None:
+    def _answer_unsolved_request(self, scope: Scope, demand: float, now_us: int) -> None:
         if self._is_large(scope):
             self._replies |= dict.fromkeys(split_scope(self._store, scope), demand)
-        else:
+        # A request that follows an inventory is meant for the sender of that inventory.
+        elif now_us > self._listed_us.get(scope, DISTANT_PAST_US) + self.settle_us:
             self._inventories[scope] = demand
