@@ -103,6 +103,9 @@ class Backbone:
         neighbours = {
             key: each for key, each in self._neighbours.items() if each.heard_us > since_us
         }
+        for neighbour in neighbours.values():
+            if neighbour is not self.get_parent():
+                neighbour.failure_count *= 1 - 1 / LEASE_LAPS
         scored_routes = (self._score_route(*neighbour, now_us) for neighbour in neighbours.items())
         _, _, route = min(filter(None, scored_routes), default=(0, 0, None))
         hears_relay = any(self._is_relaying(each, now_us) for each in neighbours.values())
