@@ -377,12 +377,12 @@ class Gossip:
         return entry
 
     def _is_relevant(self, entry: Entry) -> bool:
-        """A radio that does not relay holds its own mail, and that of senders whom it audits."""
+        """A radio that does not relay holds the mail of the scopes that it compares."""
         store = self._state.store
         if self._backbone.is_relay or entry.owner == self._context.address:
             return True
         if isinstance(entry, Message):
-            return entry.recipient in self._state.inbox.recipient_names or (
+            return self._repair.is_subscribed(Scope(entry.recipient)) or (
                 is_direct(entry.recipient)
                 and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
             )

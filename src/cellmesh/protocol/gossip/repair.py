@@ -65,8 +65,9 @@ class Repair:
             return True
         if self.is_relay:
             return not is_direct(topic)
-        is_audit_part = topic == UNDELIVERED_TOPIC and scope.depth > ADDRESS_BITS
-        return is_audit_part and bool(self._store.list_entries(scope))
+        if is_direct(topic) or (topic == UNDELIVERED_TOPIC and scope.depth <= ADDRESS_BITS):
+            return False  # Audits cover these.
+        return bool(self._store.list_entries(scope))  # It may be the only holder.
 
     def start_relaying(self) -> None:
         """A relay also advertises that it has nothing, so that a holder can supply it."""
