@@ -202,6 +202,8 @@ class Gossip:
         ):
             self._backbone.renew_lease(now_us)
         self._backbone.choose_route(now_us)
+        if (route := self._backbone.route) is not None:
+            self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
         if not self._backbone.is_relay:
             self.relay = None

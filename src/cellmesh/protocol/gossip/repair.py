@@ -13,7 +13,12 @@ from cellmesh.protocol.gossip.differences import (
     split_scope,
 )
 from cellmesh.protocol.gossip.gaps import GapTimer
-from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
+from cellmesh.protocol.mail.recipients import (
+    FIRST_CHANNEL_CODE,
+    get_channel_code,
+    is_direct,
+    list_roster_channels,
+)
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import (
@@ -57,6 +62,7 @@ class Repair:
         self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
+        self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
         self._audit_count = self._change_count = 0
 
     def is_subscribed(self, scope: Scope) -> bool:
@@ -76,6 +82,14 @@ class Repair:
             self._store.get_bucket(Scope(get_channel_code(network, channel)))
         for address in network.roster:
             self._store.get_bucket(get_bucket_scope(CELLS_TOPIC, address))
+
+    def note_root(self, root_rank: int, now_us: int) -> None:
+        """On joining another group, compare the channels that changed in the previous one."""
+        if root_rank != self._root_rank:
+            for scope, bucket in self._store.buckets.items():
+                if scope.topic >= FIRST_CHANNEL_CODE and bucket.changed_us > self._root_us:
+                    self.request_scope(scope)
+            self._root_rank, self._root_us = root_rank, now_us
 
     def request_scope(self, scope: Scope) -> None:
         self._requests[scope] = self._store.compute_digest(scope)
