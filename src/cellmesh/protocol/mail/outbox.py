@@ -68,15 +68,15 @@ class Outbox:
         return message
 
     def note_recovered_message(self, message: Message) -> None:
-        """Order all further sends after an own message that this disk did not have."""
-        links, new = self._recovered_links, Link(message.recipient, *message.id[1:])
-        for link in [link for link in links if link.recipient == new.recipient]:
-            if link.session_id == new.session_id and link.number > new.number:
-                return
-            if link.session_id == new.session_id or link in message.links:
-                del links[link]
-        newest = next(reversed(self._ring.values()), None)
-        links[new] = newest.index + 1 if newest else 0
+        """Order further sends after an own message that this disk lacked, and those it names."""
+        links, newest = self._recovered_links, next(reversed(self._ring.values()), None)
+        other_links = (link for link in message.links if link.recipient != message.recipient)
+        for new in (*other_links, Link(message.recipient, *message.id[1:])):
+            stream = (new.recipient, new.session_id)
+            old = next((link for link in links if (link.recipient, link.session_id) == stream), new)
+            if new not in links and old.number <= new.number:
+                links.pop(old, None)
+                links[new] = newest.index + 1 if newest else 0
         self._context.store_record(RECOVERED_LINKS_KEY, list(links.items()))
 
     def acknowledge_message(self, message_id: MessageId) -> None:
