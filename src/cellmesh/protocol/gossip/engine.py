@@ -369,7 +369,7 @@ class Gossip:
         fragmenter, relay = self._fragmenter, self.relay
         if (entry := fragmenter.get_entry(fragment)) is not None:
             return entry
-        if relay is not None and fragmenter.is_new(fragment):
+        if relay is not None and not fragment.is_stored and fragmenter.is_new(fragment):
             relay.queue.add_item(
                 fragment._replace(is_stored=False), EXPOSURE_LIMITS[Fragment], created_us, now_us
             )

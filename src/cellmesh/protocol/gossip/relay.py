@@ -82,7 +82,7 @@ class Relay:
             self.queue.request_item(content, held.created_us, demand, now_us)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
-        """Liveness and new entries go first. Rows and the backlog then get half of the rest each."""
+        """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
         self.rows.raise_heartbeats(self._liveness.add_set(body, now_us))
         recent_items: list[tuple[float, QueuedItem]] = []
@@ -111,7 +111,7 @@ class Relay:
         digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
         repair.add_digests(body, digest_count, now_us)
         # The share varies, so that the largest entries fit at times.
-        reserved_bits = min(due_bits, rng.randint(0, body.free_bits))
+        reserved_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
             self._add_updates(body, backlog, reserved_bits)
