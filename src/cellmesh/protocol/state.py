@@ -75,6 +75,7 @@ class ReplicatedState:
             self.owner.note_other_write(entry, now_us)
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
+            self._publish_receipts(now_us)
             if isinstance(entry, Message) and entry.owner == self._context.address:
                 self.outbox.note_recovered_message(entry)
         if isinstance(entry, Session):
@@ -176,7 +177,8 @@ class ReplicatedState:
             if entry.owner == context.address:
                 self.merge_entry(entry, DISTANT_PAST_US, 0)
         if context.address not in context.network.roster:
-            self._publish_entry(WalkIn(context.member), 0)
+            self._publish_entry(walk_in := WalkIn(context.member), 0)
+            self.unacknowledged_entries[walk_in.key] = walk_in
         for message in filter(None, map(store.get_message, self.outbox.list_pending_ids())):
             self.unacknowledged_entries[message.key] = message
         self._publish_receipts(0)
@@ -209,7 +211,6 @@ class ReplicatedState:
             self.unacknowledged_entries.pop(key, None)
         self.new_entries.append(entry)
         self._apply_entry(entry, created_us, now_us)
-        self._publish_receipts(now_us)
 
     def _apply_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
         is_own = entry.owner == self._context.address

@@ -59,6 +59,9 @@ class Backbone:
             if relay is parent or (relay.route and relay.route.parent == address)
         }
 
+    def renew_lease(self, now_us: int) -> None:
+        self._recruited_us = now_us
+
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.lap_us
         return is_expired and not (self._context.is_repeater or self._is_root)
@@ -109,6 +112,9 @@ class Backbone:
         neighbours = {
             key: each for key, each in self._neighbours.items() if each.heard_us > since_us
         }
+        for neighbour in neighbours.values():
+            if neighbour is not self.get_parent():
+                neighbour.failure_count *= 1 - 1 / LEASE_LAPS
         scored_routes = (self._score_route(*neighbour, now_us) for neighbour in neighbours.items())
         _, _, route = min(filter(None, scored_routes), default=(0, 0, None))
         hears_relay = any(self._is_relaying(each, now_us) for each in neighbours.values())

@@ -46,9 +46,13 @@ class TurnScheduler:
         self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
         self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
         self.needs_beacon = True
+        self.has_backlog = False  # Then the relay also borrows colours that are free for two hops.
 
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
+
+    def count_free_colours(self, now_us: int) -> int:
+        return self._compute_costs(now_us).count(0)
 
     def has_news(self) -> bool:
         return any(known.claim.lap and not known.send_count for known in self._claims.values())
@@ -138,7 +142,10 @@ class TurnScheduler:
             return [rng.choice(colours[: colour_count // 2])]
         second_colour = (colour + colour_count // 2) % colour_count
         is_free = context.is_repeater and len(self._grid.repeaters) <= SECOND_LIMIT
-        return [colour, second_colour] if is_free and not costs[second_colour] else [colour]
+        turns = {colour, second_colour} if is_free and not costs[second_colour] else {colour}
+        if self.has_backlog:
+            turns.update(each for each in colours if not costs[each] and rng.random() < probability)
+        return list(turns)
 
     def _compute_costs(self, now_us: int) -> list[float]:
         grid, neighbours = self._grid, self._neighbours

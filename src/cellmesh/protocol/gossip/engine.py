@@ -129,7 +129,8 @@ class Gossip:
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._envelope.open_frame(request_us, payload)) is None:
             return False
-        self._synchronize_clock(frame.slot, request_us, now_us)
+        if not self._synchronize_clock(frame.slot, request_us, now_us):
+            return False
         origin, sender = frame.origin, frame.origin.sender
         margin_db = rssi_dbm - radio.sensitivity_dbm
         exposure = demand = 0.0
@@ -183,13 +184,15 @@ class Gossip:
         state.replica.note_evidence((sender,), request_us, now_us)
         return True
 
-    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> None:
+    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
+        """Return whether the frame was on time. One that sets the clock may be a replay."""
         jump_us = self._clock.advance_to(self.grid.get_start_us(slot), request_us)
         if jump_us >= TICK_US:
             self._state.owner.note_clock_jump(now_us)
         if not self._has_clock:
             self._has_clock = True
             self._review_us = now_us + (0 if self._context.is_repeater else self.grid.lap_us)
+        return jump_us <= self.grid.get_deadline_us(slot) - self.grid.get_start_us(slot)
 
     def _review_role(self, now_us: int) -> None:
         context, grid, state = self._context, self.grid, self._state
@@ -197,7 +200,14 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
+        # If every radio has a backlog, as many start to relay as there are free colours.
+        if self.uplink.has_backlog() and (
+            context.rng.random() * grid.owner_count < self._turns.count_free_colours(now_us)
+        ):
+            self._backbone.renew_lease(now_us)
         self._backbone.choose_route(now_us)
+        if (route := self._backbone.route) is not None:
+            self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
         if not self._backbone.is_relay:
             self.relay = None
@@ -214,6 +224,8 @@ class Gossip:
             )
             self._turns.start_relaying()
             state.new_entries += state.unacknowledged_entries.values()
+            state.new_entries += self.uplink.offered_entries.values()
+            self.uplink.offered_entries.clear()
         self._repair.review_blocked_messages(now_us)
 
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
@@ -246,8 +258,11 @@ class Gossip:
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
             relay.rows.note_rows([row], [row], 0, now_us)
-        for key in self._state.unacknowledged_entries:
-            relay.offer_entry(self._state.store.entries[key], 1, now_us)
+        for key, entry in list(self._state.unacknowledged_entries.items()):
+            if isinstance(entry, Receipt):  # A relay has it now, as if it had been echoed.
+                self._state.acknowledge_entry(entry)
+            else:
+                relay.offer_entry(self._state.store.entries[key], 1, now_us)
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
@@ -275,6 +290,7 @@ class Gossip:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)
         relay.fill_turn(body, slot, self._budget.has_surplus(now_us), now_us)
+        turns.has_backlog = relay.queue.has_demand() and self._budget.has_reserve(now_us)
         return form, body
 
     def _spread_new_entries(self, now_us: int) -> None:
@@ -291,7 +307,7 @@ class Gossip:
         if self.relay is not None:
             self.relay.offer_entry(held, demand, now_us)
         else:
-            self.uplink.offered_entries[held.entry.key] = held.entry
+            self.uplink.offer_entry(held.entry, now_us)
 
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
@@ -332,12 +348,12 @@ class Gossip:
                 content.is_stored,
             )
             if origin.is_turn:
-                self.uplink.note_echo(content)
+                self.uplink.note_echo(content, now_us)
         else:
             entry, is_stored = content, True
         if entry is not None and self._is_relevant(entry):
             if origin.is_turn and is_stored:
-                self.uplink.note_echo(entry)
+                self.uplink.note_echo(entry, now_us)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
@@ -345,8 +361,8 @@ class Gossip:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
-                needs_echo = not (origin.is_turn or isinstance(entry, Session))
-                if needs_echo or held.entry.order != entry.order:
+                needs_echo = origin.sender == entry.owner or not origin.is_turn
+                if (needs_echo and not isinstance(entry, Session)) or held.entry.order != entry.order:
                     self._offer_entry(held, demand, now_us)
                     return
         if relay is not None:
@@ -360,7 +376,7 @@ class Gossip:
         fragmenter, relay = self._fragmenter, self.relay
         if (entry := fragmenter.get_entry(fragment)) is not None:
             return entry
-        if relay is not None and fragmenter.is_new(fragment):
+        if relay is not None and not fragment.is_stored and fragmenter.is_new(fragment):
             relay.queue.add_item(
                 fragment._replace(is_stored=False), EXPOSURE_LIMITS[Fragment], created_us, now_us
             )
@@ -370,12 +386,12 @@ class Gossip:
         return entry
 
     def _is_relevant(self, entry: Entry) -> bool:
-        """A radio that does not relay holds its own mail, and that of senders whom it audits."""
+        """A radio that does not relay holds the mail of the scopes that it compares."""
         store = self._state.store
         if self._backbone.is_relay or entry.owner == self._context.address:
             return True
         if isinstance(entry, Message):
-            return entry.recipient in self._state.inbox.recipient_names or (
+            return self._repair.is_subscribed(Scope(entry.recipient)) or (
                 is_direct(entry.recipient)
                 and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
             )

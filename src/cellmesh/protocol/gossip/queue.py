@@ -29,6 +29,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     WalkIn: 1.5,
     Receipt: 1.5,
 }
+OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
@@ -63,7 +64,8 @@ class GossipQueue:
     ) -> None:
         self.remove_item(content.key)
         self.request_item(content, created_us, 0, now_us)
-        self._items[content.key].deficit = limit
+        is_recent = self._is_recent(created_us, now_us)
+        self._items[content.key].deficit = limit if is_recent else min(limit, OLD_EXPOSURE_LIMIT)
         self._items[content.key].retry_count = self._retry_count
 
     def request_item(
@@ -71,7 +73,7 @@ class GossipQueue:
     ) -> None:
         item = self._items.setdefault(content.key, QueuedItem(content, created_us, now_us))
         item.content, item.demand = content, max(item.demand, demand)
-        is_recent = now_us - created_us < URGENT_ROUNDS * self._round_us
+        is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
     def remove_item(self, key: Key) -> None:
@@ -87,6 +89,9 @@ class GossipQueue:
             else:
                 item.holders.add(sender)
 
+    def has_demand(self) -> bool:
+        return any(item.demand > 0 for item in self._items.values())
+
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
         """Return (remaining deficit, item), least exposed first. Repairs have no deficit."""
         due_items = []
@@ -100,3 +105,6 @@ class GossipQueue:
             else:
                 del self._items[key]
         return sorted(due_items, key=lambda pair: -pair[0])
+
+    def _is_recent(self, created_us: int, now_us: int) -> bool:
+        return now_us - created_us < URGENT_ROUNDS * self._round_us

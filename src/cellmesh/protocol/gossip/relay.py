@@ -23,8 +23,8 @@ MIN_ENTRY_SIZE_BITS = 48
 TRANSIT_EXPOSURE_LIMIT = 1.3
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
-MIN_DIGEST_PRIORITY = 0.7
 SPARE_DIGEST_COUNT = 4
+BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
 CRITICAL_DENSITY = 0.02
@@ -82,13 +82,20 @@ class Relay:
             self.queue.request_item(content, held.created_us, demand, now_us)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
-        """Liveness and new entries go first. Rows and the backlog then get half of the rest each."""
+        """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
         self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
             (recent_items if item.is_urgent else backlog).append((deficit, item))
+        backlog.sort(
+            key=lambda pair: (
+                not isinstance(pair[1].content, Session),
+                pair[1].demand <= 0,
+                pair[1].queued_us,
+            )
+        )
         self._add_updates(body, recent_items, 0)
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         if rng.random() < min(
@@ -101,19 +108,22 @@ class Relay:
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog
         has_sketch = is_idle and rng.random() < SKETCH_SHARE
-        if is_idle and not has_sketch:
-            repair.add_digests(body, SPARE_DIGEST_COUNT, 0, now_us)
-        else:
-            repair.add_digests(body, DIGEST_COUNT, MIN_DIGEST_PRIORITY, now_us)
+        digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
+        repair.add_digests(body, digest_count, now_us)
         # The share varies, so that the largest entries fit at times.
-        reserved_bits = min(due_bits, rng.randint(0, body.free_bits))
+        reserved_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
+        # Known differences mostly go first: finding more of them does not shorten a backlog.
+        if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
+            self._add_updates(body, backlog, reserved_bits)
         repair.add_requests(body, (body.free_bits + reserved_bits) // 2)
-        repair.add_replies(body, (body.free_bits + reserved_bits) // 2)
-        self._add_updates(body, backlog, reserved_bits)
+        repair.add_replies(body, reserved_bits)
+        if not is_backlog_first:
+            self._add_updates(body, backlog, reserved_bits)
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
             add_sketch(body, self._state, self._densities[True], rng)
+            repair.add_digests(body, SPARE_DIGEST_COUNT, now_us)
 
     def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
         """Take the result of comparing rows or sessions with those of another relay."""

@@ -13,7 +13,12 @@ from cellmesh.protocol.gossip.differences import (
     split_scope,
 )
 from cellmesh.protocol.gossip.gaps import GapTimer
-from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
+from cellmesh.protocol.mail.recipients import (
+    FIRST_CHANNEL_CODE,
+    get_channel_code,
+    is_direct,
+    list_roster_channels,
+)
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import (
@@ -52,16 +57,23 @@ class Repair:
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
+        self._listed_us: dict[Scope, int] = {}  # When another relay last sent an inventory.
         # The XOR of the entries that the last inventory lacked. The next request leaves them out.
         self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
+        self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
         self._audit_count = self._change_count = 0
 
-    def is_subscribed(self, topic: int) -> bool:
+    def is_subscribed(self, scope: Scope) -> bool:
+        topic = scope.topic
         if topic == CELLS_TOPIC or topic in self._state.inbox.recipient_names:
             return True
-        return self.is_relay and not is_direct(topic)
+        if self.is_relay:
+            return not is_direct(topic)
+        if is_direct(topic) or (topic == UNDELIVERED_TOPIC and scope.depth <= ADDRESS_BITS):
+            return False  # Audits cover these.
+        return bool(self._store.list_entries(scope))  # It may be the only holder.
 
     def start_relaying(self) -> None:
         """A relay also advertises that it has nothing, so that a holder can supply it."""
@@ -71,13 +83,23 @@ class Repair:
         for address in network.roster:
             self._store.get_bucket(get_bucket_scope(CELLS_TOPIC, address))
 
+    def note_root(self, root_rank: int, now_us: int) -> None:
+        """On joining another group, compare the channels that changed in the previous one."""
+        if root_rank != self._root_rank:
+            for scope, bucket in self._store.buckets.items():
+                if scope.topic >= FIRST_CHANNEL_CODE and bucket.changed_us > self._root_us:
+                    self.request_scope(scope)
+            self._root_rank, self._root_us = root_rank, now_us
+
     def request_scope(self, scope: Scope) -> None:
         self._requests[scope] = self._store.compute_digest(scope)
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
         while replica.incomplete_owners:
-            self.request_scope(get_bucket_scope(CELLS_TOPIC, replica.incomplete_owners.pop()))
+            scope = Scope(CELLS_TOPIC, ADDRESS_BITS, replica.incomplete_owners.pop())
+            if self._requests.keys().isdisjoint(scope.list_ancestors()):
+                self.request_scope(scope.get_bucket_scope())
         is_changed, self._change_count = (
             self._change_count < self._store.change_count,
             self._store.change_count,
@@ -99,7 +121,7 @@ class Repair:
         if value == store.compute_digest(scope):
             self._note_match(digest, exposure, demand, now_us)
             return
-        is_subscribed = self.is_subscribed(scope.topic)
+        is_subscribed = self.is_subscribed(scope)
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
@@ -113,7 +135,7 @@ class Repair:
             if not missing_entries or (
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
-                self._answer_unsolved_request(scope, demand)
+                self._answer_unsolved_request(scope, demand, now_us)
         elif missing_entries is None and is_subscribed and not is_request:
             self._narrow_requests(scope)
             # A relay's parts omit the ranges in which only this node has entries.
@@ -130,6 +152,7 @@ class Repair:
     ) -> None:
         """Offer what the sender lacks, and request the rest with a digest that it can solve."""
         scope, hashes = inventory.scope, set(inventory.hashes)
+        self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure
         surplus, own_hashes = 0, set()
@@ -141,7 +164,7 @@ class Repair:
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
-        if hashes - own_hashes and (is_answer or self.is_subscribed(scope.topic)):
+        if hashes - own_hashes and (is_answer or self.is_subscribed(scope)):
             self._narrow_requests(scope)
             self.request_scope(scope)
             self._surpluses[scope] = surplus
@@ -168,9 +191,7 @@ class Repair:
             if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
                 del self._replies[scope]
 
-    def add_digests(
-        self, body: FrameBody, max_count: int, min_priority: float, now_us: int
-    ) -> None:
+    def add_digests(self, body: FrameBody, max_count: int, now_us: int) -> None:
         """Advertise each settled bucket at intervals that grow with the time since it changed."""
         priorities = []
         undelivered_topics = self._state.store.list_undelivered_recipients()
@@ -183,9 +204,9 @@ class Repair:
             if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
                 priorities.append((elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
-        for priority, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
+        for _, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
             digest = Digest(scope, self._store.compute_digest(scope), False)
-            if priority >= min_priority and body.add_item(digest):
+            if body.add_item(digest):
                 self._advertised_us[scope] = now_us
 
     def add_audit(self, body: FrameBody, now_us: int) -> None:
@@ -231,6 +252,8 @@ class Repair:
         if state.unacknowledged_entries:
             for held in self._store.list_entries(scope):
                 state.acknowledge_entry(held.entry)
+        if digest.is_request and scope in self._requests and scope not in self._surpluses:
+            self._sent_requests[scope] = self._requests.pop(scope)  # One answer serves both.
         if digest.is_request and self.is_relay and scope.topic >= 0:
             self._replies[scope] = MIN_NEARNESS
         if exposure and not digest.is_request:
@@ -249,8 +272,9 @@ class Repair:
             self._requests.pop(ancestor, None)
             self.has_progress |= self._sent_requests.pop(ancestor, None) is not None
 
-    def _answer_unsolved_request(self, scope: Scope, demand: float) -> None:
+    def _answer_unsolved_request(self, scope: Scope, demand: float, now_us: int) -> None:
         if self._is_large(scope):
             self._replies |= dict.fromkeys(split_scope(self._store, scope), demand)
-        else:
+        # A request that follows an inventory is meant for the sender of that inventory.
+        elif now_us > self._listed_us.get(scope, DISTANT_PAST_US) + self.settle_us:
             self._inventories[scope] = demand

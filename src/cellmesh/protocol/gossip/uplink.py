@@ -26,6 +26,7 @@ OVERDUE_CYCLES = 0.8
 UNHEARD_CYCLES = 3
 WINDOW_ROW_ROUNDS = 40
 OFFER_WINDOW_LOAD = 8
+BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 PERSISTENT_ATTEMPT_COUNT = 5  # Windows without an echo before the sender backs off,
@@ -56,18 +57,19 @@ class Uplink:
         self.reporter = Reporter(context, grid, state)
         self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
         self._unechoed_fragments: dict[Entry, list[Fragment]] = {}
+        self._offered_us = 0  # When an offer was last made or echoed.
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0
         self._report_count = 0
         self._is_unheard = self._is_overdue = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
+        self._contended_slot = -1  # The window after the last one in which a frame was heard.
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
-        entries = self._state.unacknowledged_entries.values()
-        if any(not isinstance(entry, Session | Receipt) for entry in entries) or (
+        if self._has_own_entries(now_us) or (
             (self.offered_entries or self._needs_window) and self._has_token(now_us)
         ):
             return self._grid.find_slot(SlotKind.WINDOW, first_slot)
@@ -96,6 +98,15 @@ class Uplink:
         if self._grid.get_kind(slot) is SlotKind.REPORT:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
+        else:
+            self._contended_slot = self._grid.find_slot(SlotKind.WINDOW, slot + 1)
+
+    def has_backlog(self) -> bool:
+        entry_count = len(self._state.unacknowledged_entries) + len(self.offered_entries)
+        return entry_count >= BACKLOG_ENTRY_COUNT
+
+    def offer_entry(self, entry: Entry, now_us: int) -> None:
+        self.offered_entries[entry.key], self._offered_us = entry, now_us
 
     def note_row(self, slot: int, now_us: int) -> None:
         if self._grid.get_kind(slot) is SlotKind.WINDOW:
@@ -109,18 +120,18 @@ class Uplink:
         self.add_token()
         self._retry_us = now_us
 
-    def note_echo(self, content: Entry | Fragment) -> None:
+    def note_echo(self, content: Entry | Fragment, now_us: int) -> None:
         """Take an entry or fragment from a relay's turn."""
         if isinstance(content, Fragment):
             for fragments in self._unechoed_fragments.values():
                 if (own := content._replace(is_stored=False)) in fragments:
                     fragments.remove(own)
-                    self._note_success()
+                    self._note_success(now_us)
             return
         self._unechoed_fragments.pop(content, None)
         is_offered = self.offered_entries.pop(content.key, None) is not None
         if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
-            self._note_success()
+            self._note_success(now_us)
 
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
@@ -139,7 +150,8 @@ class Uplink:
         self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
         self._needs_window |= self._is_overdue and is_window_free
-        self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
+        if now_us > self._offered_us + self._repair.settle_us:
+            self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
         return reporter.unechoed_row
 
     def build_report(
@@ -188,8 +200,9 @@ class Uplink:
         if self._context.rng.random() > max(probability, min_probability):
             return None
         entries = state.unacknowledged_entries.values()
-        has_own_entries = any(not isinstance(each, Session | Receipt) for each in entries)
-        may_offer = self._context.rng.random() * grid.owner_count < OFFER_WINDOW_LOAD
+        has_own_entries = self._has_own_entries(now_us)
+        offer_load = grid.lane_count if slot == self._contended_slot else OFFER_WINDOW_LOAD
+        may_offer = self._context.rng.random() * grid.owner_count < offer_load
         if not (has_own_entries or self._needs_window or (may_offer and self.offered_entries)):
             return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
@@ -213,7 +226,17 @@ class Uplink:
         self._window_attempt_count += has_own_entries
         return HeaderForm.WITH_SESSION, body
 
-    def _note_success(self) -> None:
+    def _has_own_entries(self, now_us: int) -> bool:
+        """Return whether an entry needs a window. A relay's does only until its turn."""
+        since_us = now_us - self._grid.lap_us if self._backbone.is_relay else 0
+        return any(
+            not isinstance(entry, Session | Receipt)
+            and self._state.store.entries[key].received_us >= since_us
+            for key, entry in self._state.unacknowledged_entries.items()
+        )
+
+    def _note_success(self, now_us: int) -> None:
+        self._offered_us = now_us
         self.add_token()
         self._window_attempt_count = 0
 
