@@ -18,6 +18,7 @@ FINGERPRINT_BITS = 32
 SESSION_ID_BITS = 32
 SESSION_ID_MODULUS = (1 << SESSION_ID_BITS) - 5  # A prime; see `cells/binding.py`.
 SHORT_ID_BITS = 16
+SITE_UNIT_M = 500  # Repeaters stand kilometres apart.
 
 Key = tuple[str | int, ...]
 
@@ -161,7 +162,23 @@ class WalkIn(BaseEntry, frozen=True, tag=5):
         return ("member", self.owner)
 
 
-Entry = Session | CellWrite | SessionEnd | Message | Receipt | WalkIn
+class Site(BaseEntry, frozen=True, tag=6):
+    """Where a repeater stands, for relays to assign turns. Unlike a row, it never expires."""
+
+    owner: int
+    revision: int
+    point: GridPoint  # In units of `SITE_UNIT_M`.
+
+    @cached_property
+    def key(self) -> Key:
+        return ("site", self.owner)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return (self.revision, *self.point)
+
+
+Entry = Site | Session | CellWrite | SessionEnd | Message | Receipt | WalkIn
 
 
 @lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.

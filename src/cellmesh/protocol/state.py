@@ -4,9 +4,11 @@ It knows nothing of slots or relays. Whatever entries and rows it is given, in w
 clients get right answers, provided that each time it is given is a lower bound.
 """
 
+import math
 from collections.abc import Sequence
 
 from cellmesh.protocol.cells.binding import SessionTable
+from cellmesh.protocol.cells.grid import get_cell_size_m
 from cellmesh.protocol.cells.owner import Owner
 from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.cells.rows import (
@@ -22,6 +24,7 @@ from cellmesh.protocol.cells.rows import (
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.entries import (
+    SITE_UNIT_M,
     CellWrite,
     Entry,
     Key,
@@ -30,6 +33,7 @@ from cellmesh.protocol.entries import (
     Session,
     SessionEnd,
     SessionEntry,
+    Site,
     WalkIn,
     create_copy,
 )
@@ -40,6 +44,7 @@ from cellmesh.protocol.mail.outbox import Outbox
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.values import CellKind, MessageId
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 
 
 class ReplicatedState:
@@ -54,7 +59,7 @@ class ReplicatedState:
         self.outbox = Outbox(context, self.directory)
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
-        self.unacknowledged_entries: dict[Key, Entry] = {}  # Made here; no other holder is known.
+        self.unacknowledged_entries: dict[Key, Entry] = {}  # No other relay is known to hold them.
         self._fresh_addresses = {context.address}
         self._restore_entries()
 
@@ -63,8 +68,23 @@ class ReplicatedState:
         self._publish_entry(message, now_us)
         return message.id
 
+    def publish_site(self, now_us: int) -> None:
+        """Publish this repeater's position as its site, unless the held site is near it."""
+        address, position = self._context.address, self.owner.cells[POSITION]
+        if position is None:
+            return
+        scale = get_cell_size_m(self._context.network) / SITE_UNIT_M
+        point = (round(position.value[0] * scale), round(position.value[1] * scale))
+        if not isinstance(site := self.store.get_entry(("site", address)), Site):
+            self._publish_entry(Site(address, 0, point), now_us)
+        elif math.dist(site.point, point) >= 2:  # Noise moves a rounded point by less.
+            self._publish_entry(Site(address, min(site.revision + 1, MAX_UNSIGNED), point), now_us)
+
     def merge_entry(self, entry: Entry, created_us: int, now_us: int) -> bool:
         """Return whether `entry` is new. A message is synced before any later frame is sent."""
+        own_ids = self._context.address, self.owner.session.session_id
+        if isinstance(entry, Message) and entry.id[:2] == own_ids:
+            return False  # Only `send_message` adds to the current session's ring.
         if isinstance(entry, SessionEntry):
             self.merge_entry(entry.session, created_us, now_us)
         if isinstance(entry, Session):
@@ -84,6 +104,11 @@ class ReplicatedState:
             self.replica.note_session_evidence(entry, created_us, now_us)
         return is_new
 
+    def take_custody(self, entry: Entry) -> None:
+        """Treat a stored entry like an own one until another relay is heard with it."""
+        if self.store.get_entry(entry.key) is entry:
+            self.unacknowledged_entries[entry.key] = entry
+
     def acknowledge_entry(self, entry: Entry) -> None:
         """Take proof that another node has stored `entry`."""
         if isinstance(entry, SessionEntry):
@@ -94,7 +119,7 @@ class ReplicatedState:
         del self.unacknowledged_entries[entry.key]
         if isinstance(entry, Message):
             self.outbox.acknowledge_message(entry.id)
-        elif isinstance(entry, CellWrite):
+        elif isinstance(entry, CellWrite) and entry.session == self.owner.session:
             self.owner.acknowledge_cell(entry.kind, Cell(entry.sequence, entry.value))
 
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:

@@ -6,7 +6,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import RING_SIZE, MessageId
@@ -14,8 +14,9 @@ from cellmesh.protocol.values import RING_SIZE, MessageId
 ENTRY_KEY_PREFIX = "entries/"
 
 # The other topics are recipient codes: the messages to a recipient, and the receipts for a sender.
-CELLS_TOPIC = -1  # All entries but messages and receipts.
+CELLS_TOPIC = -1  # Sessions, their ends, cell writes and walk-ins.
 UNDELIVERED_TOPIC = -2  # The direct messages that have no receipt.
+SITES_TOPIC = -3
 
 NUMBER_BITS = 10  # Separates the entries of one owner; a ring needs 7.
 INDEX_BITS = ADDRESS_BITS + NUMBER_BITS
@@ -138,7 +139,7 @@ class EntryStore:
         if (superseded := self.entries.get(entry.key)) is not None:
             self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
         self._index_entry(_hold_entry(entry, created_us, now_us))
-        if isinstance(entry, Session | Receipt):
+        if isinstance(entry, Session | Receipt | Site):
             self._context.defer_record(get_record_key(entry), entry)
         else:
             self._store_record(entry, entry)
@@ -156,6 +157,8 @@ class EntryStore:
         self._context.store_record(get_record_key(entry), value, subject)
 
     def _list_topics(self, entry: Entry) -> tuple[int, ...]:
+        if isinstance(entry, Site):
+            return (SITES_TOPIC,)
         if not isinstance(entry, Message):
             return (entry.owner if isinstance(entry, Receipt) else CELLS_TOPIC,)
         if is_direct(entry.recipient) and self.get_receipt(entry.id) is None:

@@ -13,7 +13,9 @@ class AirtimeBudget:
         own_limit = MAX_REPEATER_DUTY_CYCLE if context.is_repeater else MAX_RADIO_DUTY_CYCLE
         duty_cycle = min(own_limit, context.radio.max_duty_cycle)
         self._rate = duty_cycle * (1 - BURST_SHARE)
-        self._capacity_us = self._balance_us = duty_cycle * BURST_SHARE * HOUR_US
+        self._capacity_us = duty_cycle * BURST_SHARE * HOUR_US
+        # A legal limit spans boots, and the previous boot may have emptied the bucket.
+        self._balance_us = self._capacity_us if context.radio.max_duty_cycle >= 1 else 0.0
         self._updated_us = 0
 
     def get_balance_us(self, now_us: int) -> float:

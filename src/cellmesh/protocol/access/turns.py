@@ -4,8 +4,11 @@ from collections import deque
 from dataclasses import dataclass
 
 from cellmesh.protocol.access.neighbours import Neighbours
+from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.entries import Site
+from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.wire.frames import Claim, TurnUsage
 
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
@@ -21,7 +24,9 @@ COST_EXPONENT = 2
 LOSS_SMOOTHING = 0.15
 NORMAL_LOSS = 0.2
 LOSS_COST = 6
-SECOND_LIMIT = 99
+SECOND_LIMIT = 0.7
+SITE_SETTLE_LAPS = 4
+BORROW_PROBABILITY = 0.5
 
 
 @dataclass(slots=True)
@@ -33,12 +38,17 @@ class KnownClaim:
 
 
 class TurnScheduler:
-    def __init__(self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours) -> None:
+    def __init__(
+        self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours, store: EntryStore
+    ) -> None:
+        self._store = store
         self._context = context
         self._grid = grid
         self._neighbours = neighbours
         self._claims: dict[int, KnownClaim] = {}
         self._claim = Claim(context.address, grid.initial_colours.get(context.address, 0), 0)
+        self._site_colours = (self._claim.colour, self._claim.colour)
+        self._site_counts = deque([0], maxlen=SITE_SETTLE_LAPS + 1)
         self._lap_count = 0
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
@@ -118,41 +128,65 @@ class TurnScheduler:
         return sum({1 << turn % colour_count for turn in turns if turn >= first_turn})
 
     def _plan_lap(self, now_us: int) -> list[int]:
-        context, rng, colour_count = self._context, self._context.rng, self._grid.colour_count
-        costs = self._compute_costs(now_us)
-        # Of equal colours, prefer one that is not another relay's second turn.
-        colours = sorted(
-            rng.sample(range(colour_count), colour_count),
-            key=lambda colour: (costs[colour], costs[colour - colour_count // 2]),
-        )
-        is_new = not self._lap_count and context.address not in self._grid.initial_colours
-        # Each colour is open to less than one of the neighbours in a lap, or all would take it.
+        rng, costs = self._context.rng, self._compute_costs(now_us)
+        # Each colour is open to about one of the neighbours in a lap, or all would take it.
         probability = MOVE_RATE / (2 + len(self._neighbours.list_relays(now_us)))
-        best = next((each for each in colours if is_new or rng.random() < probability), None)
-        max_cost = MOVE_COST_RATIO * costs[self._claim.colour] * (self._lap_count > PROBE_LAPS)
-        if best is not None and (is_new or costs[best] < max_cost):
-            self._claim = Claim(context.address, best, self._planned_lap)
-            self.needs_beacon = True
-        colour = self._claim.colour
-        probability = max(PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS), MIN_PROBE_PROBABILITY)
+        open_colours = [each for each in range(len(costs)) if rng.random() < probability]
         self._lap_count += 1
-        if rng.random() < probability:
-            self.needs_beacon = True
-            colours.remove(colour)
-            return [rng.choice(colours[: colour_count // 2])]
-        second_colour = (colour + colour_count // 2) % colour_count
-        is_free = context.is_repeater and len(self._grid.repeaters) <= SECOND_LIMIT
-        turns = {colour, second_colour} if is_free and not costs[second_colour] else {colour}
+        if self._context.address in self._grid.initial_colours:
+            colour, second_colour = self._get_site_colours()
+            self._claim = self._claim._replace(colour=colour)
+            is_free = (
+                not costs[second_colour]
+                and len(self._neighbours.list_relays(now_us)) < len(costs) * SECOND_LIMIT
+            )
+            colours = {colour, second_colour} if is_free else {colour}
+        else:
+            colours = {self._choose_colour(costs, open_colours)}
         if self.has_backlog:
-            turns.update(each for each in colours if not costs[each] and rng.random() < probability)
-        return list(turns)
+            colours.update(
+                each
+                for each in open_colours
+                if not costs[each] and rng.random() < BORROW_PROBABILITY
+            )
+        return list(colours)
+
+    def _get_site_colours(self) -> tuple[int, int]:
+        """Return this repeater's colours. They are random until the set of sites has settled."""
+        grid, address = self._grid, self._context.address
+        entries = (self._store.get_entry(("site", each)) for each in grid.repeaters)
+        sites = tuple(entry for entry in entries if isinstance(entry, Site))
+        self._site_counts.append(len(sites))
+        if len(sites) in (len(grid.repeaters), self._site_counts[0]) and sites:
+            self._site_colours = assign_colours(sites, grid.colour_count).get(
+                address, self._site_colours
+            )
+        return self._site_colours
+
+    def _choose_colour(self, costs: list[float], open_colours: list[int]) -> int:
+        """Move to a quieter colour if one is open; return that of this lap, which may be a probe."""
+        rng, is_new = self._context.rng, self._lap_count == 1
+        colours = sorted(rng.sample(range(len(costs)), len(costs)), key=costs.__getitem__)
+        best = next((each for each in colours if is_new or each in open_colours), None)
+        if best is not None and (
+            is_new or costs[best] < MOVE_COST_RATIO * costs[self._claim.colour]
+        ):
+            self._claim = Claim(self._context.address, best, self._planned_lap)
+            self.needs_beacon = True
+        if rng.random() >= max(
+            PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS), MIN_PROBE_PROBABILITY
+        ):
+            return self._claim.colour
+        self.needs_beacon = True
+        colours.remove(self._claim.colour)
+        return rng.choice(colours[: len(costs) // 2])
 
     def _compute_costs(self, now_us: int) -> list[float]:
         grid, neighbours = self._grid, self._neighbours
         neighbours.update_median(now_us)
         two_hop_cost = TWO_HOP_COST / max(1, len(neighbours.list_relays(now_us)))
         since_us = now_us - CLAIM_TIMEOUT_LAPS * grid.lap_us
-        colours = grid.initial_colours | {
+        colours = {
             address: known.claim.colour % grid.colour_count
             for address, known in self._claims.items()
             if known.confirmed_us > since_us or address in grid.initial_colours
@@ -164,6 +198,6 @@ class TurnScheduler:
                 costs[colour] += (
                     min(4, neighbours.compute_distance(neighbours[address]) ** -COST_EXPONENT) / 2
                 )
-            if address in self._claims and self._claims[address].mentioned_us > since_us:
+            if self._claims[address].mentioned_us > since_us:
                 costs[colour] += two_hop_cost
         return costs

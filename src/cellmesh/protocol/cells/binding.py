@@ -35,7 +35,7 @@ class SessionTable:
         self._sessions: dict[int, Session] = {}
         self._ids = [0] * MAX_NODE_COUNT
         self._lineages = [0] * MAX_NODE_COUNT
-        self._candidate_ids: dict[int, deque[int]] = {}
+        self._candidate_ids: dict[int, deque[tuple[int, int]]] = {}  # (session id, salt)
 
     def set_session(self, session: Session) -> None:
         self._sessions[session.owner] = session
@@ -79,7 +79,7 @@ class SessionTable:
             id_error = (error - lineage_coefficient * lineage_error) * inverse
             session_id = (self._ids[owner] + id_error) % SESSION_ID_MODULUS
             candidate_ids = self._candidate_ids.setdefault(owner, deque(maxlen=MAX_CANDIDATE_COUNT))
-            if session_id in candidate_ids:
+            if any(each == session_id and other != salt for each, other in candidate_ids):
                 return Session(owner, epoch, session_id, history_id)
-            candidate_ids.append(session_id)
+            candidate_ids.append((session_id, salt))
         return None

@@ -13,9 +13,13 @@ TOLERANCE_MARGIN = 0.99
 GridPoint = tuple[int, int]  # Cells east and north of the reference point.
 
 
+def get_cell_size_m(network: Network) -> float:
+    """Rounding to the grid errs by at most 0.71 of the tolerance."""
+    return max(network.position_tolerance_m, MIN_CELL_SIZE_M)
+
+
 def _get_step_degrees(network: Network) -> float:
-    """Return the cell height. Rounding to the grid errs by at most 0.71 of the tolerance."""
-    return max(network.position_tolerance_m, MIN_CELL_SIZE_M) / METRES_PER_DEGREE
+    return get_cell_size_m(network) / METRES_PER_DEGREE
 
 
 def _get_longitude_scale(latitude: float) -> float:

@@ -10,7 +10,7 @@ from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.entries import Entry, Message, Receipt, Session
+from cellmesh.protocol.entries import Entry, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS
@@ -63,7 +63,7 @@ class Gossip:
         self._budget = AirtimeBudget(context)
         self._neighbours = Neighbours(grid.lap_us)
         self._backbone = Backbone(context, grid, clock, self._neighbours)
-        self._turns = TurnScheduler(context, grid, self._neighbours)
+        self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
         self._session_coder = SessionCoder(state, grid.owner_count)
         self._liveness = Liveness(context, clock, state.replica)
@@ -206,6 +206,8 @@ class Gossip:
         ):
             self._backbone.renew_lease(now_us)
         self._backbone.choose_route(now_us)
+        if context.address in grid.initial_colours:
+            state.publish_site(now_us)
         if (route := self._backbone.route) is not None:
             self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
@@ -356,13 +358,18 @@ class Gossip:
                 self.uplink.note_echo(entry, now_us)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
+            if is_new and demand and not (origin.is_turn or self._context.is_repeater):
+                # A radio's turn is weak beside a repeater's, so it also uses the windows.
+                state.take_custody(entry)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
             if demand and receipt is not None and not is_new:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
                 needs_echo = origin.sender == entry.owner or not origin.is_turn
-                if (needs_echo and not isinstance(entry, Session)) or held.entry.order != entry.order:
+                if (
+                    needs_echo and not isinstance(entry, Session)
+                ) or held.entry.order != entry.order:
                     self._offer_entry(held, demand, now_us)
                     return
         if relay is not None:
@@ -395,4 +402,6 @@ class Gossip:
                 is_direct(entry.recipient)
                 and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
             )
-        return not isinstance(entry, Receipt) or store.get_message(entry.id) is not None
+        if isinstance(entry, Receipt):
+            return store.get_message(entry.id) is not None
+        return not isinstance(entry, Site)

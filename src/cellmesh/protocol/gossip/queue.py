@@ -15,6 +15,7 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.wire.frames import Fragment
@@ -28,6 +29,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     Session: 0.4,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,
     Receipt: 1.5,
+    Site: 4.0,
 }
 OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
@@ -89,6 +91,9 @@ class GossipQueue:
             else:
                 item.holders.add(sender)
 
+    def has_parallel_paths(self) -> bool:
+        return self._retry_count < 2
+
     def has_demand(self) -> bool:
         return any(item.demand > 0 for item in self._items.values())
 
@@ -104,7 +109,8 @@ class GossipQueue:
                 due_items.append((deficit, item))
             else:
                 del self._items[key]
-        return sorted(due_items, key=lambda pair: -pair[0])
+        # Ageing only ends an item's term. Of equally exposed items, the oldest goes first.
+        return sorted(due_items, key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
 
     def _is_recent(self, created_us: int, now_us: int) -> bool:
         return now_us - created_us < URGENT_ROUNDS * self._round_us

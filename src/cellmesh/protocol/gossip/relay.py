@@ -27,8 +27,8 @@ SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
-CRITICAL_DENSITY = 0.02
-REQUEST_DENSITY = 0.0005
+CRITICAL_DENSITY = 0.01
+REQUEST_DENSITY = 0.0007
 DENSITY_SAMPLE_COUNT = 200
 MAX_DENSITY_SMOOTHING = 0.2
 
@@ -70,7 +70,11 @@ class Relay:
         if isinstance(held.entry, Receipt):
             self.queue.remove_item(("message", *held.entry.id))
         limit = EXPOSURE_LIMITS[type(held.entry)]
-        if isinstance(held.entry, Message) and not self._hears_recipient(held.entry, now_us):
+        if (
+            isinstance(held.entry, Message)
+            and self.queue.has_parallel_paths()
+            and not self._hears_recipient(held.entry, now_us)
+        ):
             limit = TRANSIT_EXPOSURE_LIMIT
         for content in self._split_entry(held.entry):
             self.queue.add_item(content, limit, held.created_us, now_us)
@@ -78,6 +82,8 @@ class Relay:
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
             self._densities[False] += REQUEST_DENSITY
+            if self._densities[False] > CRITICAL_DENSITY:
+                return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
 

@@ -172,7 +172,7 @@ class Repair:
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells, and the newest difference first.
-        for scope in sorted(reversed(self._requests), key=lambda each: each.topic == CELLS_TOPIC):
+        for scope in sorted(list(self._requests)[::-1], key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
@@ -209,7 +209,7 @@ class Repair:
             if body.add_item(digest):
                 self._advertised_us[scope] = now_us
 
-    def add_audit(self, body: FrameBody, now_us: int) -> None:
+    def request_audit(self, now_us: int) -> None:
         """Ask whether the relays have the direct messages that this radio holds undelivered."""
         senders = sorted(
             {
@@ -222,9 +222,11 @@ class Repair:
             scope = Scope(
                 UNDELIVERED_TOPIC, ADDRESS_BITS, senders[self._audit_count % len(senders)]
             )
-            self._audit_count += body.add_item(
-                Digest(scope, self._store.compute_digest(scope), True)
-            )
+            self._audit_count += 1
+            self.request_scope(scope)
+
+    def has_message_requests(self) -> bool:
+        return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
 
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""

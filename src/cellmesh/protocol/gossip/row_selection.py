@@ -26,10 +26,10 @@ MISS_SHARE = 0.3  # Of a relay's readers, in one of its turns.
 KEEP = 1
 NEIGHBOUR_GAIN = 2.5
 HEARTBEAT_WEIGHT = 0.7
-TELEMETRY_WEIGHT = 0.8
-UNCHANGED_WEIGHT = 0.2  # Of a full row that only lets restarted readers vouch for their copies.
-AGEING_FACTOR = 0.4  # Applies over a cycle, by which time a row is about to be replaced.
-PRIORITY_STEP = 0.5  # In natural logarithms. Ties go by address, which keeps a crew together.
+TELEMETRY_WEIGHT = 0.3
+UNCHANGED_WEIGHT = 0.15  # Of a full row that only lets restarted readers vouch for their copies.
+AGEING_FACTOR = 0.25  # Applies over a cycle, by which time a row is about to be replaced.
+PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a crew together.
 DUE_LAG = 0.03  # A row below this is a mere repeat.
 ECHO_LAG = 0.3
 MIN_LAG = 1e-200
@@ -56,6 +56,7 @@ class RowSelector:
                 self._positions[address] = position
                 fix_lags[address] = 1 + KEEP * fix_lags[address]
             if form is Form.FULL:
+                full_lags[address] += self._telemetry[address] is None  # Readers have nothing yet.
                 is_changed, self._telemetry[address] = (
                     telemetry != self._telemetry[address],
                     telemetry,

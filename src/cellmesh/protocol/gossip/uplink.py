@@ -10,7 +10,7 @@ from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
@@ -21,6 +21,7 @@ from cellmesh.protocol.wire.frames import Fragment, Rows, Update
 
 MAX_TOKEN_COUNT = 3
 MAX_EXTRA_SHARE = 0.1
+MAX_MAIL_SHARE = 0.35
 EXTRA_SHARE_SMOOTHING = 0.08
 OVERDUE_CYCLES = 0.8
 UNHEARD_CYCLES = 3
@@ -82,7 +83,7 @@ class Uplink:
             self.add_token()
         if (
             self._has_token(now_us)
-            and self._extra_share < MAX_EXTRA_SHARE
+            and self._has_room()
             and (
                 has_requests
                 or self._envelope.has_lagging_neighbour
@@ -158,12 +159,16 @@ class Uplink:
         self, slot: int, is_extra: bool, now_us: int
     ) -> tuple[HeaderForm, FrameBody] | None:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
-        if is_extra and self._extra_share >= MAX_EXTRA_SHARE:
+        if is_extra and not self._has_room():
             return None
+        # A report has room for one item, so mail gets a token before the retry of a row does.
+        receipts = [each for each in state.unacknowledged_entries.values() if type(each) is Receipt]
+        has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
         is_due = not is_extra or now_us >= self._retry_us
         # A relay that has lost its disk cannot open a short header.
         needs_session = (
             is_due
+            and not has_mail
             and self._report_count % 3
             and (session.key in state.unacknowledged_entries or self._is_unheard)
         )
@@ -176,16 +181,15 @@ class Uplink:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
             body.add_item(Update(session, now_us + self._clock.offset_us))
-        if is_due:
-            if reporter.unechoed_row is not None and not self._add_row(body, now_us):
-                self._needs_window |= form is HeaderForm.SHORT
-                body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
-            for entry in state.unacknowledged_entries.values():
-                if isinstance(entry, Receipt):
-                    body.add_item(self._create_update(entry, entry))
-        self._repair.add_requests(body)
+        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
+        if needs_row and not self._add_row(body, now_us):
+            self._needs_window |= form is HeaderForm.SHORT
+            body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
+        for receipt in receipts if is_due else ():
+            body.add_item(self._create_update(receipt, receipt))
         if not is_extra:
-            self._repair.add_audit(body, now_us)
+            self._repair.request_audit(now_us)
+        self._repair.add_requests(body)
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
         if is_extra:
@@ -230,7 +234,7 @@ class Uplink:
         """Return whether an entry needs a window. A relay's does only until its turn."""
         since_us = now_us - self._grid.lap_us if self._backbone.is_relay else 0
         return any(
-            not isinstance(entry, Session | Receipt)
+            not isinstance(entry, Session | Receipt | Site)
             and self._state.store.entries[key].received_us >= since_us
             for key, entry in self._state.unacknowledged_entries.items()
         )
@@ -244,6 +248,14 @@ class Uplink:
         entries = self._state.unacknowledged_entries.values()
         return self.reporter.unechoed_row is not None or any(
             isinstance(entry, Session | Receipt) for entry in entries
+        )
+
+    def _has_room(self) -> bool:
+        """Return whether the neighbours' extra frames leave room. Mail may take more of it."""
+        entries = self._state.unacknowledged_entries.values()
+        return self._extra_share < MAX_EXTRA_SHARE or (
+            self._extra_share < MAX_MAIL_SHARE
+            and (Receipt in map(type, entries) or self._repair.has_message_requests())
         )
 
     def _has_token(self, now_us: int) -> bool:

@@ -169,7 +169,8 @@ class Inbox:
     def _notice_reset(self, state: SenderState, message: Message) -> None:
         """Report a lost disk, unless `message` provably follows the last delivered message."""
         session, last = message.session, state.last_session
-        if session == last or (state.has_reset and session.session_id in state.cursors):
+        noticed_ids = (*state.cursors, *(() if state.is_reset_due else state.unordered_ids))
+        if session == last or (state.has_reset and session.session_id in noticed_ids):
             return
         is_successor = last is None or (
             session.history_id == last.history_id
@@ -182,6 +183,7 @@ class Inbox:
         )
         if state.is_reset_due or session.session_id in state.unordered_ids or not is_successor:
             state.is_reset_due, state.has_reset = False, True
+            state.unordered_ids = sorted({*state.unordered_ids, session.session_id})
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
 

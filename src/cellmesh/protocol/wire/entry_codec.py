@@ -11,10 +11,11 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
-from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
+from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter
 from cellmesh.protocol.wire.frames import FrameOrigin
@@ -149,6 +150,11 @@ def write_entry(
             writer.write_bits(entry.owner, ADDRESS_BITS)
             writer.write_bits(entry.id.session_id, SESSION_ID_BITS)
             writer.write_unsigned(entry.id.number - 1, 1)
+        case Site():
+            writer.write_unsigned(entry.owner, 5)
+            writer.write_unsigned(entry.revision)
+            for coordinate in entry.point:
+                writer.write_signed(coordinate, 5)
         case WalkIn():
             writer.write_bits(entry.owner, ADDRESS_BITS)
             write_member(writer, network, entry.member)
@@ -169,6 +175,9 @@ def read_entry(
     if entry_type is Receipt:
         sender, session_id = reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS)
         return Receipt(MessageId(sender, session_id, reader.read_unsigned(1) + 1))
+    if entry_type is Site:
+        owner, revision = reader.read_unsigned(5, MAX_NODE_COUNT - 1), reader.read_unsigned()
+        return Site(owner, revision, (reader.read_signed(5), reader.read_signed(5)))
     if entry_type is WalkIn:
         return WalkIn(read_member(reader, network, reader.read_bits(ADDRESS_BITS)))
     session = _read_session(reader, origin)

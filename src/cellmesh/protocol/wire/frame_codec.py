@@ -15,13 +15,13 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.store import (
-    CELLS_TOPIC,
     INDEX_BITS,
-    UNDELIVERED_TOPIC,
+    SITES_TOPIC,
     Scope,
     get_bucket_depth,
 )
@@ -77,6 +77,7 @@ PURPOSES: dict[type, Purpose] = {
     Sketch: Purpose.REPAIR,
     SessionParity: Purpose.REPAIR,
     Inventory: Purpose.REPAIR,
+    Site: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -139,9 +140,9 @@ def _read_update(
 
 def _write_scope(writer: BitWriter, scope: Scope) -> None:
     topic, depth, prefix = scope
-    if not (
-        writer.write_flag(topic == CELLS_TOPIC) or writer.write_flag(topic == UNDELIVERED_TOPIC)
-    ):
+    if writer.write_flag(topic < 0):
+        writer.write_unsigned(~topic)
+    else:
         write_recipient(writer, topic)
     writer.write_unsigned(depth - get_bucket_depth(topic))
     writer.write_bits(prefix, depth)
@@ -154,10 +155,7 @@ def _write_digest(writer: BitWriter, digest: Digest) -> None:
 
 
 def _read_scope(reader: BitReader) -> Scope:
-    if reader.read_flag():
-        topic = CELLS_TOPIC
-    else:
-        topic = UNDELIVERED_TOPIC if reader.read_flag() else read_recipient(reader)
+    topic = ~reader.read_unsigned(0, ~SITES_TOPIC) if reader.read_flag() else read_recipient(reader)
     depth = get_bucket_depth(topic)
     depth += reader.read_unsigned(0, INDEX_BITS - depth)
     return Scope(topic, depth, reader.read_bits(depth))
