@@ -9,7 +9,7 @@ from cellmesh.protocol.wire.frames import Route, TurnUsage
 
 MARGIN_SMOOTHING = 0.25  # Averages 7 frames, which reduces fading of 3 dB to about 1 dB.
 PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by distance.
-NEARNESS_SCALE = 1.2  # Times the median distance of the relays that this node hears.
+NEARNESS_SCALE = 1.7  # Times the median distance of the relays that this node hears.
 MIN_NEARNESS = 0.1
 NEIGHBOUR_TIMEOUT_LAPS = 8  # A link that loses half of its frames times out once in 256 laps.
 

@@ -89,7 +89,11 @@ class Owner:
     def write_cell(self, now_us: int, kind: int, value: int | str | GridPoint) -> CellCopy:
         """Keep the version if the value is equal, unless a later write could displace it."""
         previous = self._writes.get(kind)
-        if previous is not None and previous.value == value and kind in self.written_us:
+        # A fix that is newer than a reader's boot needs no full row to vouch for it.
+        is_settled = kind in self.written_us and (
+            kind != POSITION or kind in self._acknowledged_sequences
+        )
+        if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
         clockless_ids = () if previous is None else previous.clockless_ids

@@ -13,7 +13,6 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.entries import Entry, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
-from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_sketch import merge_sketch
@@ -208,6 +207,7 @@ class Gossip:
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)
+            self._repair.request_sites(now_us)
         if (route := self._backbone.route) is not None:
             self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
@@ -282,7 +282,8 @@ class Gossip:
             or backbone.is_root
             or self._context.rng.random() < probability
         )
-        form = HeaderForm.WITH_CLOCK if is_beacon else HeaderForm.SHORT
+        form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
+        form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
         if is_beacon or turns.has_news():
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
@@ -330,12 +331,13 @@ class Gossip:
                     if is_bound:
                         state.acknowledge_row(row)
         else:
-            self.uplink.note_row(frame.slot, now_us)
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
+            is_bound &= frame.has_predecessors or len(rows) == 1
+            self.uplink.note_rows(rows, frame.slot, now_us)
         if not is_bound:
             rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
         new_rows = state.merge_rows(rows, now_us)
-        if self.relay is not None and is_bound:
+        if self.relay is not None:
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
 
     def _receive_update(
@@ -343,18 +345,9 @@ class Gossip:
     ) -> None:
         state, relay, (content, mesh_us) = self._state, self.relay, update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
-        entry: Entry | None
-        if isinstance(content, Fragment):
-            entry, is_stored = (
-                self._receive_fragment(content, created_us, now_us),
-                content.is_stored,
-            )
-            if origin.is_turn:
-                self.uplink.note_echo(content, now_us)
-        else:
-            entry, is_stored = content, True
+        entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
         if entry is not None and self._is_relevant(entry):
-            if origin.is_turn and is_stored:
+            if origin.is_turn:
                 self.uplink.note_echo(entry, now_us)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
@@ -375,22 +368,6 @@ class Gossip:
         if relay is not None:
             self._spread_new_entries(now_us)
             relay.queue.add_exposure(content.key, exposure, origin.sender)
-            if entry is None and not origin.is_turn:
-                relay.queue.request_item(content, created_us, demand, now_us)
-
-    def _receive_fragment(self, fragment: Fragment, created_us: int, now_us: int) -> Entry | None:
-        """Return the whole entry, if this node has it."""
-        fragmenter, relay = self._fragmenter, self.relay
-        if (entry := fragmenter.get_entry(fragment)) is not None:
-            return entry
-        if relay is not None and not fragment.is_stored and fragmenter.is_new(fragment):
-            relay.queue.add_item(
-                fragment._replace(is_stored=False), EXPOSURE_LIMITS[Fragment], created_us, now_us
-            )
-        if (entry := fragmenter.add_fragment(fragment)) is not None and relay is not None:
-            for part in fragmenter.split_entry(entry):
-                relay.queue.remove_item(part.key)
-        return entry
 
     def _is_relevant(self, entry: Entry) -> bool:
         """A radio that does not relay holds the mail of the scopes that it compares."""

@@ -28,23 +28,19 @@ class Fragmenter:
     def get_entry(self, fragment: Fragment) -> Entry | None:
         """Return the entry that this node has split or reassembled under the fragment's hash."""
         entry = self._entries.get(fragment.entry_hash)
-        is_part = entry and fragment._replace(is_stored=False) in self.split_entry(entry)
+        is_part = entry and fragment in self.split_entry(entry)
         return entry if is_part else None
 
-    def split_entry(self, entry: Entry, is_stored: bool = False) -> list[Fragment]:
+    def split_entry(self, entry: Entry) -> list[Fragment]:
         data, size_bytes = encode_entry(self._network, entry), self._part_size_bytes
         parts = [data[start : start + size_bytes] for start in range(0, len(data), size_bytes)]
         entry_hash = self._remember_entry(data, entry)
-        return [
-            Fragment(entry_hash, index, len(parts), part, is_stored)
-            for index, part in enumerate(parts)
-        ]
-
-    def is_new(self, fragment: Fragment) -> bool:
-        return fragment.part_index not in self._parts.get((fragment[0], fragment.part_count), ())
+        return [Fragment(entry_hash, index, len(parts), part) for index, part in enumerate(parts)]
 
     def add_fragment(self, fragment: Fragment) -> Entry | None:
-        """Return the entry that `fragment` completes."""
+        """Return the fragment's entry, once this node has all its parts."""
+        if (entry := self.get_entry(fragment)) is not None:
+            return entry
         key = (fragment.entry_hash, fragment.part_count)
         parts = self._parts.setdefault(key, {})
         parts[fragment.part_index] = fragment.data

@@ -15,7 +15,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. After this many steps, evidence still has
 # half of the timeout left in which to reach every reader.
-MAX_AGE_STEPS = 7
+MAX_AGE_STEPS = 10
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 HEADER_SIZE_BITS = 28
 

@@ -22,14 +22,13 @@ from cellmesh.protocol.wire.frames import Fragment
 
 # journal/exposure.md has the measurements behind these.
 EXPOSURE_LIMITS: dict[type, float] = {
-    Message: 2.8,
-    Fragment: 0.5,  # Of an incomplete entry. The relay that completes it spreads the whole.
+    Message: 3.3,
     CellWrite: 2.0,
     SessionEnd: 6.0,  # Every reader must have it within 120 s, which leaves no time for repair.
-    Session: 0.4,  # A reader that misses it solves the session check for it.
+    Session: 0.7,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,
     Receipt: 1.5,
-    Site: 4.0,
+    Site: 2.5,
 }
 OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.

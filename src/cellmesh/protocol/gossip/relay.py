@@ -1,6 +1,7 @@
 """What a relay sends in its turn, which is gathering, distribution, acknowledgement and repair."""
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
@@ -26,8 +27,12 @@ DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
-SESSION_SKETCH_SHARE = 0.85
-CRITICAL_DENSITY = 0.01
+REQUEST_SIZE_BITS = 60
+TYPICAL_ROW_COUNT = 40
+ROW_SHARE_EXPONENT = 0.25
+HEARTBEAT_SHARE = 0.1
+SESSION_SKETCH_SHARE = 0.95
+CRITICAL_DENSITY = 0.025
 REQUEST_DENSITY = 0.0007
 DENSITY_SAMPLE_COUNT = 200
 MAX_DENSITY_SMOOTHING = 0.2
@@ -61,6 +66,9 @@ class Relay:
         self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
         repair.start_relaying()
 
+    def are_sessions_missing(self) -> bool:
+        return self._densities[False] > CRITICAL_DENSITY
+
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
@@ -82,7 +90,7 @@ class Relay:
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
             self._densities[False] += REQUEST_DENSITY
-            if self._densities[False] > CRITICAL_DENSITY:
+            if self.are_sessions_missing():
                 return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
@@ -103,21 +111,34 @@ class Relay:
             )
         )
         self._add_updates(body, recent_items, 0)
+        if repair.has_message_requests():
+            repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
+        self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         if rng.random() < min(
             SESSION_SKETCH_SHARE, (self._densities[False] / CRITICAL_DENSITY) ** 2
         ):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
+            rows, due_count = self.rows.list_rows(
+                Form.HEARTBEAT, int(body.free_bits * HEARTBEAT_SHARE / 7), now_us
+            )
+            self.rows.add_rows(body, rows[:due_count], slot, now_us)
             self._session_coder.add_parity(body, rng)
             backlog = [pair for pair in backlog if not pair[0]]
-        rows, due_count = self.rows.list_rows(body.free_bits // MIN_ROW_SIZE_BITS, now_us)
+        rows, due_count = self.rows.list_rows(
+            Form.FULL, body.free_bits // MIN_ROW_SIZE_BITS, now_us
+        )
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog
         has_sketch = is_idle and rng.random() < SKETCH_SHARE
         digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
         repair.add_digests(body, digest_count, now_us)
         # The share varies, so that the largest entries fit at times.
-        reserved_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
+        unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
+        reserved_bits = max(
+            min(due_bits, rng.randint(0, body.free_bits // 3)),
+            min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
+        )
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
             self._add_updates(body, backlog, reserved_bits)
@@ -157,4 +178,4 @@ class Relay:
     def _split_entry(self, entry: Entry) -> list[Entry] | list[Fragment]:
         if len(encode_entry(self._context.network, entry)) <= self._max_entry_size_bytes:
             return [entry]
-        return self._fragmenter.split_entry(entry, is_stored=True)
+        return self._fragmenter.split_entry(entry)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.gossip.differences import (
@@ -23,6 +24,7 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import (
     CELLS_TOPIC,
+    SITES_TOPIC,
     UNDELIVERED_TOPIC,
     HeldEntry,
     Scope,
@@ -172,7 +174,8 @@ class Repair:
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells, and the newest difference first.
-        for scope in sorted(list(self._requests)[::-1], key=lambda each: each.topic == CELLS_TOPIC):
+        newest_first = list(reversed(self._requests))
+        for scope in sorted(newest_first, key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
@@ -224,6 +227,17 @@ class Repair:
             )
             self._audit_count += 1
             self.request_scope(scope)
+
+    def request_sites(self, now_us: int) -> None:
+        """Request the sites that running repeaters have had time to publish."""
+        for address in self._grid.repeaters:
+            record = self._state.replica.records[address]
+            is_due = (
+                record is not None
+                and 0 < now_us - record.learned_us - self._grid.lap_us < GONE_TIMEOUT_US
+            )
+            if is_due and self._store.get_entry(("site", address)) is None:
+                self.request_scope(get_bucket_scope(SITES_TOPIC, address))
 
     def has_message_requests(self) -> bool:
         return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)

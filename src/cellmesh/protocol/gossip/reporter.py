@@ -5,6 +5,7 @@ from cellmesh.protocol.cells.rows import TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
+from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
@@ -25,9 +26,10 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._session = state.owner.session
         self._echoed_tick = -1
+        self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
-        self._is_full_row_due = True
+        self._is_full_row_due = False
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
@@ -40,12 +42,12 @@ class Reporter:
         """Return the row that is due, if any."""
         state = self._state
         if self._session is not state.owner.session:
-            self._session, self._echoed_full_row = state.owner.session, None
+            self._session = state.owner.session
+            self._echoed_position = self._echoed_full_row = None
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
-        if echoed is None or (self._is_full_row_due and row != echoed):
-            return row
         is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
-        if row.telemetry != echoed.telemetry and (is_idle or echoed.telemetry is None):
+        is_flush_due = is_idle and (echoed is None or row.telemetry != echoed.telemetry)
+        if is_flush_due or (self._is_full_row_due and row != echoed):
             return row
         if row.position != self._echoed_position:
             return state.get_row(self._address, Form.FIX, now_us)
@@ -57,6 +59,31 @@ class Reporter:
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
         tick_count = tick - self._echoed_tick - self._heartbeat_tick_count
         return min(tick_count * TICK_US, now_us - self._grid.cycle_us) / self._grid.cycle_us
+
+    def needs_retry(self) -> bool:
+        """Return whether the last report seems lost. Lost telemetry alone waits for the next."""
+        row = self.unechoed_row
+        return row is not None and (
+            row.tick > self._echoed_tick + 1 or row.position not in (None, self._echoed_position)
+        )
+
+    def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
+        for row in rows:
+            if 0 < self._address - row.address <= PREDECESSOR_COUNT:
+                self._predecessor_reports[row.address] = (row, now_us)
+
+    def list_predecessor_rows(self, now_us: int) -> tuple[Row, ...]:
+        """Return the rows of the last slots, which a relay may capture from this owner instead."""
+        rows = []
+        for address, (row, heard_us) in sorted(self._predecessor_reports.items()):
+            if now_us - heard_us < 2 * self._grid.round_us:
+                fix = self._state.get_row(address, Form.FIX, now_us)
+                is_new = (
+                    row.position is not None
+                    and fix.tick > row.tick - self._heartbeat_tick_count - 1
+                )
+                rows.append(fix if is_new else Row(address, Form.HEARTBEAT, row.tick))
+        return tuple(rows) if self._echoed_position else ()
 
     def note_echo(self, row: Row) -> None:
         self._echoed_tick = max(self._echoed_tick, row.tick)

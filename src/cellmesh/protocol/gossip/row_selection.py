@@ -13,25 +13,26 @@ import numpy as np
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import Cell, Form, Row
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Form, Row
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows
 
-MIN_ROW_SIZE_BITS = 10  # Few frames average less; it bounds the rows that are considered.
-MISS_SHARE = 0.3  # Of a relay's readers, in one of its turns.
+MIN_ROW_SIZE_BITS = 7  # Few frames average less; it bounds the rows that are considered.
+MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # journal/exposure.md has the measurements behind the rest. Lags are in cycles.
-KEEP = 1
-NEIGHBOUR_GAIN = 2.5
+HEARTBEAT_GROWTH = 2.5
+NEIGHBOUR_GAIN = 2
 HEARTBEAT_WEIGHT = 0.7
 TELEMETRY_WEIGHT = 0.3
 UNCHANGED_WEIGHT = 0.15  # Of a full row that only lets restarted readers vouch for their copies.
-AGEING_FACTOR = 0.25  # Applies over a cycle, by which time a row is about to be replaced.
+AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a crew together.
 DUE_LAG = 0.03  # A row below this is a mere repeat.
 ECHO_LAG = 0.3
+UNSENT_LAG = 0.2
 MIN_LAG = 1e-200
 
 
@@ -41,6 +42,9 @@ class RowSelector:
         self._grid = grid
         self._state = state
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
+        self._growth = HEARTBEAT_GROWTH ** (grid.cycle_us / 180e6)
+        self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
+        self.unsent_count = 0
         self._ticks = [-1] * MAX_NODE_COUNT
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
@@ -52,34 +56,48 @@ class RowSelector:
         heartbeat_lags, fix_lags, full_lags = self._lags
         for address, form, tick, position, telemetry, _ in new_rows:
             self._ticks[address], self._reported_us[address] = tick, now_us
-            if position != self._positions[address]:
+            heartbeat_lags[address] = (
+                self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
+            )
+            if position != (previous := self._positions[address]):
                 self._positions[address] = position
-                fix_lags[address] = 1 + KEEP * fix_lags[address]
+                fix_lags[address] += 1
             if form is Form.FULL:
-                full_lags[address] += self._telemetry[address] is None  # Readers have nothing yet.
+                if (
+                    position != previous
+                    and position
+                    and position.sequence >> SUBTICK_BITS < tick - 2
+                ):
+                    full_lags[address] += 1  # An old fix alone would not be shown.
                 is_changed, self._telemetry[address] = (
                     telemetry != self._telemetry[address],
                     telemetry,
                 )
                 full_lags[address] += TELEMETRY_WEIGHT if is_changed else UNCHANGED_WEIGHT
         factor = MISS_SHARE**exposure
+        cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
         for address, form, tick, _, _, _ in rows:
             if form is Form.HEARTBEAT and tick > self._ticks[address]:
                 self._ticks[address], self._reported_us[address] = tick, now_us
-                heartbeat_lags[address] += HEARTBEAT_WEIGHT
+                heartbeat_lags[address] = (
+                    self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
+                )
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.
                 self._lags[form][address] = max(self._lags[form][address], ECHO_LAG)
                 self._reported_us[address] = now_us
-            for lags in self._lags[: form + 1]:
-                lags[address] *= factor
+            heartbeat_lags[address] *= factor
+            for lags in self._lags[1 : form + 1]:
+                lags[address] *= cell_factor
 
-    def list_rows(self, max_count: int, now_us: int) -> tuple[list[Row], int]:
+    def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""
         heard_us = np.array(self._state.replica.heard_us)
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
         ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
-        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(ages, 1)
+        lags = own_lags = np.array(self._lags[: max_form + 1]) * AGEING_FACTOR ** np.minimum(
+            ages, 1
+        )
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):
             lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
@@ -87,11 +105,12 @@ class RowSelector:
         order = np.argsort(np.round(np.log(lags + MIN_LAG) / -PRIORITY_STEP), kind="stable")[
             :max_count
         ]
-        indexes, forms = np.divmod(order, len(Form))
+        indexes, forms = np.divmod(order, max_form + 1)
         rows = [
             self._state.get_row(address, Form(form), now_us)
             for address, form in zip(addresses[indexes].tolist(), forms.tolist(), strict=True)
         ]
+        self.unsent_count = int((lags[order] > UNSENT_LAG).sum())
         return rows, int((lags[order] > DUE_LAG).sum())
 
     def add_rows(self, body: FrameBody, rows: list[Row], slot: int, now_us: int) -> None:

@@ -20,7 +20,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Rows, Update
 
 MAX_TOKEN_COUNT = 3
-MAX_EXTRA_SHARE = 0.1
+MAX_EXTRA_SHARE = 0.15
 MAX_MAIL_SHARE = 0.35
 EXTRA_SHARE_SMOOTHING = 0.08
 OVERDUE_CYCLES = 0.8
@@ -57,7 +57,7 @@ class Uplink:
         self._fragmenter = fragmenter
         self.reporter = Reporter(context, grid, state)
         self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
-        self._unechoed_fragments: dict[Entry, list[Fragment]] = {}
+        self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
         self._offered_us = 0  # When an offer was last made or echoed.
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
@@ -109,7 +109,8 @@ class Uplink:
     def offer_entry(self, entry: Entry, now_us: int) -> None:
         self.offered_entries[entry.key], self._offered_us = entry, now_us
 
-    def note_row(self, slot: int, now_us: int) -> None:
+    def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
+        self.reporter.note_report(rows, now_us)
         if self._grid.get_kind(slot) is SlotKind.WINDOW:
             self._window_row_us = now_us
 
@@ -121,15 +122,9 @@ class Uplink:
         self.add_token()
         self._retry_us = now_us
 
-    def note_echo(self, content: Entry | Fragment, now_us: int) -> None:
-        """Take an entry or fragment from a relay's turn."""
-        if isinstance(content, Fragment):
-            for fragments in self._unechoed_fragments.values():
-                if (own := content._replace(is_stored=False)) in fragments:
-                    fragments.remove(own)
-                    self._note_success(now_us)
-            return
-        self._unechoed_fragments.pop(content, None)
+    def note_echo(self, content: Entry, now_us: int) -> None:
+        """Take an entry from a relay's turn."""
+        self._next_fragments.pop(content, None)
         is_offered = self.offered_entries.pop(content.key, None) is not None
         if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
             self._note_success(now_us)
@@ -169,20 +164,31 @@ class Uplink:
         needs_session = (
             is_due
             and not has_mail
-            and self._report_count % 3
+            # A full row does not fit beside the session.
+            and (
+                self._report_count % 2
+                or not reporter.unechoed_row
+                or reporter.unechoed_row.form < Form.FULL
+            )
             and (session.key in state.unacknowledged_entries or self._is_unheard)
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
+        rows = () if is_extra or form else reporter.list_predecessor_rows(now_us)
         body = self._envelope.create_body(form, slot)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
             body.add_item(Update(session, now_us + self._clock.offset_us))
         needs_row = is_due and not has_mail and reporter.unechoed_row is not None
-        if needs_row and not self._add_row(body, now_us):
+        own_row = reporter.unechoed_row
+        if own_row and any(
+            body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
+        ):
+            form = HeaderForm.WITH_PREDECESSORS
+        elif needs_row and not self._add_row(body, now_us):
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
@@ -246,7 +252,7 @@ class Uplink:
 
     def _is_unanswered(self) -> bool:
         entries = self._state.unacknowledged_entries.values()
-        return self.reporter.unechoed_row is not None or any(
+        return self.reporter.needs_retry() or any(
             isinstance(entry, Session | Receipt) for entry in entries
         )
 
@@ -287,7 +293,6 @@ class Uplink:
         if body.count_bits(update) <= capacity_bits:
             body.add_item(update, purpose)
             return
-        fragments = self._unechoed_fragments.get(entry) or self._fragmenter.split_entry(entry)
-        self._unechoed_fragments[entry] = fragments
-        if body.add_item(self._create_update(entry, fragments[0]), purpose):
-            fragments.append(fragments.pop(0))
+        fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
+        if body.add_item(self._create_update(entry, fragments[index]), purpose):
+            self._next_fragments[entry] = (index + 1) % len(fragments)

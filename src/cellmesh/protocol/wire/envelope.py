@@ -19,7 +19,7 @@ from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, encrypt_with_nonce
 from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
-from cellmesh.protocol.wire.frames import FrameOrigin, Item, Rows
+from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT, FrameOrigin, Item, Rows
 
 WIRE_VERSION = 4
 ASSOCIATED_DATA = bytes([WIRE_VERSION])
@@ -33,16 +33,21 @@ class HeaderForm(IntEnum):
     SHORT = 0  # For receivers that have the mesh clock and the sender's session.
     WITH_SESSION = 1
     WITH_CLOCK = 2  # And the session.
+    WITH_PREDECESSORS = 3  # Short. The tag also covers the predecessors' sessions.
 
     @property
     def size_bytes(self) -> int:
-        return 2 + 4 * self
+        return 2 + 4 * (self % 3)
+
+
+HEADER_SIZES_BYTES = tuple(form.size_bytes for form in HeaderForm)
 
 
 class Frame(NamedTuple):
     origin: FrameOrigin
     slot: int
     items: tuple[Item, ...]
+    has_predecessors: bool = False  # Their rows are of the sessions that this node holds.
 
 
 def _create_nonce(form: int, sender: int, session_id: int, slot: int) -> bytes:
@@ -75,7 +80,10 @@ class Envelope:
         self.has_lagging_neighbour &= form is not HeaderForm.WITH_CLOCK
         nonce = _create_nonce(form, context.address, body.origin.session_id, slot)
         payload = nonce[: form.size_bytes] + encrypt_with_nonce(
-            context.network.key, nonce, body.writer.to_bytes(), ASSOCIATED_DATA
+            context.network.key,
+            nonce,
+            body.writer.to_bytes(),
+            self._get_associated_data(form, context.address),
         )
         sizes_bytes = {purpose: bits // 8 for purpose, bits in body.purpose_sizes_bits.items()}
         sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
@@ -91,15 +99,15 @@ class Envelope:
         """
         network, first_field = self._context.network, int.from_bytes(payload[:2])
         form, sender = divmod(first_field >> LOW_SLOT_BITS, 1 << ADDRESS_BITS)
-        if form > HeaderForm.WITH_CLOCK or sender == self._context.address:
+        if sender == self._context.address:
             return None
-        header_size_bytes = 2 + 4 * form
+        header_size_bytes = HEADER_SIZES_BYTES[form]
         slot = current_slot = self._grid.find_next_slot(request_us + self._clock.offset_us) - 1
         if form == HeaderForm.WITH_CLOCK:
             slot = int.from_bytes(payload[6:10]) * LOW_SLOT_COUNT
         slot += (first_field - slot) % LOW_SLOT_COUNT
         last_session_id, last_slot = self._last_frames.get(sender, (None, -1))
-        if form:
+        if header_size_bytes > HEADER_SIZES_BYTES[HeaderForm.SHORT]:
             session_ids: tuple[int | None, ...] = (int.from_bytes(payload[2:6]),)
         else:
             session_ids = (last_session_id, self._state.sessions.get_session_id(sender))
@@ -108,7 +116,10 @@ class Envelope:
                 continue
             nonce = _create_nonce(form, sender, session_id, slot)
             body = decrypt_with_nonce(
-                network.key, nonce, payload[header_size_bytes:], ASSOCIATED_DATA
+                network.key,
+                nonce,
+                payload[header_size_bytes:],
+                self._get_associated_data(form, sender),
             )
             if body is None:
                 continue
@@ -118,8 +129,15 @@ class Envelope:
             origin = self._create_origin(sender, session_id, slot)
             items = decode_items(network, origin, body)
             self._last_frames[sender] = (session_id, slot)
-            return Frame(origin, slot, items)
+            return Frame(origin, slot, items, form == HeaderForm.WITH_PREDECESSORS)
         return None
+
+    def _get_associated_data(self, form: int, sender: int) -> bytes:
+        if form != HeaderForm.WITH_PREDECESSORS:
+            return ASSOCIATED_DATA
+        predecessors = range(sender - PREDECESSOR_COUNT, sender)
+        session_ids = map(self._state.sessions.get_session_id, predecessors)
+        return ASSOCIATED_DATA + b"".join((each or 0).to_bytes(4) for each in session_ids)
 
     def _create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
         is_turn = self._grid.get_kind(slot) is SlotKind.TURN

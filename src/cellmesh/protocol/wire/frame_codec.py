@@ -120,7 +120,6 @@ def _write_update(writer: BitWriter, network: Network, item: Update, origin: Fra
         writer.write_unsigned(content.part_count - 1, 1)
         writer.write_unsigned(content.part_index, 1)
         writer.write_sized_bytes(content.data)
-        writer.write_flag(content.is_stored)
     else:
         write_entry(writer, network, content, origin)
 
@@ -135,7 +134,7 @@ def _read_update(
         return Update(read_entry(reader, network, item_type, origin), created_us)
     entry_hash, count = reader.read_bits(ENTRY_HASH_BITS), reader.read_unsigned(1) + 1
     index, data = reader.read_unsigned(1, count - 1), reader.read_sized_bytes()
-    return Update(Fragment(entry_hash, index, count, data, reader.read_flag()), created_us)
+    return Update(Fragment(entry_hash, index, count, data), created_us)
 
 
 def _write_scope(writer: BitWriter, scope: Scope) -> None:
@@ -314,7 +313,7 @@ class FrameBody:
     def add_item(self, item: Item, purpose: Purpose | None = None, reserved_bits: int = 0) -> bool:
         """Add `item` if `reserved_bits` remain free after it; return whether it was added."""
         writer, item_type, telemetry_bits = self._encode_item(item)
-        if writer.size_bits + reserved_bits > self.free_bits:
+        if writer.size_bits + max(0, reserved_bits) > self.free_bits:
             return False
         self.items.append(item)
         self.writer.write_bits(writer.value, writer.size_bits)

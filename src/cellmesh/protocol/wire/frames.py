@@ -10,19 +10,19 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.store import Scope
 
 CHECK_BITS = 32
+PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
 LIVENESS_STEP_US = 2 * TICK_US
 SKETCH_FIELD_COUNT = 7
 INVENTORY_HASH_BITS = 10  # A full inventory hides a missing entry in 1 frame of 43.
 
 
 class Fragment(NamedTuple):
-    """Part of an encoded entry that does not fit into one frame."""
+    """Part of an encoded entry that does not fit into one frame. Its sender holds the whole."""
 
     entry_hash: int
     part_index: int
     part_count: int
     data: bytes
-    is_stored: bool = False  # The frame's sender holds the whole entry.
 
     @property
     def key(self) -> Key:
@@ -48,7 +48,7 @@ class Inventory(NamedTuple):
 
 
 class Rows(NamedTuple):
-    """In a turn, rows in address order. In any other frame, the sender's own row."""
+    """In a turn, rows in address order. Elsewhere, the sender's own, after its predecessors'."""
 
     rows: tuple[Row, ...]
     session_check: int = 0  # In a turn; see `cells/binding.py`.

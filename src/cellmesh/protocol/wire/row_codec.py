@@ -14,7 +14,13 @@ from cellmesh.protocol.cells.rows import (
 from cellmesh.protocol.entries import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet, Rows
+from cellmesh.protocol.wire.frames import (
+    LIVENESS_STEP_US,
+    PREDECESSOR_COUNT,
+    FrameOrigin,
+    LivenessSet,
+    Rows,
+)
 from cellmesh.protocol.wire.value_codec import read_value, write_value
 
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
@@ -51,7 +57,9 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
     if origin.is_turn:
         writer.write_unsigned(len(rows) - 1, 4)
         writer.write_bits(gap_order, 3)
-        writer.write_bits(item.session_check, SESSION_ID_BITS)
+    elif writer.write_flag(len(rows) > 1):
+        mask = sum(1 << origin.sender - 1 - row.address for row in rows[:-1])
+        writer.write_bits(mask, PREDECESSOR_COUNT)
     points = [row.position.value for row in rows if row.position] or [(0, 0)]
     widths = [max(max(axis), ~min(axis)).bit_length() + 1 for axis in zip(*points, strict=True)]
     for width in widths:
@@ -93,6 +101,8 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         write_sequence(position.sequence, 2 if form is Form.FULL else 0)
         _write_point(writer, position.value, previous_point, gap, widths)
         previous_point = position.value
+    if origin.is_turn and any(row.form for row in rows):
+        writer.write_bits(item.session_check, SESSION_ID_BITS)
     return telemetry_bits
 
 
@@ -123,10 +133,13 @@ def _read_point(
 
 def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
     frame_tick = origin.time_us // TICK_US
-    row_count, gap_order, session_check, address = 1, 0, 0, origin.sender
+    row_count, gap_order, address, addresses = 1, 0, -1, [origin.sender]
     if origin.is_turn:
         row_count, gap_order = reader.read_unsigned(4) + 1, reader.read_bits(3)
-        session_check, address = reader.read_bits(SESSION_ID_BITS), -1
+    elif reader.read_flag():
+        predecessors = range(origin.sender - PREDECESSOR_COUNT, origin.sender)
+        addresses[:0] = [each for each in predecessors if reader.read_flag()]
+        row_count = len(addresses)
     widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(2) for _ in range(2)]
     if not 1 <= min(widths) <= max(widths) <= MAX_COORDINATE_BITS:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
@@ -145,9 +158,9 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         return sequence | reader.read_unsigned(0, SUBTICK_MASK) if has_subticks else sequence
 
     rows, point = [], None
-    for _ in range(row_count):
-        gap = _read_gap(reader, gap_order) if origin.is_turn else 0
-        if (address := address + gap) >= MAX_NODE_COUNT:
+    for index in range(row_count):
+        gap = _read_gap(reader, gap_order) if origin.is_turn else addresses[index] - address
+        if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
         if reader.read_flag():
             sequence, point = read_sequence(0), _read_point(reader, point, gap, widths)
@@ -166,7 +179,8 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
             sequence, point = read_sequence(2), _read_point(reader, point, gap, widths)
             position = Cell(sequence, point)
         rows.append(Row(address, Form.FULL, tick, position, telemetry, text_sequences))
-    return Rows(tuple(rows), session_check)
+    has_check = origin.is_turn and any(row.form for row in rows)
+    return Rows(tuple(rows), reader.read_bits(SESSION_ID_BITS) if has_check else 0)
 
 
 def _choose_rice_order(total: int, count: int) -> int:
