@@ -27,6 +27,7 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE
@@ -34,6 +35,7 @@ from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, Membe
 from cellmesh.protocol.store import (
     CELLS_TOPIC,
     INDEX_BITS,
+    SITES_TOPIC,
     UNDELIVERED_TOPIC,
     Scope,
     get_bucket_depth,
@@ -156,6 +158,9 @@ class ItemGenerator:
         kind, key = rng.choice(list(NodeKind)), rng.randbytes(KEY_SIZE_BYTES)
         return WalkIn(Member(self._draw_address(), self._draw_text(), kind, channels, key))
 
+    def _draw_site(self):
+        return Site(self._draw_address(), self._draw_integer(), self._draw_value(POSITION))
+
     def _draw_fragment(self):
         rng, last_index = self._rng, self._draw_integer()
         return frames.Fragment(
@@ -167,7 +172,9 @@ class ItemGenerator:
         )
 
     def _draw_scope(self):
-        topic = self._rng.choice((CELLS_TOPIC, UNDELIVERED_TOPIC, self._draw_recipient()))
+        topic = self._rng.choice(
+            (CELLS_TOPIC, SITES_TOPIC, UNDELIVERED_TOPIC, self._draw_recipient())
+        )
         depth = get_bucket_depth(topic) + self._draw_integer(INDEX_BITS - get_bucket_depth(topic))
         return Scope(topic, depth, self._draw_integer((1 << depth) - 1))
 
@@ -194,8 +201,11 @@ class ItemGenerator:
     def _draw_liveness_set(self):
         first_address = self._draw_address()
         count = 1 + self._draw_integer(MAX_NODE_COUNT - 1 - first_address)
-        mask = self._draw_integer((1 << count) - 1) << first_address
-        return frames.LivenessSet(self._draw_tick(), first_address, count, mask)
+        span = range(first_address, first_address + count)
+        step = self._draw_tick() * TICK_US // frames.LIVENESS_STEP_US
+        addresses = set(self._draw_tuple(lambda: span[self._draw_integer(count - 1)], 0, 8))
+        exceptions = tuple((address, self._draw_integer(20)) for address in sorted(addresses))
+        return frames.LivenessSet(step, span, exceptions)
 
     def _draw_sketch(self):
         rng, capacity, stride = self._rng, self._rng.randint(1, 5), 1 + self._draw_address()
@@ -231,4 +241,4 @@ class ItemGenerator:
             frames.Claim(address, self._draw_integer(), self._draw_integer())
             for address in (self._origin.sender, *self._draw_tuple(self._draw_address))
         )
-        return frames.TurnUsage(claims, bool(self._rng.getrandbits(1)))
+        return frames.TurnUsage(claims, self._draw_integer(), bool(self._rng.getrandbits(1)))
