@@ -70,7 +70,8 @@ class GossipQueue:
         self._items.pop(key, None)
 
     def add_exposure(self, key: Key, exposure: float) -> None:
-        if (item := self._items.get(key)) is not None:
+        if (item := self._items.pop(key, None)) is not None:
+            self._items[key] = item  # Last, so that a repeated request starves no other item.
             item.deficit -= exposure
             item.demand -= exposure
 

@@ -89,13 +89,7 @@ class Relay:
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
             (recent_items if item.is_urgent else backlog).append((deficit, item))
-        backlog.sort(
-            key=lambda pair: (
-                not isinstance(pair[1].content, Session),
-                pair[1].demand <= 0,
-                pair[1].queued_us,
-            )
-        )
+        backlog.sort(key=lambda pair: (type(pair[1].content) is not Session, pair[1].demand <= 0))
         self._add_updates(body, recent_items, 0)
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         if rng.random() < min(
