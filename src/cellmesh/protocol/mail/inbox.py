@@ -1,5 +1,6 @@
 """Delivery of each sender's messages in order, once each, with notices for gaps and resets."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -32,7 +33,11 @@ class ReceivedMessage(NamedTuple):
 
 
 class Inbox:
-    def __init__(self, context: NodeContext, directory: Directory) -> None:
+    def __init__(
+        self, context: NodeContext, directory: Directory, was_delivered: Callable[[Message], bool]
+    ) -> None:
+        """`was_delivered` tells whether a lost disk of this node may have had a direct message."""
+        self._was_delivered = was_delivered
         self._context = context
         self._directory = directory
         self.recipient_names = {context.address: context.member.name} | {
@@ -132,8 +137,11 @@ class Inbox:
             is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk had it.
-        if not is_late and self._is_behind_gap(state, message.session):
-            state.cursors[session_id], is_late = number, True
+        if not is_late and self._is_overtaken(state, message.session):
+            if any(state.last_gap_numbers.values()):  # A gap hid the link to its session.
+                state.cursors[session_id], is_late = number, True
+            elif message.recipient == context.address and self._was_delivered(message):
+                return
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
@@ -155,12 +163,11 @@ class Inbox:
         )
 
     @staticmethod
-    def _is_behind_gap(state: SenderState, session: Session) -> bool:
-        """Return whether a gap notice, not a lost disk, let a later session overtake `session`."""
+    def _is_overtaken(state: SenderState, session: Session) -> bool:
+        """Return whether a later session of the same disk has had a delivery."""
         last = state.last_session
         return (
             last is not None
-            and any(state.last_gap_numbers.values())
             and not state.is_reset_due
             and session.history_id == last.history_id
             and session.epoch < last.epoch
