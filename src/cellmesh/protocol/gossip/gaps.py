@@ -7,6 +7,7 @@ is in prospect: the sender is out of contact or has lost its disk, and no other 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
+from cellmesh.protocol.entries import Link, Message
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
 
@@ -19,7 +20,7 @@ class GapTimer:
     def __init__(self, grid: SlotGrid, state: ReplicatedState) -> None:
         self._state = state
         report_us = GAP_TIMEOUT_CYCLES * grid.cycle_us
-        self._timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + report_us
+        self.timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + report_us
         self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
         self._contact_addresses: set[int] = set()
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
@@ -31,21 +32,21 @@ class GapTimer:
         self._returned_us |= dict.fromkeys(addresses - self._contact_addresses, now_us)
         self._contact_addresses = addresses
 
-    def get_deadline_us(self, sender: int) -> int:
-        """Return when the predecessors of the sender's first blocked message may be given up."""
-        inbox = self._state.inbox
-        message, _, since_us = inbox.blocked_messages[sender][0]
-        if inbox.is_beyond_ring(sender):
-            return since_us
+    def get_deadline_us(self, message: Message, since_us: int) -> int:
+        """Return when to give up the predecessors of `message`, awaited since `since_us`."""
         prospect_us = max(self._returned_us.values(), default=0)
-        session = self._state.sessions.get_session(sender)
-        # Nobody spreads a direct message that this node's earlier disk has confirmed.
-        may_be_delivered = self._state.owner.has_lost_disk and all(
-            is_direct(link.recipient) for link in inbox.list_missing_links(message)
-        )
-        if session and session.history_id == message.session.history_id and not may_be_delivered:
-            since_us = max(since_us, self._returned_us.get(sender, 0))
-            prospect_us = max(prospect_us, self._state.replica.heard_us[sender])
-        since_us = max(since_us, inbox.get_delivery_us(message))
+        links = self._state.inbox.list_missing_links(message)
+        if any(self._will_sender_supply(message, link) for link in links):
+            since_us = max(since_us, self._returned_us.get(message.owner, 0))
+            prospect_us = max(prospect_us, self._state.replica.heard_us[message.owner])
         # A sender can lose its disk without noticing, so no prospect lasts for ever.
-        return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self._timeout_us
+        return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
+
+    def _will_sender_supply(self, message: Message, link: Link) -> bool:
+        state = self._state
+        if is_direct(link.recipient) and state.owner.has_lost_disk:
+            return False  # Nobody spreads a message that this node's earlier disk has confirmed.
+        if link.session_id != message.session.session_id and state.inbox.has_reset(message.owner):
+            return False  # The sender may know of that session only from its other messages.
+        session = state.sessions.get_session(message.owner)
+        return session is not None and session.history_id == message.session.history_id

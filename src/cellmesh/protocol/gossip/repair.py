@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.gossip.differences import (
@@ -63,7 +64,8 @@ class Repair:
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
-        self._audit_count = self._change_count = 0
+        self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (tick, digest).
+        self._change_count = 0
 
     def is_subscribed(self, scope: Scope) -> bool:
         topic = scope.topic
@@ -218,34 +220,46 @@ class Repair:
                 if held.received_us + 2 * self.settle_us <= now_us
             }
         )
-        if senders:
-            scope = Scope(
-                UNDELIVERED_TOPIC, ADDRESS_BITS, senders[self._audit_count % len(senders)]
-            )
-            self._audit_count += body.add_item(
-                Digest(scope, self._store.compute_digest(scope), True)
-            )
+        # An unchanged audit is repeated once in a tick at most, the least recent first.
+        for sender in sorted(senders, key=lambda key: self._audits.get(key, (-1, 0))):
+            scope = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
+            audit = (now_us // TICK_US, self._store.compute_digest(scope))
+            if audit != self._audits.get(sender):
+                if body.add_item(Digest(scope, audit[1], True)):
+                    self._audits[sender] = audit
+                return
 
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""
         inbox = self._state.inbox
         self._gap_timer.update_contacts(now_us)
-        for sender, ((message, _, since_us), *_) in list(inbox.blocked_messages.items()):
-            topics = {link.recipient for link in inbox.list_missing_links(message)}
-            if self._state.directory.get_member(sender) is None:
-                self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
-                if is_direct(message.recipient):
-                    continue  # It cannot be read without the sender's key.
-            due_us = self._gap_timer.get_deadline_us(sender)
-            if now_us >= due_us:
-                topics, since_us = set(inbox.recipient_names), due_us
-            topics = {
-                key for key in topics if self._matched_us.get(key, DISTANT_PAST_US) < since_us
-            }
-            for topic in sorted(topics):
-                self.request_scope(Scope(topic))
-            if now_us >= due_us and not topics:
+        for sender, messages in list(inbox.blocked_messages.items()):
+            progress_us = inbox.get_delivery_us(messages[0].message)
+            while sender in inbox.blocked_messages and self._review_gap(
+                sender, progress_us, now_us
+            ):
                 inbox.skip_gap(sender, now_us)
+
+    def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
+        """Request what the sender's first blocked message needs; return whether to give it up."""
+        inbox = self._state.inbox
+        message, _, since_us = inbox.blocked_messages[sender][0]
+        topics = {link.recipient for link in inbox.list_missing_links(message)}
+        if self._state.directory.get_member(sender) is None:
+            self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
+            if is_direct(message.recipient):
+                return False  # It cannot be read without the sender's key.
+        due_us = self._gap_timer.get_deadline_us(message, max(since_us, progress_us))
+        if inbox.is_beyond_ring(sender):
+            if now_us >= since_us + self._gap_timer.timeout_us:
+                return True
+            due_us = since_us
+        if now_us >= due_us:
+            topics, since_us = set(inbox.recipient_names), due_us
+        topics = {key for key in topics if self._matched_us.get(key, DISTANT_PAST_US) < since_us}
+        for topic in sorted(topics):
+            self.request_scope(Scope(topic))
+        return now_us >= due_us and not topics
 
     def _note_match(self, digest: Digest, exposure: float, demand: float, now_us: int) -> None:
         scope, state = digest.scope, self._state

@@ -87,6 +87,11 @@ class Inbox:
         """Return the time of the last delivery from the session of `message`, or 0."""
         return self._delivered_us.get(message.id[:2], 0)
 
+    def has_reset(self, sender: int) -> bool:
+        """Return whether `sender` is known to have lost a disk."""
+        state = self._get_state(sender)
+        return state.has_reset or state.is_reset_due
+
     def is_beyond_ring(self, sender: int) -> bool:
         """Return whether the first blocked message waits only for messages that left the ring."""
         messages = [each.message for each in self.blocked_messages[sender]]
