@@ -1,18 +1,33 @@
 """The search itself, on the flooding baseline: it has no authentication and no repair."""
 
+import itertools
 import json
+import random
 import shlex
+import string
 
+import pytest
 from click.testing import CliRunner
 
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.cli.main import main
+from cellmesh.cli.soak import iterate_seeds
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import Action
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak import search
-from cellmesh.soak.case import ALL_SCRIPTS, FAULT_SCRIPTS, PROTOCOLS, Fault, SoakCase, create_case
+from cellmesh.soak.case import (
+    ALL_SCRIPTS,
+    FAULT_SCRIPTS,
+    Fault,
+    SoakCase,
+    create_case,
+    draw_size_class,
+)
+from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
 
@@ -27,11 +42,10 @@ def find_kinds(case, output_directory, node_factory=None):
     return {finding.kind for finding in run_case(case, output_directory, node_factory)}
 
 
-def test_seeds_cover_every_fault_protocol_shape_and_size():
+def test_seeds_cover_every_fault_shape_and_size():
     cases = [create_case(seed) for seed in range(1, 121)]
     assert {fault.name for case in cases for fault in case.faults} == set(ALL_SCRIPTS)
-    assert {case.protocol for case in cases} == set(PROTOCOLS)
-    assert {case.size_class for case in cases} == {"tiny", "medium", "long", "star"}
+    assert {case.size_class for case in cases} == {"tiny", "small", "medium", "large", "long"}
     assert len({case.scenario.name.rpartition("-")[0] for case in cases}) == 4
     assert create_case(1) == cases[0]
 
@@ -106,3 +120,31 @@ def test_invalid_fault_list_is_refused():
     result = CliRunner().invoke(main, ["soak", "--seed", "1", "--faults", "1,99"])
     assert result.exit_code == 2
     assert "--faults '1,99'" in result.output
+
+
+def test_sizes_option_selects_the_seeds_of_those_classes():
+    seeds = list(itertools.islice(iterate_seeds(1, "small,medium"), 10))
+    names = {seed: draw_size_class(seed).name for seed in range(1, seeds[-1] + 1)}
+    assert seeds == [seed for seed, name in names.items() if name in ("small", "medium")]
+    result = CliRunner().invoke(main, ["soak", "--sizes", "huge"])
+    assert result.exit_code == 2
+    assert "--sizes 'huge'" in result.output
+
+
+@pytest.mark.parametrize(
+    ("message_count", "expected_kind"), [(10, "no_convergence"), (120, "backlog_exceeds_channel")]
+)
+def test_backlog_beyond_the_channel_is_a_kind_of_its_own(tmp_path, message_count, expected_kind):
+    """The channel carries about 15 kB in 120 s, and each text needs over 160 bytes."""
+    scenario = create_flood_case().scenario
+    mesh = Simulation(RunSetup(scenario, "flood"), tmp_path)
+    sender, reader = (node.name for node in scenario.nodes[-2:])
+    mesh.advance(60)
+    mesh.apply_action("partition", [reader])
+    rng = random.Random(1)
+    for _ in range(message_count):
+        mesh.send_message(sender, "#all", "".join(rng.choices(string.printable, k=200)))
+        mesh.advance(10)
+    mesh.apply_action("heal")
+    findings = check_convergence(mesh.finish(), mesh.provisionings[0].network.radio, tmp_path)
+    assert [finding.kind for finding in findings] == [expected_kind]

@@ -1,1 +1,1 @@
-"""The seeded fault search: random small meshes under random faults, checked in process."""
+"""The seeded fault search: random meshes under random faults, checked in process."""

@@ -2,10 +2,8 @@
 
 import heapq
 import traceback
-from collections.abc import Iterator
 from pathlib import Path
 
-from cellmesh.analysis.checker import CheckResult
 from cellmesh.analysis.history.reading import History
 from cellmesh.protocol.interface import NodeFactory
 from cellmesh.scenario.model import Action, to_microseconds
@@ -14,10 +12,10 @@ from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.case import ALL_SCRIPTS, SoakCase
 from cellmesh.soak.context import FaultContext
+from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
 
-MAX_CONVERGENCE_S = 120  # Promise 5.
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
 TRACE_FILE_NAME = "faults.log"
 ERROR_FILE_NAME = "error.log"
@@ -54,16 +52,6 @@ def play_recovery(case: SoakCase, context: FaultContext) -> None:
         context.apply_action(Action.HEAL)
 
 
-def check_convergence(result: CheckResult) -> Iterator[Finding]:
-    """Judge the final quiet only. Earlier quiet periods overlap faults."""
-    period = result.summary["quiet_periods"][-1]
-    convergence_s = period["convergence_s"]
-    if convergence_s is not None and convergence_s <= MAX_CONVERGENCE_S:
-        return
-    lag = next(lag for lag in result.lags if lag.period_start_s == period["start_s"])
-    yield Finding("no_convergence" if convergence_s is None else "slow_convergence", str(lag))
-
-
 def describe_exception(error: BaseException) -> Finding:
     while error.__cause__ is not None:
         error = error.__cause__
@@ -95,7 +83,8 @@ def run_case(
             if not injections.is_replay_effect(violation)
         )
         findings += (Finding(each.kind, str(each)) for each in result.stuck_copies)
-        findings += check_convergence(result)
+        radio = simulation.provisionings[0].network.radio
+        findings += check_convergence(result, radio, output_directory)
     except Exception as error:
         findings.append(describe_exception(error))
         (output_directory / ERROR_FILE_NAME).write_text(traceback.format_exc(), encoding="utf-8")
