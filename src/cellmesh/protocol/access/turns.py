@@ -1,10 +1,14 @@
 """A relay's turn in the lap, its colour, chosen from what it and its neighbours hear."""
 
+from collections import deque
 from dataclasses import dataclass
 
 from cellmesh.protocol.access.neighbours import Neighbours
+from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.entries import Site
+from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.wire.frames import Claim, TurnUsage
 
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
@@ -17,6 +21,12 @@ MOVE_RATE = 1.5
 MOVE_COST_RATIO = 0.8
 MENTION_COUNT = 3  # Other relays' claims in a beacon.
 COST_EXPONENT = 2
+LOSS_SMOOTHING = 0.15
+NORMAL_LOSS = 0.2
+LOSS_COST = 6
+SECOND_LIMIT = 0.7
+SITE_SETTLE_LAPS = 4
+BORROW_PROBABILITY = 0.5
 
 
 @dataclass(slots=True)
@@ -28,15 +38,23 @@ class KnownClaim:
 
 
 class TurnScheduler:
-    def __init__(self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours) -> None:
+    def __init__(
+        self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours, store: EntryStore
+    ) -> None:
+        self._store = store
         self._context = context
         self._grid = grid
         self._neighbours = neighbours
         self._claims: dict[int, KnownClaim] = {}
         self._claim = Claim(context.address, grid.initial_colours.get(context.address, 0), 0)
+        self._site_colours = (self._claim.colour, self._claim.colour)
+        self._site_counts = deque([0], maxlen=SITE_SETTLE_LAPS + 1)
         self._lap_count = 0
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
+        self._heard_turns: deque[int] = deque(maxlen=grid.colour_count)
+        self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
+        self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
         self.needs_beacon = True
         self.has_backlog = False  # Then the relay also borrows colours that are free for two hops.
 
@@ -48,6 +66,18 @@ class TurnScheduler:
 
     def has_news(self) -> bool:
         return any(known.claim.lap and not known.send_count for known in self._claims.values())
+
+    def note_turn(self, slot: int, is_own: bool) -> None:
+        (self._sent_turns if is_own else self._heard_turns).append(
+            self._grid.count_slots(SlotKind.TURN, slot)
+        )
+
+    def note_peer_usage(self, usage: TurnUsage, slot: int) -> None:
+        """Interference that no relay can decode shows only as turns that a peer misses."""
+        colour = self._claim.colour
+        if self._get_mask(self._sent_turns, slot) >> colour & 1:
+            is_lost = not usage.heard_mask >> colour & 1
+            self._losses[colour] += LOSS_SMOOTHING * (is_lost - self._losses[colour])
 
     def note_usage(self, usage: TurnUsage, now_us: int) -> None:
         for index, claim in enumerate(usage.claims):
@@ -63,7 +93,7 @@ class TurnScheduler:
                 known.mentioned_us = now_us
                 known.send_count = max(known.send_count, 1)
 
-    def build_usage(self, is_resigning: bool, now_us: int) -> TurnUsage:
+    def build_usage(self, slot: int, is_resigning: bool, now_us: int) -> TurnUsage:
         relays = self._neighbours.list_relays(now_us)
         claims = [known for address, known in self._claims.items() if address in relays]
         self._context.rng.shuffle(claims)
@@ -76,7 +106,9 @@ class TurnScheduler:
         for known in self._claims.values():
             known.send_count += known in claims or known.claim.address not in relays
         mentions = (known.claim for known in claims)
-        return TurnUsage((self._claim, *mentions), is_resigning)
+        return TurnUsage(
+            (self._claim, *mentions), self._get_mask(self._heard_turns, slot), is_resigning
+        )
 
     def find_turn(self, first_slot: int, now_us: int) -> int:
         grid = self._grid
@@ -89,52 +121,83 @@ class TurnScheduler:
             ]
         return next(slot for slot in self._slots if slot >= first_slot)
 
+    def _get_mask(self, turns: deque[int], slot: int) -> int:
+        """Return the colours of those `turns` that lie in the lap before `slot`."""
+        colour_count = self._grid.colour_count
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        return sum({1 << turn % colour_count for turn in turns if turn >= first_turn})
+
     def _plan_lap(self, now_us: int) -> list[int]:
-        context, rng, colour_count = self._context, self._context.rng, self._grid.colour_count
-        costs = self._compute_costs(now_us)
-        # Of equal colours, prefer one that is not another relay's second turn.
-        colours = sorted(
-            rng.sample(range(colour_count), colour_count),
-            key=lambda colour: (costs[colour], costs[colour - colour_count // 2]),
-        )
-        is_new = not self._lap_count and context.address not in self._grid.initial_colours
-        # Each colour is open to less than one of the neighbours in a lap, or all would take it.
+        rng, costs = self._context.rng, self._compute_costs(now_us)
+        # Each colour is open to about one of the neighbours in a lap, or all would take it.
         probability = MOVE_RATE / (2 + len(self._neighbours.list_relays(now_us)))
-        best = next((each for each in colours if is_new or rng.random() < probability), None)
-        max_cost = MOVE_COST_RATIO * costs[self._claim.colour] * (self._lap_count > PROBE_LAPS)
-        if best is not None and (is_new or costs[best] < max_cost):
-            self._claim = Claim(context.address, best, self._planned_lap)
-            self.needs_beacon = True
-        colour = self._claim.colour
-        probability = max(PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS), MIN_PROBE_PROBABILITY)
+        open_colours = [each for each in range(len(costs)) if rng.random() < probability]
         self._lap_count += 1
-        if rng.random() < probability:
-            self.needs_beacon = True
-            colours.remove(colour)
-            return [rng.choice(colours[: colour_count // 2])]
-        second_colour = (colour + colour_count // 2) % colour_count
-        is_free = context.is_repeater and len(self._grid.repeaters) <= colour_count // 2
-        turns = {colour, second_colour} if is_free and not costs[second_colour] else {colour}
+        if self._context.address in self._grid.initial_colours:
+            colour, second_colour = self._get_site_colours()
+            self._claim = self._claim._replace(colour=colour)
+            is_free = (
+                not costs[second_colour]
+                and len(self._neighbours.list_relays(now_us)) < len(costs) * SECOND_LIMIT
+            )
+            colours = {colour, second_colour} if is_free else {colour}
+        else:
+            colours = {self._choose_colour(costs, open_colours)}
         if self.has_backlog:
-            turns.update(each for each in colours if not costs[each] and rng.random() < probability)
-        return list(turns)
+            colours.update(
+                each
+                for each in open_colours
+                if not costs[each] and rng.random() < BORROW_PROBABILITY
+            )
+        return list(colours)
+
+    def _get_site_colours(self) -> tuple[int, int]:
+        """Return this repeater's colours. They are random until the set of sites has settled."""
+        grid, address = self._grid, self._context.address
+        entries = (self._store.get_entry(("site", each)) for each in grid.repeaters)
+        sites = tuple(entry for entry in entries if isinstance(entry, Site))
+        self._site_counts.append(len(sites))
+        if len(sites) in (len(grid.repeaters), self._site_counts[0]) and sites:
+            self._site_colours = assign_colours(sites, grid.colour_count).get(
+                address, self._site_colours
+            )
+        return self._site_colours
+
+    def _choose_colour(self, costs: list[float], open_colours: list[int]) -> int:
+        """Move to a quieter colour if one is open; return that of this lap, which may be a probe."""
+        rng, is_new = self._context.rng, self._lap_count == 1
+        colours = sorted(rng.sample(range(len(costs)), len(costs)), key=costs.__getitem__)
+        best = next((each for each in colours if is_new or each in open_colours), None)
+        if best is not None and (
+            is_new or costs[best] < MOVE_COST_RATIO * costs[self._claim.colour]
+        ):
+            self._claim = Claim(self._context.address, best, self._planned_lap)
+            self.needs_beacon = True
+        if rng.random() >= max(
+            PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS), MIN_PROBE_PROBABILITY
+        ):
+            return self._claim.colour
+        self.needs_beacon = True
+        colours.remove(self._claim.colour)
+        return rng.choice(colours[: len(costs) // 2])
 
     def _compute_costs(self, now_us: int) -> list[float]:
         grid, neighbours = self._grid, self._neighbours
         neighbours.update_median(now_us)
         two_hop_cost = TWO_HOP_COST / max(1, len(neighbours.list_relays(now_us)))
         since_us = now_us - CLAIM_TIMEOUT_LAPS * grid.lap_us
-        colours = grid.initial_colours | {
+        colours = {
             address: known.claim.colour % grid.colour_count
             for address, known in self._claims.items()
             if known.confirmed_us > since_us or address in grid.initial_colours
         }
-        costs = [0.0] * grid.colour_count
+        self._losses = [loss * (1 - 1 / CLAIM_TIMEOUT_LAPS) for loss in self._losses]
+        costs = [LOSS_COST * two_hop_cost * max(0, loss - NORMAL_LOSS) for loss in self._losses]
         for address, colour in colours.items():
             if address in neighbours:
                 costs[colour] += (
                     min(4, neighbours.compute_distance(neighbours[address]) ** -COST_EXPONENT) / 2
                 )
-            if address in self._claims and self._claims[address].mentioned_us > since_us:
+            if self._claims[address].mentioned_us > since_us:
                 costs[colour] += two_hop_cost
         return costs

@@ -10,7 +10,7 @@ from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.entries import Entry, Message, Receipt
+from cellmesh.protocol.entries import Entry, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS
@@ -63,7 +63,7 @@ class Gossip:
         self._budget = AirtimeBudget(context)
         self._neighbours = Neighbours(grid.lap_us)
         self._backbone = Backbone(context, grid, clock, self._neighbours)
-        self._turns = TurnScheduler(context, grid, self._neighbours)
+        self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
         self._session_coder = SessionCoder(state, grid.owner_count)
         self._liveness = Liveness(context, clock, state.replica)
@@ -137,6 +137,8 @@ class Gossip:
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
             neighbour.turn_us = now_us
+            if self.relay is not None:
+                self._turns.note_turn(frame.slot, is_own=False)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
@@ -167,7 +169,7 @@ class Gossip:
                 if self.relay is not None:
                     self.relay.note_differences(False, difference_count, len(item.addresses))
             elif isinstance(item, LivenessSet):
-                self._liveness.merge_set(item, exposure, now_us)
+                self._liveness.merge_set(item, now_us)
             else:
                 neighbour = neighbours.get(sender) or neighbours.note_frame(
                     sender, margin_db, now_us
@@ -175,6 +177,8 @@ class Gossip:
                 if not isinstance(item, Route):
                     neighbour.usage = item
                     self._turns.note_usage(item, now_us)
+                    if self.relay is not None and sender in self.relay.queue.peers:
+                        self._turns.note_peer_usage(item, frame.slot)
                 elif self._backbone.note_route(sender, neighbour, item, now_us):
                     self._review_us = now_us
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -202,6 +206,8 @@ class Gossip:
         ):
             self._backbone.renew_lease(now_us)
         self._backbone.choose_route(now_us)
+        if context.address in grid.initial_colours:
+            state.publish_site(now_us)
         if (route := self._backbone.route) is not None:
             self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
@@ -264,6 +270,8 @@ class Gossip:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
+        turns.note_turn(slot, is_own=True)
+        relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
         is_resigning = backbone.is_resigning(now_us)
         is_beacon = (
             turns.needs_beacon
@@ -277,7 +285,7 @@ class Gossip:
         form = HeaderForm.WITH_CLOCK if is_beacon else HeaderForm.SHORT
         body = self._envelope.create_body(form, slot)
         if is_beacon or turns.has_news():
-            body.add_item(turns.build_usage(is_resigning, now_us))
+            body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
             if (route := backbone.get_advertisement(now_us)) is not None:
@@ -322,6 +330,7 @@ class Gossip:
                     if is_bound:
                         state.acknowledge_row(row)
         else:
+            self.uplink.note_row(frame.slot, now_us)
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
         if not is_bound:
             rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
@@ -349,18 +358,23 @@ class Gossip:
                 self.uplink.note_echo(entry, now_us)
                 state.acknowledge_entry(entry)
             is_new = state.merge_entry(entry, created_us, now_us)
+            if is_new and demand and not (origin.is_turn or self._context.is_repeater):
+                # A radio's turn is weak beside a repeater's, so it also uses the windows.
+                state.take_custody(entry)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
             if demand and receipt is not None and not is_new:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)
             if demand and not is_new and (held := state.store.entries.get(entry.key)):
                 # The sender has missed every echo, or it lacks the entry that supersedes its own.
-                is_repeat = origin.is_turn and origin.sender != entry.owner
-                if not is_repeat or held.entry.order != entry.order:
+                needs_echo = origin.sender == entry.owner or not origin.is_turn
+                if (
+                    needs_echo and not isinstance(entry, Session)
+                ) or held.entry.order != entry.order:
                     self._offer_entry(held, demand, now_us)
                     return
         if relay is not None:
             self._spread_new_entries(now_us)
-            relay.queue.add_exposure(content.key, exposure)
+            relay.queue.add_exposure(content.key, exposure, origin.sender)
             if entry is None and not origin.is_turn:
                 relay.queue.request_item(content, created_us, demand, now_us)
 
@@ -388,4 +402,6 @@ class Gossip:
                 is_direct(entry.recipient)
                 and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
             )
-        return not isinstance(entry, Receipt) or store.get_message(entry.id) is not None
+        if isinstance(entry, Receipt):
+            return store.get_message(entry.id) is not None
+        return not isinstance(entry, Site)

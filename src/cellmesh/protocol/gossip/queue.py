@@ -5,7 +5,7 @@ overheard one. A new item is due until its exposure reaches a limit. A requested
 it has had as much exposure as the request demanded.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cellmesh.protocol.entries import (
     CellWrite,
@@ -15,23 +15,26 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.wire.frames import Fragment
 
 # journal/exposure.md has the measurements behind these.
 EXPOSURE_LIMITS: dict[type, float] = {
-    Message: 3.3,
+    Message: 2.8,
     Fragment: 0.5,  # Of an incomplete entry. The relay that completes it spreads the whole.
-    CellWrite: 3.0,
+    CellWrite: 2.0,
     SessionEnd: 6.0,  # Every reader must have it within 120 s, which leaves no time for repair.
     Session: 0.4,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,
     Receipt: 1.5,
+    Site: 4.0,
 }
 OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
+PATH_SEND_COUNT = 14
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 
 
@@ -43,12 +46,20 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_urgent: bool = False
+    holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
+    retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
 
 
 class GossipQueue:
     def __init__(self, round_us: int) -> None:
         self._round_us = round_us
         self._items: dict[Key, QueuedItem] = {}
+        self._retry_count = 0
+        self.peers: set[int] = set()
+
+    def set_peers(self, peers: set[int], relay_count: int) -> None:
+        """The fewer relays this one hears, the fewer parallel paths its `peers` have."""
+        self.peers, self._retry_count = peers, PATH_SEND_COUNT // (1 + relay_count)
 
     def add_item(
         self, content: Entry | Fragment, limit: float, created_us: int, now_us: int
@@ -57,6 +68,7 @@ class GossipQueue:
         self.request_item(content, created_us, 0, now_us)
         is_recent = self._is_recent(created_us, now_us)
         self._items[content.key].deficit = limit if is_recent else min(limit, OLD_EXPOSURE_LIMIT)
+        self._items[content.key].retry_count = self._retry_count
 
     def request_item(
         self, content: Entry | Fragment, created_us: int, demand: float, now_us: int
@@ -69,11 +81,20 @@ class GossipQueue:
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
-    def add_exposure(self, key: Key, exposure: float) -> None:
-        if (item := self._items.pop(key, None)) is not None:
-            self._items[key] = item  # Last, so that a repeated request starves no other item.
+    def add_exposure(self, key: Key, exposure: float, sender: int | None) -> None:
+        """`sender` is None for this relay's own send."""
+        if (item := self._items.get(key)) is not None:
+            if item.deficit <= exposure:  # Last, so that a repeated request starves no other item.
+                self._items[key] = self._items.pop(key)
             item.deficit -= exposure
             item.demand -= exposure
+            if sender is None:
+                item.retry_count -= 1
+            else:
+                item.holders.add(sender)
+
+    def has_parallel_paths(self) -> bool:
+        return self._retry_count < 2
 
     def has_demand(self) -> bool:
         return any(item.demand > 0 for item in self._items.values())
@@ -86,11 +107,12 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if deficit or item.demand > 0:
+            if deficit or item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders):
                 due_items.append((deficit, item))
             else:
                 del self._items[key]
-        return sorted(due_items, key=lambda pair: -pair[0])
+        # Ageing only ends an item's term. Of equally exposed items, the oldest goes first.
+        return sorted(due_items, key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
 
     def _is_recent(self, created_us: int, now_us: int) -> bool:
         return now_us - created_us < URGENT_ROUNDS * self._round_us

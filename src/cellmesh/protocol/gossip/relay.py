@@ -28,7 +28,7 @@ BACKLOG_FIRST_SHARE = 0.7
 SKETCH_SHARE = 0.7
 SESSION_SKETCH_SHARE = 0.85
 CRITICAL_DENSITY = 0.01
-REQUEST_DENSITY = 0.001
+REQUEST_DENSITY = 0.0007
 DENSITY_SAMPLE_COUNT = 200
 MAX_DENSITY_SMOOTHING = 0.2
 
@@ -70,7 +70,11 @@ class Relay:
         if isinstance(held.entry, Receipt):
             self.queue.remove_item(("message", *held.entry.id))
         limit = EXPOSURE_LIMITS[type(held.entry)]
-        if isinstance(held.entry, Message) and not self._hears_recipient(held.entry, now_us):
+        if (
+            isinstance(held.entry, Message)
+            and self.queue.has_parallel_paths()
+            and not self._hears_recipient(held.entry, now_us)
+        ):
             limit = TRANSIT_EXPOSURE_LIMIT
         for content in self._split_entry(held.entry):
             self.queue.add_item(content, limit, held.created_us, now_us)
@@ -78,13 +82,15 @@ class Relay:
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
             self._densities[False] += REQUEST_DENSITY
+            if self._densities[False] > CRITICAL_DENSITY:
+                return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
-        self.rows.raise_heartbeats(self._liveness.add_set(body, now_us))
+        self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
@@ -140,7 +146,7 @@ class Relay:
                 break
             update = Update(item.content, item.created_us + self._clock.offset_us)
             if body.add_item(update, None if deficit else Purpose.REPAIR, reserved_bits):
-                self.queue.add_exposure(item.content.key, 1)
+                self.queue.add_exposure(item.content.key, 1, None)
 
     def _split_entry(self, entry: Entry) -> list[Entry] | list[Fragment]:
         if len(encode_entry(self._context.network, entry)) <= self._max_entry_size_bytes:

@@ -174,7 +174,7 @@ class Repair:
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells, and the newest difference first.
-        for scope in sorted(reversed(self._requests), key=lambda each: each.topic == CELLS_TOPIC):
+        for scope in sorted(list(self._requests)[::-1], key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
@@ -211,7 +211,7 @@ class Repair:
             if body.add_item(digest):
                 self._advertised_us[scope] = now_us
 
-    def add_audit(self, body: FrameBody, now_us: int) -> None:
+    def request_audit(self, now_us: int) -> None:
         """Ask whether the relays have the direct messages that this radio holds undelivered."""
         senders = sorted(
             {
@@ -225,9 +225,12 @@ class Repair:
             scope = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
             audit = (now_us // TICK_US, self._store.compute_digest(scope))
             if audit != self._audits.get(sender):
-                if body.add_item(Digest(scope, audit[1], True)):
-                    self._audits[sender] = audit
+                self._audits[sender] = audit
+                self.request_scope(scope)
                 return
+
+    def has_message_requests(self) -> bool:
+        return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
 
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""

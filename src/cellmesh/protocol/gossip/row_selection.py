@@ -23,13 +23,15 @@ from cellmesh.protocol.wire.frames import Rows
 MIN_ROW_SIZE_BITS = 10  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.3  # Of a relay's readers, in one of its turns.
 # journal/exposure.md has the measurements behind the rest. Lags are in cycles.
-HEARTBEAT_WEIGHT = 0.3
-TELEMETRY_WEIGHT = 0.5
-UNCHANGED_WEIGHT = 0.2  # Of a full row that only lets restarted readers vouch for their copies.
-AGEING_FACTOR = 0.4  # Applies over a cycle, by which time a row is about to be replaced.
-PRIORITY_STEP = 0.5  # In natural logarithms. Ties go by address, which keeps a crew together.
+KEEP = 1
+NEIGHBOUR_GAIN = 2.5
+HEARTBEAT_WEIGHT = 0.7
+TELEMETRY_WEIGHT = 0.3
+UNCHANGED_WEIGHT = 0.15  # Of a full row that only lets restarted readers vouch for their copies.
+AGEING_FACTOR = 0.25  # Applies over a cycle, by which time a row is about to be replaced.
+PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a crew together.
 DUE_LAG = 0.03  # A row below this is a mere repeat.
-UNLISTED_LAG = 2
+ECHO_LAG = 0.3
 MIN_LAG = 1e-200
 
 
@@ -52,8 +54,9 @@ class RowSelector:
             self._ticks[address], self._reported_us[address] = tick, now_us
             if position != self._positions[address]:
                 self._positions[address] = position
-                fix_lags[address] += 1
+                fix_lags[address] = 1 + KEEP * fix_lags[address]
             if form is Form.FULL:
+                full_lags[address] += self._telemetry[address] is None  # Readers have nothing yet.
                 is_changed, self._telemetry[address] = (
                     telemetry != self._telemetry[address],
                     telemetry,
@@ -64,21 +67,23 @@ class RowSelector:
             if form is Form.HEARTBEAT and tick > self._ticks[address]:
                 self._ticks[address], self._reported_us[address] = tick, now_us
                 heartbeat_lags[address] += HEARTBEAT_WEIGHT
+            if not exposure:  # The owner's own report, which needs an echo even if it is not new.
+                self._lags[form][address] = max(self._lags[form][address], ECHO_LAG)
+                self._reported_us[address] = now_us
             for lags in self._lags[: form + 1]:
                 lags[address] *= factor
-
-    def raise_heartbeats(self, addresses: Iterable[int]) -> None:
-        """Give the next frame the evidence of owners that other relays seem to lack."""
-        for address in addresses:
-            self._lags[Form.HEARTBEAT][address] = UNLISTED_LAG
 
     def list_rows(self, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""
         heard_us = np.array(self._state.replica.heard_us)
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
-        ages = (now_us - np.array(self._reported_us)[addresses]) / self._grid.cycle_us
-        lags = (np.array(self._lags)[:, addresses] * AGEING_FACTOR ** np.minimum(ages, 1)).T.ravel()
+        ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
+        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(ages, 1)
+        # A row beside another costs half as much, so it may go along with it.
+        for shift in (1, -1, 2, -2, 1, -1):
+            lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
+        lags = lags[:, addresses].T.ravel()
         order = np.argsort(np.round(np.log(lags + MIN_LAG) / -PRIORITY_STEP), kind="stable")[
             :max_count
         ]

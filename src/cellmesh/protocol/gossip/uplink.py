@@ -8,9 +8,9 @@ from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
-from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
@@ -21,8 +21,11 @@ from cellmesh.protocol.wire.frames import Fragment, Rows, Update
 
 MAX_TOKEN_COUNT = 3
 MAX_EXTRA_SHARE = 0.1
+MAX_MAIL_SHARE = 0.35
 EXTRA_SHARE_SMOOTHING = 0.08
-OVERDUE_WINDOW_LOAD = 0.3
+OVERDUE_CYCLES = 0.8
+UNHEARD_CYCLES = 3
+WINDOW_ROW_ROUNDS = 40
 OFFER_WINDOW_LOAD = 8
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
@@ -59,8 +62,10 @@ class Uplink:
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0
+        self._report_count = 0
+        self._is_unheard = self._is_overdue = False
+        self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._contended_slot = -1  # The window after the last one in which a frame was heard.
-        self._failed_report_count = 0
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
@@ -78,7 +83,7 @@ class Uplink:
             self.add_token()
         if (
             self._has_token(now_us)
-            and self._extra_share < MAX_EXTRA_SHARE
+            and self._has_room()
             and (
                 has_requests
                 or self._envelope.has_lagging_neighbour
@@ -104,6 +109,10 @@ class Uplink:
     def offer_entry(self, entry: Entry, now_us: int) -> None:
         self.offered_entries[entry.key], self._offered_us = entry, now_us
 
+    def note_row(self, slot: int, now_us: int) -> None:
+        if self._grid.get_kind(slot) is SlotKind.WINDOW:
+            self._window_row_us = now_us
+
     def add_token(self) -> None:
         self._token_us -= self._grid.cycle_us
 
@@ -128,18 +137,20 @@ class Uplink:
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
         reporter, parent = self.reporter, self._backbone.get_parent()
-        has_failed = self._is_unanswered()
-        self._failed_report_count = (self._failed_report_count + 1) * has_failed
+        unheard_cycle_count = reporter.count_unheard_cycles(now_us)
+        self._is_unheard = unheard_cycle_count > UNHEARD_CYCLES
         if parent is not None:
             parent.failure_count = (
-                parent.failure_count + 1 if reporter.is_unheard() else parent.failure_count / 2
+                parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
-        if has_failed and not self._backbone.is_relay:
-            self._needs_window |= self._may_report_in_window(now_us)
+        self._is_overdue = unheard_cycle_count > OVERDUE_CYCLES and not self._backbone.is_relay
+        self._report_count += 1
         reporter.start_cycle(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
         self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
+        self._needs_window |= self._is_overdue and is_window_free
         if now_us > self._offered_us + self._repair.settle_us:
             self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
         return reporter.unechoed_row
@@ -148,12 +159,18 @@ class Uplink:
         self, slot: int, is_extra: bool, now_us: int
     ) -> tuple[HeaderForm, FrameBody] | None:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
-        if is_extra and self._extra_share >= MAX_EXTRA_SHARE:
+        if is_extra and not self._has_room():
             return None
+        # A report has room for one item, so mail gets a token before the retry of a row does.
+        receipts = [each for each in state.unacknowledged_entries.values() if type(each) is Receipt]
+        has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
         is_due = not is_extra or now_us >= self._retry_us
         # A relay that has lost its disk cannot open a short header.
-        needs_session = is_due and (
-            session.key in state.unacknowledged_entries or self._failed_report_count % 3 == 2
+        needs_session = (
+            is_due
+            and not has_mail
+            and self._report_count % 3
+            and (session.key in state.unacknowledged_entries or self._is_unheard)
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
@@ -164,16 +181,15 @@ class Uplink:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
             body.add_item(Update(session, now_us + self._clock.offset_us))
-        if is_due:
-            if reporter.unechoed_row is not None and not self._add_row(body, now_us):
-                self._needs_window |= form is HeaderForm.SHORT
-                body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
-            for entry in state.unacknowledged_entries.values():
-                if isinstance(entry, Receipt):
-                    body.add_item(self._create_update(entry, entry))
-        self._repair.add_requests(body)
+        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
+        if needs_row and not self._add_row(body, now_us):
+            self._needs_window |= form is HeaderForm.SHORT
+            body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
+        for receipt in receipts if is_due else ():
+            body.add_item(self._create_update(receipt, receipt))
         if not is_extra:
-            self._repair.add_audit(body, now_us)
+            self._repair.request_audit(now_us)
+        self._repair.add_requests(body)
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
         if is_extra:
@@ -218,17 +234,10 @@ class Uplink:
         """Return whether an entry needs a window. A relay's does only until its turn."""
         since_us = now_us - self._grid.lap_us if self._backbone.is_relay else 0
         return any(
-            not isinstance(entry, Session | Receipt)
+            not isinstance(entry, Session | Receipt | Site)
             and self._state.store.entries[key].received_us >= since_us
             for key, entry in self._state.unacknowledged_entries.items()
         )
-
-    def _may_report_in_window(self, now_us: int) -> bool:
-        """Let the owners whose reports fail, judged by this node's table, share a fixed load."""
-        grid = self._grid
-        overdue_count = self._state.replica.count_overdue_owners(now_us - 3 * grid.cycle_us)
-        window_count = OVERDUE_WINDOW_LOAD * grid.cycle_us / grid.round_us
-        return self._context.rng.random() * (1 + overdue_count) < window_count
 
     def _note_success(self, now_us: int) -> None:
         self._offered_us = now_us
@@ -239,6 +248,14 @@ class Uplink:
         entries = self._state.unacknowledged_entries.values()
         return self.reporter.unechoed_row is not None or any(
             isinstance(entry, Session | Receipt) for entry in entries
+        )
+
+    def _has_room(self) -> bool:
+        """Return whether the neighbours' extra frames leave room. Mail may take more of it."""
+        entries = self._state.unacknowledged_entries.values()
+        return self._extra_share < MAX_EXTRA_SHARE or (
+            self._extra_share < MAX_MAIL_SHARE
+            and (Receipt in map(type, entries) or self._repair.has_message_requests())
         )
 
     def _has_token(self, now_us: int) -> bool:
