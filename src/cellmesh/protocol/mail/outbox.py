@@ -93,6 +93,8 @@ class Outbox:
     def _list_all_links(self, new: Link) -> tuple[Link, ...]:
         """Return the links of `new`, grouped by session, and newest first within each."""
         links, covered_index = self._list_links(new)
+        if any(link.session_id != new.session_id for link in links[-1:]):
+            links += self._list_session_heads(new)
         links += (
             link
             for link, index in reversed(self._recovered_links.items())
@@ -101,6 +103,12 @@ class Outbox:
         session_ids = [link.session_id for link in links]
         links.sort(key=lambda link: (session_ids.index(link.session_id), -link.number))
         return tuple(dict.fromkeys(links))
+
+    def _list_session_heads(self, new: Link) -> list[Link]:
+        """Name each session's last send to this recipient, so that a gap hides no session."""
+        sends = (sent for sent in self._ring.values() if sent.link.recipient == new.recipient)
+        heads = {sent.link.session_id: sent for sent in sends}.values()
+        return [sent.link for sent in reversed(heads) if sent.state is not WriteState.DELIVERED]
 
     def _may_share_reader(self, *recipients: int) -> bool:
         address = min(recipients)
