@@ -260,10 +260,11 @@ class Gossip:
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
             relay.rows.note_rows([row], [row], 0, now_us)
+        has_partner = bool(self._neighbours.list_relays(now_us))  # Only a relay can echo.
         for key, entry in list(self._state.unacknowledged_entries.items()):
             if isinstance(entry, Receipt):  # A relay has it now, as if it had been echoed.
                 self._state.acknowledge_entry(entry)
-            else:
+            elif has_partner:
                 relay.offer_entry(self._state.store.entries[key], 1, now_us)
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
@@ -291,7 +292,8 @@ class Gossip:
             if (route := backbone.get_advertisement(now_us)) is not None:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)
-        relay.fill_turn(body, slot, self._budget.has_surplus(now_us), now_us)
+        may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
+        relay.fill_turn(body, slot, may_repeat, now_us)
         turns.has_backlog = relay.queue.has_demand() and self._budget.has_reserve(now_us)
         return form, body
 
