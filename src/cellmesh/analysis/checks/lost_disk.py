@@ -184,7 +184,7 @@ class InboxExemptions:
             message.delivered_us[reader]
             for message in run.ledger.messages
             if message.sender == sender
-            and reader in message.delivered_us
+            and message.delivered_us.get(reader, NEVER_US) < time_us
             and is_lost(message.get_first_held_us(sender))
         ]
         return any(disks.is_inherited(reader, each, time_us) for each in known_us)
