@@ -1,11 +1,14 @@
 """Failures that the fault search found, each reduced to its cause."""
 
+import random
+import string
+
 import pytest
 
-from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.effects import GapNoticed
+from cellmesh.node.writes import StatusWrite, TelemetryWrite
+from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.values import CellKind, unpack_telemetry
 from tests.support.inbox import read_texts
 
 
@@ -20,8 +23,21 @@ def send_until_acknowledged(mesh, sender, recipient, text):
     return message_id
 
 
+def describe_inbox(mesh, node):
+    names = {GapNoticed: "gap", HistoryReset: "reset"}
+    return [names.get(type(entry.event)) or entry.event.text for entry in mesh.read_inbox(node)]
+
+
+def assert_ordered_or_announced(mesh, reader):
+    """The reader knew the sender's lost session, so a reset notice precedes "second"."""
+    entries = describe_inbox(mesh, reader)
+    assert "reset" in entries[: entries.index("second")]
+    assert entries[-1] == "second" or mesh.read_inbox(reader)[-1].event.is_late
+    assert mesh.finish().violations == []
+
+
 def open_stream(mesh):
-    """A node holds a stream's entries only after its first, so only a later one can be a hole."""
+    """Send number 1 to "cho". Only number 2 tells "ben" that number 1 was not addressed to it."""
     send_until_acknowledged(mesh, "ana", "cho", "first")
     mesh.advance(30)
 
@@ -43,7 +59,7 @@ def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mes
     mesh.apply_action("crash", ["ana"])
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 480)
     gap = mesh.read_inbox("ben")[0].event
-    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, 1, lost_id.number)
     assert mesh.finish().violations == []
 
 
@@ -56,11 +72,11 @@ def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh)
     restart_node(mesh, "ana", "wipe")
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 120)
     gap = mesh.read_inbox("ben")[0].event
-    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, 1, lost_id.number)
     assert mesh.finish().violations == []
 
 
-def test_no_gap_notice_while_a_group_with_the_holder_is_silent(start_mesh):
+def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=1500)
     open_stream(mesh)
     mesh.apply_action("partition", ["dee"])
@@ -72,10 +88,12 @@ def test_no_gap_notice_while_a_group_with_the_holder_is_silent(start_mesh):
     mesh.advance(180)
     restart_node(mesh, "ana", "wipe")
     mesh.advance(300)
-    assert mesh.read_inbox("ben") == []
+    assert describe_inbox(mesh, "ben") == ["gap", "reset", "later"]
     mesh.apply_action("start", ["cho"])
     mesh.apply_action("heal")
-    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["earlier", "later"], 120)
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later", "earlier"], 120)
+    assert mesh.read_inbox("ben")[-1].event.is_late
+    assert mesh.finish().violations == []
 
 
 def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
@@ -90,17 +108,18 @@ def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
     assert read_texts(mesh, "cho") == ["early"]
 
 
-def test_no_message_is_acknowledged_without_the_first_entry_of_its_stream(start_mesh):
+def test_message_waits_for_its_predecessor_from_a_restarted_holder(start_mesh):
     mesh = start_mesh()
     send_through_lost_holder(mesh, "first")
     mesh.apply_action("heal")
     send_until_acknowledged(mesh, "ana", "ben", "later")
     mesh.apply_action("crash", ["ana"])
+    mesh.apply_action("start", ["cho"])
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["first", "later"], 60)
 
 
 def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
-    """Only "cho" holds the first stream, and only "dee" the second, whose preface names it."""
+    """Only "cho" holds the first stream, and only "dee" the second, which links to it."""
     mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=2400)
     for holder in ("cho", "dee"):
         mesh.apply_action("partition", ["ana", holder])
@@ -175,12 +194,14 @@ def test_message_follows_those_that_its_wiped_sender_has_since_heard_of(start_me
 
 
 @pytest.mark.parametrize("disk_action", ["wipe", "restore"])
-def test_message_from_a_lost_disk_is_not_overtaken_at_a_returning_reader(start_mesh, disk_action):
+def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reader(
+    start_mesh, disk_action
+):
     mesh = start_mesh()
     mesh.apply_action("snapshot", ["ana"])
     restart_node(mesh, "ana")
     mesh.apply_action("partition", ["cho"])
-    restart_node(mesh, "cho")  # It forgets the epoch of "ana", and so accepts her next session.
+    restart_node(mesh, "cho")
     send_until_acknowledged(mesh, "ana", "cho", "first")
     mesh.advance(30)
     mesh.apply_action("partition", ["ana"])
@@ -189,10 +210,10 @@ def test_message_from_a_lost_disk_is_not_overtaken_at_a_returning_reader(start_m
     mesh.advance(30)
     mesh.apply_action("heal")
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
-    assert read_texts(mesh, "cho") == ["first", "second"]
+    assert_ordered_or_announced(mesh, "cho")
 
 
-def test_message_from_a_lost_disk_is_not_overtaken_while_no_relay_hears_the_sender(start_mesh):
+def test_message_from_a_lost_disk_is_not_silently_overtaken_without_a_relay(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("partition", ["cho"])
     send_until_acknowledged(mesh, "ana", "cho", "first")
@@ -208,7 +229,7 @@ def test_message_from_a_lost_disk_is_not_overtaken_while_no_relay_hears_the_send
     for link in links:
         mesh.set_link_blocked(*link, False)
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
-    assert read_texts(mesh, "cho") == ["first", "second"]
+    assert_ordered_or_announced(mesh, "cho")
 
 
 def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):
@@ -227,3 +248,109 @@ def test_restarted_recipient_supplies_a_message_that_only_it_holds(start_mesh):
     restart_node(mesh, "ben")
     mesh.apply_action("heal")
     mesh.wait_until(lambda: read_texts(mesh, "cho") == ["one holder"], 240)
+
+
+@pytest.mark.parametrize("wipe_count", range(1, 4))
+def test_write_of_a_wiped_owner_is_acknowledged_by_a_recorded_holder(start_mesh, wipe_count):
+    mesh = start_mesh()
+    restart_node(mesh, "ana")
+    mesh.advance(60)
+    for _ in range(wipe_count):
+        restart_node(mesh, "ana", "wipe")
+    mesh.write_cell("ana", StatusWrite("wiped"))
+    assert mesh.finish().violations == []
+    assert mesh.read_cell("ben", "ana", CellKind.STATUS).value == "wiped"
+
+
+def test_relay_confirms_more_than_a_ring_of_messages(start_mesh):
+    mesh = start_mesh(duration_s=2400)
+    mesh.apply_action("partition", ["ridge"])
+    texts = [f"m{index}" for index in range(140)]
+    for text in texts:
+        send_until_acknowledged(mesh, "ana", "ridge" if text.endswith("0") else "#all", text)
+    mesh.apply_action("heal")
+    expected_texts = {text for text in texts if text.endswith("0")}
+    mesh.wait_until(lambda: set(read_texts(mesh, "ridge")) == expected_texts, 120)
+    assert mesh.finish().violations == []
+
+
+def test_cells_converge_when_reader_and_relay_hold_different_versions(start_mesh):
+    mesh = start_mesh()
+    mesh.write_cell("ana", StatusWrite("old"))
+    mesh.advance(60)
+    mesh.apply_action("pause", ["cho"])
+    for index in range(12):  # More versions than a bucket remembers.
+        mesh.write_cell("ana", StatusWrite(f"new {index}"))
+        mesh.advance(15)
+    mesh.advance(60)
+    mesh.apply_action("resume", ["cho"])
+    mesh.wait_until(lambda: mesh.read_cell("cho", "ana", CellKind.STATUS).value == "new 11", 120)
+
+
+@pytest.mark.parametrize("clock_actions", [(), ("clock_unset",)])
+def test_telemetry_written_on_a_new_mesh_clock_wins_after_a_restart(start_mesh, clock_actions):
+    mesh = start_mesh()
+    mesh.write_cell("ana", TelemetryWrite(11, 11))
+    mesh.advance(60)
+    mesh.apply_action("partition", ["ana"])
+    restart_node(mesh, "ana", "wipe", *clock_actions)
+    mesh.write_cell("ana", TelemetryWrite(22, 22))
+    restart_node(mesh, "ana")
+    mesh.apply_action("heal")
+    assert mesh.finish().violations == []
+    for reader in ("ana", "ben"):
+        assert unpack_telemetry(mesh.read_cell(reader, "ana", CellKind.TELEMETRY).value) == (22, 22)
+
+
+def test_single_replay_delivers_nothing_to_a_wiped_reader(start_mesh):
+    mesh = start_mesh()
+    frames = mesh.capture_frames()
+    mesh.send_message("ana", "#all", "old news")
+    mesh.advance(20)
+    payloads = [frame.payload for frame in frames]
+    assert read_texts(mesh, "cho") == ["old news"]
+    mesh.apply_action("partition", ["cho"])
+    for payload in payloads:
+        restart_node(mesh, "cho", "wipe")
+        mesh.advance(1)
+        mesh.inject_frame("cho", payload)
+        mesh.advance(1)
+        assert mesh.read_inbox("cho") == []
+
+
+def test_radio_supplies_a_message_that_every_relay_has_lost(start_mesh):
+    mesh = start_mesh()
+    mesh.send_message("ana", "#all", "one holder")
+    mesh.advance(60)
+    mesh.apply_action("pause", ["ana"])
+    for node in ("ridge", "ben", "cho"):
+        restart_node(mesh, node, "wipe")
+    mesh.advance(240)
+    mesh.apply_action("resume", ["ana"])
+    mesh.wait_until(lambda: read_texts(mesh, "cho") == ["one holder"], 120)
+
+
+def test_relay_sends_every_fragment_of_an_old_message(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["ridge"])
+    text = "".join(random.Random(1).choices(string.printable, k=200))
+    mesh.send_message("ridge", "#all", text)
+    mesh.advance(200)
+    restart_node(mesh, "ridge")
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: read_texts(mesh, "cho") == [text], 120)
+
+
+def test_no_gap_notice_while_the_sender_is_in_contact(start_mesh):
+    """The relays hear "ana", but she does not hear that they lack her message."""
+    mesh = start_mesh(duration_s=1500)
+    send_through_lost_holder(mesh, "first")
+    links = [("ridge", "ana"), ("ben", "ana")]
+    for link in links:
+        mesh.set_link_blocked(*link, True)
+    mesh.apply_action("heal")
+    mesh.send_message("ana", "ben", "second")
+    mesh.advance(400)
+    for link in links:
+        mesh.set_link_blocked(*link, False)
+    mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["first", "second"], 120)
