@@ -82,7 +82,8 @@ class Relay:
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
             self._densities[False] += REQUEST_DENSITY
-            if self._densities[False] > CRITICAL_DENSITY:
+            is_in_parity = self._state.is_session_fresh(held.entry.owner)
+            if is_in_parity and self._densities[False] > CRITICAL_DENSITY:
                 return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)

@@ -91,6 +91,8 @@ class SessionCoder:
     def add_parity(self, body: FrameBody, rng: random.Random) -> None:
         """Fill `body` with sums of a random block."""
         known = self._get_values(range(rng.randrange(self._stride), MAX_NODE_COUNT, self._stride))
+        if len(known) == 1:
+            return  # A sum of one session is longer than the session.
         values, salt = list(known.values()), body.origin.salt
         sums = tuple(
             _sum_values(values, _get_coefficients(salt, index, len(values)))
