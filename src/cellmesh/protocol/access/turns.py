@@ -141,6 +141,9 @@ class TurnScheduler:
                 and len(self._neighbours.list_relays(now_us)) < len(costs) * SECOND_LIMIT
             )
             colours = {colour, second_colour} if is_free else {colour}
+            # Repeaters that lack each other's sites may share turns, and so never exchange them.
+            if 2 * rng.random() < 1 - self._site_counts[-1] / len(self._grid.repeaters):
+                colours, self.needs_beacon = {rng.randrange(len(costs))}, True
         else:
             colours = {self._choose_colour(costs, open_colours)}
         if self.has_backlog:

@@ -101,8 +101,12 @@ class Gossip:
         if self.relay is not None:
             if Activity.TURN not in slots:
                 slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
-        elif Activity.EXTRA_REPORT not in slots and (
-            slot := self.uplink.draw_extra_slot(first_slot, now_us)
+        # On another clock, a relay's turns may always collide with its neighbours' turns.
+        needs_reports = self.relay is None or self._envelope.has_lagging_neighbour
+        if (
+            needs_reports
+            and Activity.EXTRA_REPORT not in slots
+            and (slot := self.uplink.draw_extra_slot(first_slot, now_us))
         ):
             slots[Activity.EXTRA_REPORT] = slot
         slot_us = grid.get_start_us(min(slots.values())) - offset_us
