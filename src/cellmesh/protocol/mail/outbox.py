@@ -137,9 +137,7 @@ class Outbox:
 
     def _is_redundant(self, sent: SentMessage, new: Link) -> bool:
         """A link to a delivered message only shows that a later session has the same disk."""
-        return sent.state is WriteState.DELIVERED and (
-            sent.link.session_id == new.session_id or self._get_id(sent) not in self._ring
-        )
+        return sent.state is WriteState.DELIVERED and sent.link.session_id == new.session_id
 
     def _evict_oldest(self) -> None:
         message_id, oldest = next(iter(self._ring.items()))
