@@ -349,6 +349,8 @@ class Gossip:
     ) -> None:
         state, relay, (content, mesh_us) = self._state, self.relay, update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
+        if isinstance(content, Message | Fragment):
+            self._repair.gap_timer.note_message(created_us, now_us)
         entry: Entry | None
         if isinstance(content, Fragment):
             entry, is_stored = (

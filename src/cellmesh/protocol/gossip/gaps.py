@@ -1,7 +1,8 @@
 """When a reader stops waiting for a message that is still within its sender's ring.
 
 No reader can prove that nobody holds a message. The timeout therefore runs only while no holder
-is in prospect: the sender is out of contact or has lost its disk, and no other node has returned.
+is in prospect: the sender is out of contact or has lost its disk, no other node has returned, and no
+old messages are on the air.
 """
 
 from cellmesh.protocol.access.slots import SlotGrid
@@ -11,7 +12,7 @@ from cellmesh.protocol.entries import Link, Message
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
 
-GAP_TIMEOUT_LAPS = 20  # And as many cycles as it takes a holder among the radios to be heard:
+GAP_TIMEOUT_LAPS = 8  # And as many cycles as it takes a holder among the radios to be heard:
 GAP_TIMEOUT_CYCLES = 4
 CONTACT_TICKS = 2  # Evidence is rounded down by up to a tick, and renewed at most once in a tick.
 
@@ -24,6 +25,11 @@ class GapTimer:
         self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
         self._contact_addresses: set[int] = set()
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
+        self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
+
+    def note_message(self, created_us: int, now_us: int) -> None:
+        if created_us < now_us - self.timeout_us:
+            self._repaired_us = now_us
 
     def update_contacts(self, now_us: int) -> None:
         since_us = now_us - self._contact_timeout_us
@@ -34,7 +40,7 @@ class GapTimer:
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
-        prospect_us = max(self._returned_us.values(), default=0)
+        prospect_us = max([self._repaired_us, *self._returned_us.values()])
         links = self._state.inbox.list_missing_links(message)
         if any(self._will_sender_supply(message, link) for link in links):
             since_us = max(since_us, self._returned_us.get(message.owner, 0))
@@ -46,7 +52,5 @@ class GapTimer:
         state = self._state
         if is_direct(link.recipient) and state.owner.has_lost_disk:
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
-        if link.session_id != message.session.session_id and state.inbox.has_reset(message.owner):
-            return False  # The sender may know of that session only from its other messages.
-        session = state.sessions.get_session(message.owner)
-        return session is not None and session.history_id == message.session.history_id
+        is_current = link.session_id == state.sessions.get_session_id(message.owner)
+        return is_current or not state.inbox.has_reset(message.owner)

@@ -50,7 +50,7 @@ class Repair:
         self._store = state.store
         self._offer_entry = offer_entry
         self.settle_us = SETTLE_ROUNDS * grid.round_us
-        self._gap_timer = GapTimer(grid, state)
+        self.gap_timer = GapTimer(grid, state)
         self.is_relay = False
         self.has_progress = False  # A request was answered since the caller last cleared this.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
@@ -235,7 +235,7 @@ class Repair:
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""
         inbox = self._state.inbox
-        self._gap_timer.update_contacts(now_us)
+        self.gap_timer.update_contacts(now_us)
         for sender, messages in list(inbox.blocked_messages.items()):
             progress_us = inbox.get_delivery_us(messages[0].message)
             while sender in inbox.blocked_messages and self._review_gap(
@@ -252,9 +252,9 @@ class Repair:
             self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
             if is_direct(message.recipient):
                 return False  # It cannot be read without the sender's key.
-        due_us = self._gap_timer.get_deadline_us(message, max(since_us, progress_us))
+        due_us = self.gap_timer.get_deadline_us(message, max(since_us, progress_us))
         if inbox.is_beyond_ring(sender):
-            if now_us >= since_us + self._gap_timer.timeout_us:
+            if now_us >= since_us + self.gap_timer.timeout_us:
                 return True
             due_us = since_us
         if now_us >= due_us:
