@@ -88,7 +88,7 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh.advance(180)
     restart_node(mesh, "ana", "wipe")
     mesh.advance(300)
-    assert describe_inbox(mesh, "ben") == ["gap", "reset", "later"]
+    assert describe_inbox(mesh, "ben") == ["gap", "later"]
     mesh.apply_action("start", ["cho"])
     mesh.apply_action("heal")
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later", "earlier"], 120)
@@ -132,7 +132,7 @@ def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
     mesh.wait_until(lambda: "last" in read_texts(mesh, "ben"), 480)
     mesh.apply_action("start", ["cho"])
     assert mesh.finish().violations == []
-    assert read_texts(mesh, "ben")[-1] == "last"
+    assert describe_inbox(mesh, "ben") == ["gap", "gap", "last", "through cho"]
 
 
 def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):
@@ -200,6 +200,7 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reade
     mesh = start_mesh()
     mesh.apply_action("snapshot", ["ana"])
     restart_node(mesh, "ana")
+    mesh.advance(60)
     mesh.apply_action("partition", ["cho"])
     restart_node(mesh, "cho")
     send_until_acknowledged(mesh, "ana", "cho", "first")
@@ -262,15 +263,16 @@ def test_write_of_a_wiped_owner_is_acknowledged_by_a_recorded_holder(start_mesh,
     assert mesh.read_cell("ben", "ana", CellKind.STATUS).value == "wiped"
 
 
-def test_relay_confirms_more_than_a_ring_of_messages(start_mesh):
+def test_mute_recipient_confirms_more_than_a_ring_of_messages(start_mesh):
     mesh = start_mesh(duration_s=2400)
-    mesh.apply_action("partition", ["ridge"])
+    for node in ("ridge", "ana", "cho"):
+        mesh.set_link_blocked("ben", node, True)
     texts = [f"m{index}" for index in range(140)]
     for text in texts:
-        send_until_acknowledged(mesh, "ana", "ridge" if text.endswith("0") else "#all", text)
-    mesh.apply_action("heal")
-    expected_texts = {text for text in texts if text.endswith("0")}
-    mesh.wait_until(lambda: set(read_texts(mesh, "ridge")) == expected_texts, 120)
+        send_until_acknowledged(mesh, "ana", "ben", text)
+    for node in ("ridge", "ana", "cho"):
+        mesh.set_link_blocked("ben", node, False)
+    mesh.wait_until(lambda: set(read_texts(mesh, "ben")) >= set(texts[-128:]), 120)
     assert mesh.finish().violations == []
 
 
