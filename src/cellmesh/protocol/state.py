@@ -258,6 +258,6 @@ class ReplicatedState:
                     self.inbox.deliver_messages(entry.owner, now_us)
             case Message():
                 self.inbox.add_message(entry, created_us, now_us)
-            case Receipt() if is_own:
+            case Receipt():
                 self.unacknowledged_entries.pop(("message", *entry.id), None)
                 self.outbox.confirm_delivery(entry.id)

@@ -266,10 +266,12 @@ class Gossip:
             relay.rows.note_rows([row], [row], 0, now_us)
         has_partner = bool(self._neighbours.list_relays(now_us))  # Only a relay can echo.
         for key, entry in list(self._state.unacknowledged_entries.items()):
-            if isinstance(entry, Receipt):  # A relay has it now, as if it had been echoed.
-                self._state.acknowledge_entry(entry)
+            held = self._state.store.entries[key]
+            if entry.owner != self._context.address:  # It has had a turn; digests do the rest.
+                if held.received_us + self._repair.settle_us < now_us:
+                    del self._state.unacknowledged_entries[key]
             elif has_partner:
-                relay.offer_entry(self._state.store.entries[key], 1, now_us)
+                relay.offer_entry(held, 1, now_us)
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
@@ -405,6 +407,8 @@ class Gossip:
         store = self._state.store
         if self._backbone.is_relay or entry.owner == self._context.address:
             return True
+        if entry.key in store.entries:
+            return True  # It may be the echo of an offer.
         if isinstance(entry, Message):
             return self._repair.is_subscribed(Scope(entry.recipient)) or (
                 is_direct(entry.recipient)
