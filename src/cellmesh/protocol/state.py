@@ -55,7 +55,7 @@ class ReplicatedState:
         self.store = EntryStore(context)
         self.sessions = SessionTable()
         self.replica = Replica(context, clock)
-        self.inbox = Inbox(context, self.directory)
+        self.inbox = Inbox(context, self.directory, self._was_delivered)
         self.outbox = Outbox(context, self.directory)
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
@@ -188,6 +188,9 @@ class ReplicatedState:
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
 
+    def _was_delivered(self, message: Message) -> bool:
+        return self.owner.has_lost_disk or self.store.get_receipt(message.id) is not None
+
     def _restore_entries(self) -> None:
         context, store = self._context, self.store
         entries = [held.entry for held in store.entries.values()]
@@ -255,6 +258,6 @@ class ReplicatedState:
                     self.inbox.deliver_messages(entry.owner, now_us)
             case Message():
                 self.inbox.add_message(entry, created_us, now_us)
-            case Receipt() if is_own:
+            case Receipt():
                 self.unacknowledged_entries.pop(("message", *entry.id), None)
                 self.outbox.confirm_delivery(entry.id)

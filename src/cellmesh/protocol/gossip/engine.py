@@ -100,8 +100,12 @@ class Gossip:
         if self.relay is not None:
             if Activity.TURN not in slots:
                 slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
-        elif Activity.EXTRA_REPORT not in slots and (
-            slot := self.uplink.draw_extra_slot(first_slot, now_us)
+        # On another clock, a relay's turns may always collide with its neighbours' turns.
+        needs_reports = self.relay is None or self._envelope.has_lagging_neighbour
+        if (
+            needs_reports
+            and Activity.EXTRA_REPORT not in slots
+            and (slot := self.uplink.draw_extra_slot(first_slot, now_us))
         ):
             slots[Activity.EXTRA_REPORT] = slot
         slot_us = grid.get_start_us(min(slots.values())) - offset_us
@@ -260,11 +264,14 @@ class Gossip:
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
             relay.rows.note_rows([row], [row], 0, now_us)
+        has_partner = bool(self._neighbours.list_relays(now_us))  # Only a relay can echo.
         for key, entry in list(self._state.unacknowledged_entries.items()):
-            if isinstance(entry, Receipt):  # A relay has it now, as if it had been echoed.
-                self._state.acknowledge_entry(entry)
-            else:
-                relay.offer_entry(self._state.store.entries[key], 1, now_us)
+            held = self._state.store.entries[key]
+            if entry.owner != self._context.address:  # It has had a turn; digests do the rest.
+                if held.received_us + self._repair.settle_us < now_us:
+                    del self._state.unacknowledged_entries[key]
+            elif has_partner:
+                relay.offer_entry(held, 1, now_us)
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
@@ -292,7 +299,8 @@ class Gossip:
             if (route := backbone.get_advertisement(now_us)) is not None:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)
-        relay.fill_turn(body, slot, self._budget.has_surplus(now_us), now_us)
+        may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
+        relay.fill_turn(body, slot, may_repeat, now_us)
         turns.has_backlog = relay.queue.has_demand() and self._budget.has_reserve(now_us)
         return form, body
 
@@ -345,6 +353,8 @@ class Gossip:
     ) -> None:
         state, relay, (content, mesh_us) = self._state, self.relay, update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
+        if isinstance(content, Message | Fragment):
+            self._repair.gap_timer.note_message(created_us, now_us)
         entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
         if entry is not None and self._is_relevant(entry):
             if origin.is_turn:
@@ -374,6 +384,8 @@ class Gossip:
         store = self._state.store
         if self._backbone.is_relay or entry.owner == self._context.address:
             return True
+        if entry.key in store.entries:
+            return True  # It may be the echo of an offer.
         if isinstance(entry, Message):
             return self._repair.is_subscribed(Scope(entry.recipient)) or (
                 is_direct(entry.recipient)

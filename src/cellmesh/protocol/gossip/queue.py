@@ -83,6 +83,8 @@ class GossipQueue:
     def add_exposure(self, key: Key, exposure: float, sender: int | None) -> None:
         """`sender` is None for this relay's own send."""
         if (item := self._items.get(key)) is not None:
+            if item.deficit <= exposure:  # Last, so that a repeated request starves no other item.
+                self._items[key] = self._items.pop(key)
             item.deficit -= exposure
             item.demand -= exposure
             if sender is None:

@@ -90,7 +90,7 @@ class Relay:
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
             self._densities[False] += REQUEST_DENSITY
-            if self.are_sessions_missing():
+            if self._state.is_session_fresh(held.entry.owner) and self.are_sessions_missing():
                 return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
@@ -103,13 +103,7 @@ class Relay:
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
             (recent_items if item.is_urgent else backlog).append((deficit, item))
-        backlog.sort(
-            key=lambda pair: (
-                not isinstance(pair[1].content, Session),
-                pair[1].demand <= 0,
-                pair[1].queued_us,
-            )
-        )
+        backlog.sort(key=lambda pair: (type(pair[1].content) is not Session, pair[1].demand <= 0))
         self._add_updates(body, recent_items, 0)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)

@@ -76,7 +76,7 @@ def _write_message(writer: BitWriter, message: Message) -> None:
     for link in message.links:  # Newest first.
         if not writer.write_flag(link.recipient == message.recipient):
             write_recipient(writer, link.recipient)
-        if writer.write_flag(link.session_id == session_id):
+        if writer.write_flag(link.session_id == session_id and link.number < number):
             writer.write_unsigned(number - 1 - link.number)
         else:
             writer.write_bits(link.session_id, SESSION_ID_BITS)
