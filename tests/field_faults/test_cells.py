@@ -59,8 +59,13 @@ def test_repeater_reboot_does_not_reset_the_age_of_a_dead_radio(start_mesh):
         age_us = mesh.get_owner(reader, "ana").last_heard_age_us
         assert age_us is None or age_us / 1e6 >= 779
     mesh.advance(150)
-    views = [mesh.get_owner(reader, "ana") for reader in READERS]
-    assert [(view.state, len(view.cells)) for view in views] == [(OwnerState.GONE, 0)] * 3
+    # The wiped repeater may have heard the radio just before its wipe, so "gone" could be false.
+    for expected_repeater_state in (OwnerState.CATCHING_UP, OwnerState.GONE):
+        for reader in READERS:
+            view = mesh.get_owner(reader, "ana")
+            assert view.state is (expected_repeater_state if reader == "ridge" else OwnerState.GONE)
+            assert not view.cells
+        mesh.advance(600)
     assert mesh.finish().violations == []
 
 

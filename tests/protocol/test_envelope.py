@@ -39,7 +39,7 @@ def test_frame_opens_once(ana, ben, slot, form):
 @pytest.mark.parametrize("form", HeaderForm)
 def test_only_a_short_header_needs_the_senders_session(ana, ben, slot, form):
     frame = open_in_slot(ben, slot, ana.seal_items(slot, [], form))
-    assert (frame is None) == (form is HeaderForm.SHORT)
+    assert (frame is None) == (form in (HeaderForm.SHORT, HeaderForm.WITH_PREDECESSORS))
 
 
 @pytest.mark.parametrize("form", HeaderForm)
@@ -97,6 +97,7 @@ def mesh(start_mesh):
 @pytest.mark.parametrize("form", HeaderForm)
 def test_altered_truncated_extended_and_random_frames_change_nothing(mesh, form):
     reader, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    sender.merge_entries(mesh.get_node("ridge")._state.owner.session)
     assert reader.receive_frame(sender.seal_items(reader.wait_for_slot(), []))
     slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
     payload = sender.seal_items(slot, [Update(sender.send_message("#all", "copy"), 0)], form)

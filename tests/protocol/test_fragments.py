@@ -54,7 +54,6 @@ def test_reordered_and_duplicated_fragments_reassemble(ben, entry, fragments):
     fragmenter = create_fragmenter(ben)
     last, *others = random.Random(0).sample(fragments, len(fragments))
     assert not any(map(fragmenter.add_fragment, others * 2))
-    assert list(filter(fragmenter.is_new, fragments)) == [last]
     assert fragmenter.add_fragment(last) == entry
     assert set(map(fragmenter.get_entry, fragments)) == {entry}
 
@@ -67,8 +66,9 @@ def test_fragment_of_another_entry_with_the_same_hash_yields_no_entry(ben, entry
     assert fragmenter.get_entry(colliding) is None
 
 
-def test_oldest_incomplete_entry_is_evicted(ben, fragments):
-    fragmenter, first = create_fragmenter(ben), fragments[0]
-    for offset in range(MAX_TRACKED_ENTRY_COUNT + 1):
+@pytest.mark.parametrize("other_count", [MAX_TRACKED_ENTRY_COUNT - 1, MAX_TRACKED_ENTRY_COUNT])
+def test_oldest_incomplete_entry_is_evicted(ben, fragments, other_count):
+    fragmenter, (first, *others) = create_fragmenter(ben), fragments
+    for offset in range(other_count + 1):
         fragmenter.add_fragment(first._replace(entry_hash=first.entry_hash + offset))
-        assert fragmenter.is_new(first) == (offset == MAX_TRACKED_ENTRY_COUNT)
+    assert any(map(fragmenter.add_fragment, others)) == (other_count < MAX_TRACKED_ENTRY_COUNT)

@@ -168,7 +168,6 @@ class ItemGenerator:
             self._draw_integer(last_index),
             last_index + 1,
             rng.randbytes(self._draw_integer(100)),
-            bool(rng.getrandbits(1)),
         )
 
     def _draw_scope(self):
@@ -193,10 +192,13 @@ class ItemGenerator:
 
     def _draw_rows(self):
         if not self._origin.is_turn:
-            return frames.Rows((self._draw_row(self._origin.sender),))
-        addresses = sorted(set(self._draw_tuple(self._draw_address, 1, 8)))
-        check = self._rng.getrandbits(SESSION_ID_BITS)
-        return frames.Rows(tuple(map(self._draw_row, addresses)), check)
+            sender = self._origin.sender
+            predecessors = range(max(0, sender - frames.PREDECESSOR_COUNT), sender)
+            addresses = [each for each in predecessors if self._rng.getrandbits(1)]
+            return frames.Rows(tuple(map(self._draw_row, [*addresses, sender])))
+        rows = tuple(map(self._draw_row, sorted(set(self._draw_tuple(self._draw_address, 1, 8)))))
+        has_check = any(row.form for row in rows)
+        return frames.Rows(rows, self._rng.getrandbits(SESSION_ID_BITS) * has_check)
 
     def _draw_liveness_set(self):
         first_address = self._draw_address()
@@ -241,4 +243,5 @@ class ItemGenerator:
             frames.Claim(address, self._draw_integer(), self._draw_integer())
             for address in (self._origin.sender, *self._draw_tuple(self._draw_address))
         )
-        return frames.TurnUsage(claims, self._draw_integer(), bool(self._rng.getrandbits(1)))
+        mask = self._draw_integer()
+        return frames.TurnUsage(claims, mask, mask & self._draw_integer(), bool(self._rng.getrandbits(1)))

@@ -75,7 +75,11 @@ class NodeContext:
         if effects.records:
             self.flush_deferred_records()
         elif not (
-            effects.shown_copies or effects.events or effects.held_copies or effects.transmission
+            effects.shown_copies
+            or effects.events
+            or effects.held_copies
+            or effects.transmission
+            or effects.sense_carrier
         ):
             return None
         self.effects = Effects()

@@ -56,7 +56,8 @@ class CellNode:
         self.next_deadline_us = self._plan_timer(now_us + 1)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
-        """This protocol never requests carrier sense."""
+        if not is_busy:
+            self._gossip.uplink.note_idle_window()
 
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int) -> bool:
         self._now_us = max(self._now_us, arrival_us)

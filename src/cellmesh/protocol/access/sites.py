@@ -13,17 +13,11 @@ GOLDEN_FRACTION = (3 - math.sqrt(5)) / 2  # Its multiples put successive turns f
 
 
 @lru_cache(maxsize=16)
-def assign_colours(sites: tuple[Site, ...], colour_count: int) -> dict[int, tuple[int, int]]:
-    """Return each repeater's colour, and that of the repeater half a lap further along the axis."""
+def assign_colours(sites: tuple[Site, ...], colour_count: int) -> dict[int, int]:
     points = [complex(*site.point) for site in sites]
     centre = sum(points) / len(points)
     axis = sum((point - centre) ** 2 for point in points) ** 0.5
     ordered = sorted(sites, key=lambda site: round((complex(*site.point) * axis.conjugate()).real))
-    by_time = sorted(range(colour_count), key=lambda rank: rank * GOLDEN_FRACTION % 1)
-    return {
-        site.owner: (
-            by_time.index(rank % colour_count),
-            by_time.index((rank + colour_count // 2) % colour_count),
-        )
-        for rank, site in enumerate(ordered)
-    }
+    steps = (step for step in range(1, colour_count) if math.gcd(step, colour_count) == 1)
+    step = min(steps, key=lambda each: abs(each / colour_count - GOLDEN_FRACTION))
+    return {site.owner: rank * step % colour_count for rank, site in enumerate(ordered)}

@@ -19,15 +19,16 @@ REPORT_COUNT = 4
 TURN_COUNT = 3
 REPORT_SIZE_BYTES = 16  # A fix takes 11; a full row, a receipt or a request takes up to 16.
 WINDOW_SIZE_BYTES = 49  # Holds nine in ten field messages whole.
-MIN_TURN_SIZE_BYTES = 110  # A beacon, a liveness set, a fragment and a few rows.
+MIN_TURN_SIZE_BYTES = 88  # A beacon, a liveness set, a fragment and a few rows.
 MAX_TURN_SIZE_BYTES = 250
-TURN_BASE_SIZE_BYTES = 60  # For everything but rows.
+TURN_BASE_SIZE_BYTES = 58  # For everything but rows.
 ROW_SIZE_BYTES = 15  # Of turns, for each owner that has a report slot in the round.
 # Independent relays capture different reports from one slot; their number grows as a square root.
-LANE_FACTOR = 0.9
+LANE_FACTOR = 0.95
+LANE_OFFSET = 0.35
 OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
 RELAYS_PER_TURN = 2
-MIN_COLOUR_COUNT = 6  # A chain of relays that each hear two on either side needs 5.
+MIN_COLOUR_COUNT = 8  # A chain of relays that each hear two on either side needs 5.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 
 
@@ -43,15 +44,17 @@ class SlotGrid:
         self.repeaters = sorted(key for key in roster if roster[key].kind is NodeKind.REPEATER)
         self.owner_count = max(roster, default=0) + 1
         relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
-        self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count))
-        self.colour_count = max(MIN_COLOUR_COUNT, round(len(self.repeaters) / RELAYS_PER_TURN))
+        self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count) - LANE_OFFSET)
+        turn_count = min(TURN_COUNT, 1 + math.ceil(self.lane_count))
+        needed_count = len(self.repeaters) / RELAYS_PER_TURN
+        self.colour_count = max(MIN_COLOUR_COUNT, 2 * math.ceil(needed_count / 2))
         # Not in roster order, in which a regular layout would pair neighbours.
         shuffled = random.Random(0).sample(self.repeaters, len(self.repeaters))
         self.initial_colours = {
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / TURN_COUNT
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / turn_count
         turn_size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
         airtimes_us = {
             SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
@@ -60,13 +63,13 @@ class SlotGrid:
         }
         self.sizes_bytes = {kind: radio.get_max_size_bytes(airtimes_us[kind]) for kind in SlotKind}
         self._kinds = (
-            [SlotKind.REPORT] * REPORT_COUNT + [SlotKind.WINDOW] + [SlotKind.TURN] * TURN_COUNT
+            [SlotKind.REPORT] * REPORT_COUNT + [SlotKind.WINDOW] + [SlotKind.TURN] * turn_count
         )
         # A node can sync what it received in one slot and still send in the next.
         guard_us = radio.turnaround_us + SYNC_DURATION_US + CLOCK_ERROR_US
         durations_us = (airtimes_us[kind] + guard_us for kind in self._kinds)
         *self._offsets_us, self.round_us = accumulate(durations_us, initial=0)
-        self.lap_us = self.round_us * self.colour_count // TURN_COUNT
+        self.lap_us = self.round_us * self.colour_count // turn_count
         self.cycle_us = self.round_us * self._cycle_report_count // REPORT_COUNT
         self._indexes = {
             kind: [index for index, other in enumerate(self._kinds) if other is kind]
@@ -105,6 +108,9 @@ class SlotGrid:
 
     def find_slot(self, kind: SlotKind, first_slot: int, skip_count: int = 0) -> int:
         return self.get_slot(kind, self.count_slots(kind, first_slot) + skip_count)
+
+    def get_colour(self, slot: int) -> int:
+        return self.count_slots(SlotKind.TURN, slot) % self.colour_count
 
     def get_cycle(self, slot: int) -> int:
         return self.count_slots(SlotKind.REPORT, slot) // self._cycle_report_count

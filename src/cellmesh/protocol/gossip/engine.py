@@ -9,7 +9,7 @@ from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.entries import Entry, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -40,6 +40,8 @@ from cellmesh.protocol.wire.frames import (
 # The stored clock is at most this far behind a sent frame. A node that boots listens for at least
 # as long, so it never reuses a slot of its previous session.
 CLOCK_LEASE_ROUNDS = 2
+ABSENCE_LAPS = 3
+SINGLE_PATH_EXPOSURE = 0.25
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
@@ -80,7 +82,8 @@ class Gossip:
         self.relay: Relay | None = None
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
-        self._store_clock_us = NEVER_US
+        self._store_clock_us = self._sense_us = NEVER_US
+        self._turn_us = 0  # When this node last heard a turn.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
@@ -97,9 +100,8 @@ class Gossip:
             slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
-        if self.relay is not None:
-            if Activity.TURN not in slots:
-                slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
+        if self.relay is not None and Activity.TURN not in slots:
+            slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = self.relay is None or self._envelope.has_lagging_neighbour
         if (
@@ -109,7 +111,7 @@ class Gossip:
         ):
             slots[Activity.EXTRA_REPORT] = slot
         slot_us = grid.get_start_us(min(slots.values())) - offset_us
-        return min(slot_us, self._review_us, self._store_clock_us)
+        return min(slot_us, self._review_us, self._store_clock_us, self._sense_us)
 
     def handle_timer(self, now_us: int) -> None:
         grid, mesh_us = self.grid, now_us + self._clock.offset_us
@@ -120,6 +122,9 @@ class Gossip:
                     self._use_slot(activity, slot, now_us)
         if self._context.effects.transmission is not None:
             return  # A sync would delay it.
+        if now_us >= self._sense_us:
+            is_on_time, self._sense_us = now_us <= self._sense_us + SYNC_DURATION_US, NEVER_US
+            self._context.effects.sense_carrier = is_on_time
         if now_us >= self._store_clock_us:
             self._store_clock_us = NEVER_US
             self._clock.store_time(now_us)
@@ -139,9 +144,11 @@ class Gossip:
         exposure = demand = 0.0
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            neighbour.turn_us = now_us
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
+                self._repair.request_own_topics()
+            neighbour.turn_us = self._turn_us = now_us
             if self.relay is not None:
-                self._turns.note_turn(frame.slot, is_own=False)
+                self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
@@ -180,8 +187,10 @@ class Gossip:
                 if not isinstance(item, Route):
                     neighbour.usage = item
                     self._turns.note_usage(item, now_us)
-                    if self.relay is not None and sender in self.relay.queue.peers:
-                        self._turns.note_peer_usage(item, frame.slot)
+                    if origin.is_turn and self.relay and sender in self.relay.queue.peers:
+                        lost_mask = self._turns.note_peer_usage(item, frame.slot)
+                        if not self.relay.queue.has_parallel_paths():
+                            self.relay.rows.note_lost_turns(lost_mask)
                 elif self._backbone.note_route(sender, neighbour, item, now_us):
                     self._review_us = now_us
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -190,6 +199,10 @@ class Gossip:
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""
         jump_us = self._clock.advance_to(self.grid.get_start_us(slot), request_us)
+        if (
+            jump_us >= self.grid.cycle_us + 2 * TICK_US
+        ):  # Longer than a restart of all nodes explains.
+            self._repair.request_own_topics()
         if jump_us >= TICK_US:
             self._state.owner.note_clock_jump(now_us)
         if not self._has_clock:
@@ -204,7 +217,7 @@ class Gossip:
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         # If every radio has a backlog, as many start to relay as there are free colours.
-        if self.uplink.has_backlog() and (
+        if self.uplink.has_backlog(now_us) and (
             context.rng.random() * grid.owner_count < self._turns.count_free_colours(now_us)
         ):
             self._backbone.renew_lease(now_us)
@@ -251,6 +264,8 @@ class Gossip:
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif self.relay is not None:
             frame = self._build_turn(self.relay, slot, now_us)
+        if uplink.is_deferring:
+            uplink.is_deferring, self._sense_us = False, now_us + context.radio.airtime_us[0] // 2
         if frame is None:
             return
         self._last_slot, (form, body) = slot, frame
@@ -277,7 +292,7 @@ class Gossip:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
-        turns.note_turn(slot, is_own=True)
+        turns.note_sent_turn(slot)
         relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
         is_resigning = backbone.is_resigning(now_us)
         is_beacon = (
@@ -292,8 +307,10 @@ class Gossip:
         form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
-        if is_beacon or turns.has_news():
+        if is_beacon or turns.has_news() or not relay.queue.has_parallel_paths():
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
+        if not turns.is_claim_confirmed and relay.queue.peers:
+            self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
             if (route := backbone.get_advertisement(now_us)) is not None:
@@ -346,6 +363,8 @@ class Gossip:
             rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
         new_rows = state.merge_rows(rows, now_us)
         if self.relay is not None:
+            if not self.relay.queue.has_parallel_paths():
+                exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
 
     def _receive_update(
@@ -364,6 +383,8 @@ class Gossip:
             if is_new and demand and not (origin.is_turn or self._context.is_repeater):
                 # A radio's turn is weak beside a repeater's, so it also uses the windows.
                 state.take_custody(entry)
+            elif is_new and not (origin.is_turn or demand) and isinstance(entry, Message):
+                self.uplink.note_overheard_message(entry, now_us)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
             if demand and receipt is not None and not is_new:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)

@@ -98,6 +98,13 @@ class Repair:
     def request_scope(self, scope: Scope) -> None:
         self._requests[scope] = self._store.compute_digest(scope)
 
+    def request_own_topics(self) -> None:
+        """Compare all mail after an absence. The newest request goes first: the largest channel."""
+        for topic in sorted(
+            self._state.inbox.recipient_names, key=lambda each: (not is_direct(each), -each)
+        ):
+            self.request_scope(Scope(topic))
+
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
         while replica.incomplete_owners:
@@ -164,7 +171,7 @@ class Repair:
             own_hashes.add(value := hash_entry(held.entry, salt))
             if value not in hashes:
                 surplus ^= held.entry.fingerprint
-                if demand:
+                if demand or scope in self._sent_requests:
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer

@@ -33,6 +33,7 @@ PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a 
 DUE_LAG = 0.03  # A row below this is a mere repeat.
 ECHO_LAG = 0.3
 UNSENT_LAG = 0.2
+ARQ = 1
 MIN_LAG = 1e-200
 
 
@@ -45,6 +46,7 @@ class RowSelector:
         self._growth = HEARTBEAT_GROWTH ** (grid.cycle_us / 180e6)
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
         self.unsent_count = 0
+        self._sent_rows: dict[int, tuple[Row, ...]] = {}  # In the last turn of each colour.
         self._ticks = [-1] * MAX_NODE_COUNT
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
@@ -121,6 +123,14 @@ class RowSelector:
             owners = [row.address for row in sent_rows if row.form]
             body.add_item(Rows(sent_rows, self._state.sessions.compute_check(slot, owners)))
             self.note_rows(sent_rows, (), 1, now_us)
+        self._sent_rows[self._grid.get_colour(slot)] = sent_rows
+
+    def note_lost_turns(self, colour_mask: int) -> None:
+        """Undo the exposure of this relay's last turns of those colours, which a peer missed."""
+        for colour in [each for each in self._sent_rows if colour_mask >> each & 1]:
+            for row in self._sent_rows.pop(colour):
+                for lags in self._lags[: row.form + 1]:
+                    lags[row.address] /= MISS_SHARE**ARQ
 
 
 def _merge_rows(rows: list[Row]) -> tuple[Row, ...]:

@@ -10,14 +10,15 @@ from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Receipt, Session, Site
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
 from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.store import Scope
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Fragment, Rows, Update
+from cellmesh.protocol.wire.frames import Fragment, Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3
 MAX_EXTRA_SHARE = 0.15
@@ -30,7 +31,8 @@ OFFER_WINDOW_LOAD = 8
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
-PERSISTENT_ATTEMPT_COUNT = 5  # Windows without an echo before the sender backs off,
+PERSISTENT_ATTEMPT_COUNT = 4  # Windows without an echo before the sender backs off,
+IDLE_WINDOW_CREDIT = 0.5
 WINDOW_BACKOFF = 0.7  # by this factor of its probability for each further one,
 MAX_WINDOW_LOAD = 3  # until all owners together would send this many frames for each lane.
 
@@ -61,8 +63,12 @@ class Uplink:
         self._offered_us = 0  # When an offer was last made or echoed.
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
-        self._window_attempt_count = 0
+        self._window_attempt_count = 0.0
+        self.is_deferring = False  # It skipped a window, and the caller has yet to sense it.
+        self._overheard_messages: dict[Key, tuple[Message, int]] = {}  # Not yet heard in a turn.
         self._report_count = 0
+        self._echoed_us = DISTANT_PAST_US
+        self._usage: TurnUsage | None = None
         self._is_unheard = self._is_overdue = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._contended_slot = -1  # The window after the last one in which a frame was heard.
@@ -102,9 +108,16 @@ class Uplink:
         else:
             self._contended_slot = self._grid.find_slot(SlotKind.WINDOW, slot + 1)
 
-    def has_backlog(self) -> bool:
+    def announce_usage(self, usage: TurnUsage) -> None:
+        """Send a claim in a window, so that a relay which reuses the colour gives it up."""
+        self._usage, self._needs_window = usage, True
+
+    def has_backlog(self, now_us: int) -> bool:
+        """Return whether many entries wait although a relay hears this radio."""
         entry_count = len(self._state.unacknowledged_entries) + len(self.offered_entries)
-        return entry_count >= BACKLOG_ENTRY_COUNT
+        return (
+            entry_count >= BACKLOG_ENTRY_COUNT and now_us < self._echoed_us + self._repair.settle_us
+        )
 
     def offer_entry(self, entry: Entry, now_us: int) -> None:
         self.offered_entries[entry.key], self._offered_us = entry, now_us
@@ -117,6 +130,12 @@ class Uplink:
     def add_token(self) -> None:
         self._token_us -= self._grid.cycle_us
 
+    def note_idle_window(self) -> None:
+        self._window_attempt_count = max(0, self._window_attempt_count - IDLE_WINDOW_CREDIT)
+
+    def note_overheard_message(self, message: Message, now_us: int) -> None:
+        self._overheard_messages[message.key] = (message, now_us)
+
     def note_receipt(self, now_us: int) -> None:
         """Send a receipt that this node has just made without waiting for its report slot."""
         self.add_token()
@@ -125,6 +144,7 @@ class Uplink:
     def note_echo(self, content: Entry, now_us: int) -> None:
         """Take an entry from a relay's turn."""
         self._next_fragments.pop(content, None)
+        self._overheard_messages.pop(content.key, None)
         is_offered = self.offered_entries.pop(content.key, None) is not None
         if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
             self._note_success(now_us)
@@ -148,6 +168,10 @@ class Uplink:
         self._needs_window |= self._is_overdue and is_window_free
         if now_us > self._offered_us + self._repair.settle_us:
             self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
+        for key, (message, heard_us) in list(self._overheard_messages.items()):
+            if now_us > heard_us + self._repair.settle_us:
+                del self._overheard_messages[key]
+                self._repair.request_scope(Scope(message.recipient))
         return reporter.unechoed_row
 
     def build_report(
@@ -208,6 +232,7 @@ class Uplink:
         probability = WINDOW_BACKOFF ** (self._window_attempt_count + 1 - PERSISTENT_ATTEMPT_COUNT)
         min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
         if self._context.rng.random() > max(probability, min_probability):
+            self.is_deferring = True
             return None
         entries = state.unacknowledged_entries.values()
         has_own_entries = self._has_own_entries(now_us)
@@ -221,7 +246,10 @@ class Uplink:
             self._add_entry(body, entry, capacity_bits, None)
         if self._needs_window:
             self._needs_window = False
-            if self._backbone.needs_advertisement(now_us):
+            if self._usage is not None and body.add_item(self._usage):
+                self._usage = None
+                self._add_route(body, now_us)
+            elif self._backbone.needs_advertisement(now_us):
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
         for entry in list(self.offered_entries.values()) if may_offer else ():
@@ -246,7 +274,7 @@ class Uplink:
         )
 
     def _note_success(self, now_us: int) -> None:
-        self._offered_us = now_us
+        self._offered_us = self._echoed_us = now_us
         self.add_token()
         self._window_attempt_count = 0
 

@@ -252,6 +252,7 @@ def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
         writer.write_unsigned(lap, 4)
     writer.write_unsigned(usage.heard_mask.bit_length(), 3)
     writer.write_bits(usage.heard_mask, usage.heard_mask.bit_length())
+    writer.write_bits(usage.peer_mask & usage.heard_mask, usage.heard_mask.bit_length())
     writer.write_flag(usage.is_resigning)
 
 
@@ -264,7 +265,8 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
-    return TurnUsage(claims, reader.read_bits(reader.read_unsigned(3)), reader.read_flag())
+    width = reader.read_unsigned(3)
+    return TurnUsage(claims, reader.read_bits(width), reader.read_bits(width), reader.read_flag())
 
 
 @lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.

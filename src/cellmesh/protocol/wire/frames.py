@@ -110,6 +110,7 @@ class TurnUsage(NamedTuple):
 
     claims: tuple[Claim, ...]  # The sender's own, then those of some relays that it hears.
     heard_mask: int  # The colours of the turns that the sender received in the last lap.
+    peer_mask: int  # Those of them that came from its parent or its children.
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
