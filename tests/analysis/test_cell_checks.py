@@ -84,7 +84,8 @@ def test_owner_must_raise_its_epoch_on_the_same_disk(history):
         (STATUS, "crash", "later_write_displaced"),
         (STATUS, "wipe", "unordered_after_disk_loss"),
         (TELEMETRY, None, "later_write_displaced"),
-        (TELEMETRY, "crash", "unordered_after_disk_loss"),
+        (TELEMETRY, "crash", "later_write_displaced"),
+        (TELEMETRY, "wipe", "unordered_after_disk_loss"),
     ],
 )
 def test_republished_value_must_not_displace_a_later_write(
@@ -104,6 +105,19 @@ def test_republished_value_must_not_displace_a_later_write(
     is_violation = expected_kind == "later_write_displaced"
     assert summary["safety_violation_counts"] == ({expected_kind: 1} if is_violation else {})
     assert summary["unordered_after_disk_loss_count"] == (not is_violation)
+
+
+@pytest.mark.parametrize("is_restored_first", [True, False])
+def test_owner_whose_disk_held_the_later_write_has_no_exemption(history, is_restored_first):
+    older = history.write(0, 10, "older")
+    history.show(1, 13, history.write(0, 12, "newer"))
+    history.apply(0, 14, "snapshot")
+    history.restart(0, 20, "restore" if is_restored_first else None)
+    republished = history.republish(older, 21)
+    history.restart(0, 25, None if is_restored_first else "wipe")
+    history.restart(1, 20, "wipe")
+    history.show(1, 30, republished)
+    assert count_violations(history) == {"later_write_displaced": 1}
 
 
 @pytest.mark.parametrize(

@@ -123,6 +123,33 @@ def test_overtaken_message_with_the_later_stamp_needs_no_late_mark(
     assert summary["unordered_after_disk_loss_count"] == is_exempt
 
 
+@pytest.mark.parametrize(
+    ("indexes", "expected"), [((2, 0, 1), {}), ((0, 2, 1), {"message_reordered": 1})]
+)
+def test_inbox_order_decides_whether_a_notice_was_due_within_one_frame(history, indexes, expected):
+    messages = [history.send(0, 2, "node-1"), send_acknowledged_message(history)]
+    history.restart(0, 20, "wipe")
+    messages.append(history.send(0, 30, "node-1"))
+    for position, index in enumerate(indexes):
+        history.deliver(1, 31, messages[index], is_late=position > indexes.index(2))
+    assert count_violations(history) == expected
+
+
+@pytest.mark.parametrize(("is_known", "expected"), [(False, {}), (True, {"message_reordered": 1})])
+def test_notice_may_follow_only_messages_for_which_none_was_due(history, is_known, expected):
+    if is_known:
+        history.show(1, 3, history.write(0, 2, "known"))
+    first = send_acknowledged_message(history)
+    history.restart(0, 20, "wipe")
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
+    history.hold(0, 32, first)
+    third = history.send(0, 33, "node-1")
+    history.notice_reset(1, 34, third)
+    history.deliver(1, 34, third)
+    history.deliver(1, 40, first, is_late=True)
+    assert count_violations(history) == expected
+
+
 def test_reset_notice_without_a_lost_disk_is_false_and_excuses_nothing(history):
     send_acknowledged_message(history)
     history.restart(0, 20)

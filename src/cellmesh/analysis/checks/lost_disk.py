@@ -14,6 +14,7 @@ from cellmesh.analysis.intervals import NEVER_US, SECOND_US
 from cellmesh.analysis.truth.messages import LateDelivery, Message, ResetNotice
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT
+from cellmesh.analysis.truth.views import ReaderView
 from cellmesh.analysis.violations import ViolationKind
 
 STAMP_RESOLUTION_S = 1  # Closer stamps are a tie, which either write may win.
@@ -69,6 +70,24 @@ def classify_displacement(
     if is_winner is None:
         is_winner = not _has_inherited_write(run, owner, later_rank, republished_us)
     return ViolationKind.UNORDERED_AFTER_DISK_LOSS if is_winner else kind
+
+
+def are_later_writes_lost(run: Run, view: ReaderView, row: int) -> bool:
+    """Return whether both disks lost every shown write that is later than the one at `row`.
+
+    The owner's disk is judged at the republication, and the reader's at `row`.
+    """
+    versions, rank = run.versions, view.ranks[row]
+    owner, republished_us = int(view.cells[row]) // KIND_COUNT, int(versions.stored_us[rank])
+    write_ranks = versions.write_ranks[view.ranks[:row]]
+    is_later = (view.cells[:row] == view.cells[row]) & (write_ranks > versions.write_ranks[rank])
+    return not any(
+        run.disks.is_inherited(view.reader, shown_us, int(view.times_us[row]))
+        or _has_inherited_write(run, owner, write_rank, republished_us)
+        for write_rank, shown_us in zip(
+            write_ranks[is_later].tolist(), view.times_us[:row][is_later].tolist(), strict=True
+        )
+    )
 
 
 class InboxExemptions:
@@ -180,11 +199,19 @@ class InboxExemptions:
         known_us = copies["time_us"][
             is_lost_version[copies["version_id"]] & copies["is_shown"]
         ].tolist()
+        # Of the deliveries at `time_us`, only the overtaken ones follow the overtaking message.
+        overtaken_messages = {
+            delivery.message
+            for delivery in run.ledger.late_deliveries
+            if delivery.event.node == reader
+            and delivery.overtaken_us == delivery.message.delivered_us[reader] == time_us
+        }
         known_us += [
             message.delivered_us[reader]
             for message in run.ledger.messages
             if message.sender == sender
-            and message.delivered_us.get(reader, NEVER_US) < time_us
+            and reader in message.delivered_us
+            and message not in overtaken_messages
             and is_lost(message.get_first_held_us(sender))
         ]
         return any(disks.is_inherited(reader, each, time_us) for each in known_us)

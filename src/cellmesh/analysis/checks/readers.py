@@ -2,9 +2,8 @@
 
 import numpy as np
 
-from cellmesh.analysis.checks.lost_disk import classify_displacement
+from cellmesh.analysis.checks.lost_disk import are_later_writes_lost, classify_displacement
 from cellmesh.analysis.history.reading import Columns
-from cellmesh.analysis.history.schema import POSITION, TELEMETRY
 from cellmesh.analysis.intervals import Integers
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT
@@ -53,28 +52,6 @@ class ShownCopyChecker:
             for row, previous_rank in zip(rows[indexes], previous_ranks, strict=True):
                 self._report_decrease(kind, view, row, previous_rank, log)
 
-    def _must_remember_later_write(self, view: ReaderView, row: int) -> bool:
-        """Return whether the owner or the reader can know of a later write than `row` shows.
-
-        A reader keeps the stamps of text cells on its disk, and the others in its memory.
-        """
-        run, versions = self._run, self._run.versions
-        owner, kind = divmod(int(view.cells[row]), KIND_COUNT)
-        time_us, ranks = int(view.times_us[row]), view.ranks[:row]
-        boot_us = run.lifecycle.running.starts_us[run.lifecycle.running.keys == view.reader]
-        since_us = boot_us[boot_us <= time_us].max() if kind in (POSITION, TELEMETRY) else 0
-        rows = np.flatnonzero(
-            (view.cells[:row] == view.cells[row])
-            & (versions.write_ranks[ranks] > versions.write_ranks[view.ranks[row]])
-        )
-        return any(
-            not run.disks.has_lost_disk(owner, stored_us, time_us)
-            or (shown_us >= since_us and run.disks.is_inherited(view.reader, shown_us, time_us))
-            for stored_us, shown_us in zip(
-                versions.stored_us[ranks[rows]].tolist(), view.times_us[rows].tolist(), strict=True
-            )
-        )
-
     def _report_decrease(
         self, kind: ViolationKind, view: ReaderView, row: int, previous_rank: int, log: ViolationLog
     ) -> None:
@@ -87,7 +64,7 @@ class ShownCopyChecker:
         )
         if kind is ViolationKind.LATER_WRITE_DISPLACED:
             kind = classify_displacement(self._run, kind, rank, previous_rank)
-            if not self._must_remember_later_write(view, row):
+            if are_later_writes_lost(self._run, view, row):
                 kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS
             detail += f"; it republishes {versions.describe_rank(versions.write_ranks[rank])}"
         log.add(view.times_us[row], kind, view.reader, view.cells[row] // KIND_COUNT, detail)
