@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from audit import record
 from audit.record import Outcome, Recorder
@@ -19,6 +19,12 @@ T = TypeVar("T")
 _REQUEST_TIMEOUT_S = 600
 _RECONNECT_INTERVAL_S = 0.1
 _STOP_POLL_INTERVAL_S = 1
+
+
+class _Poll(NamedTuple):
+    start_s: float
+    views: list[NodeView]
+    end_s: float
 
 
 class RecordingClient:
@@ -76,7 +82,7 @@ class RecordingClient:
     def poll_views(self, always_recorded_owners: Collection[str]) -> None:
         with self._lock, contextlib.suppress(UnavailableError):
             if self._client:
-                self._record_poll(self._client, always_recorded_owners)
+                self._record_poll(self._read_views(self._client), always_recorded_owners)
 
     def record_final_state(self) -> None:
         start_s = self._recorder.get_time_s()
@@ -84,25 +90,29 @@ class RecordingClient:
             self._record_connection(client, start_s, is_final=True)
             for item in client.read_inbox():
                 self._recorder.add_event(self._convert_change(item, start_s))
-            self._record_poll(client, ())
+            self._record_poll(self._read_views(client), ())
 
     def _follow_boot(self, stop_event: threading.Event) -> None:
         topics: list[Topic] = ["inbox", "writes"]
         if self.is_observer:
             topics.append("nodes")
         start_s = self._recorder.get_time_s()
-        with (
-            NodeClient(self._directory, self.name, _REQUEST_TIMEOUT_S) as client,
-            client.subscribe(topics, after_cursor=0) as subscription,
-        ):
+        with contextlib.ExitStack() as stack:
+            client = stack.enter_context(NodeClient(self._directory, self.name, _REQUEST_TIMEOUT_S))
+            # No event of the subscription may be older than this poll.
+            first_poll = self._read_views(client) if self.is_observer else None
+            subscribed_s = self._recorder.get_time_s()
+            subscription = stack.enter_context(client.subscribe(topics, after_cursor=0))
             with self._lock:
                 self._record_connection(client, start_s, is_final=False)
+                if first_poll:
+                    self._record_poll(first_poll, ())
                 self._client = client
             self.connected_event.set()
             try:
                 while not stop_event.is_set():
                     if change := subscription.read_change(_STOP_POLL_INTERVAL_S):
-                        self._recorder.add_event(self._convert_change(change, start_s))
+                        self._recorder.add_event(self._convert_change(change, subscribed_s))
             except UnavailableError:
                 self._recorder.add_event(record.Disconnect(self.name, self._recorder.get_time_s()))
             finally:
@@ -119,10 +129,11 @@ class RecordingClient:
             record.Connect(self.name, self._connection, start_s, *state, cursor, is_final)
         )
 
-    def _record_poll(self, client: NodeClient, always_recorded_owners: Collection[str]) -> None:
-        start_s = self._recorder.get_time_s()
-        views = client.list_nodes()
-        end_s = self._recorder.get_time_s()
+    def _read_views(self, client: NodeClient) -> _Poll:
+        return _Poll(self._recorder.get_time_s(), client.list_nodes(), self._recorder.get_time_s())
+
+    def _record_poll(self, poll: _Poll, always_recorded_owners: Collection[str]) -> None:
+        start_s, views, end_s = poll
         keys = {view.name: _get_view_key(view) for view in views}
         views = [
             view

@@ -143,16 +143,23 @@ def _iterate_transitions(
 ) -> Iterator[tuple[Read, str, CellName, Cell[Any], Read, Cell[Any]]]:
     """Yield each shown cell with each one that its reader showed just before it.
 
-    Polls and subscriptions are separate connections, so only a restart orders one after the other.
+    Polls and subscriptions are separate connections. A restart orders one after the other, and a
+    poll that ended before a subscription started precedes its events.
     """
     for reader in index.node_names:
         newest = defaultdict[tuple[str, CellName], dict[Source, tuple[Read, Cell[Any]]]](dict)
+        first_polls: dict[tuple[int, str, CellName], tuple[Read, Cell[Any]]] = {}
         reads = [
             read for source in get_args(Source) for read in index.reads.get((reader, source), ())
         ]
         for read in sorted(reads, key=lambda read: read.connection):
             for view in read.views:
                 for name, cell in list_cells(view):
+                    key = read.connection, view.name, name
+                    if read.source == "poll":
+                        first_polls.setdefault(key, (read, cell))
+                    elif (poll := first_polls.pop(key, None)) and poll[0].end_s <= read.start_s:
+                        yield read, view.name, name, cell, *poll
                     by_source = newest[view.name, name]
                     own = by_source.get(read.source)
                     if own and own[0].connection == read.connection:

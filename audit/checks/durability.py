@@ -10,6 +10,7 @@ import msgspec
 from audit.checks import Finding
 from audit.checks.cells import is_value_of
 from audit.checks.index import CELL_NAMES, RecordIndex
+from audit.record import InboxEntry
 from cellmesh.client.model import InboxMessage, MessageState, NodeView
 
 _STATE_RANKS = {state: rank for rank, state in enumerate(get_args(MessageState))}
@@ -58,20 +59,23 @@ def check_sent_messages(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_inbox_durability(index: RecordIndex) -> Iterator[Finding]:
-    """Cursors count from 1, and each boot's inbox extends the previous one's."""
+    """Cursors count from 1, and each boot's inbox extends every earlier listing of that disk."""
     for node, connects in index.connects.items():
         for connect in connects:
             entries = index.inboxes[node, connect.connection]
             if [entry.item.cursor for entry in entries] != list(range(1, len(entries) + 1)):
                 yield Finding("inbox_cursor_skipped", connect.start_s, node, "in this boot")
+        old: list[InboxEntry] = []  # The longest listing: a connection may end during its replay.
         for earlier, later in itertools.pairwise(connects):
             if index.has_lost_disk(node, earlier.start_s, later.start_s):
+                old = []
                 continue
-            old, new = (index.inboxes[node, c.connection] for c in (earlier, later))
+            old = max(index.inboxes[node, earlier.connection], old, key=len)
+            new = index.inboxes[node, later.connection]
             if later.inbox_cursor < len(old) or any(
                 first.item != second.item for first, second in zip(old, new, strict=False)
             ):
-                detail = f"the {len(old)} entries of the previous boot are not a prefix"
+                detail = f"the {len(old)} entries of an earlier boot are not a prefix"
                 yield Finding("inbox_entry_lost", later.start_s, node, detail)
 
 

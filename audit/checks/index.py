@@ -48,8 +48,26 @@ class RecordIndex:
         for event in events:
             self._add_event(event)
         self.node_names = list(self.header.channels_by_node)
+        self._complete_text_writes()
         if self.header.is_attached:
             self._complete_attached_record()
+
+    def _complete_text_writes(self) -> None:
+        """Take the result of a write whose response was lost from the node's subscription.
+
+        Only a text identifies its write: positions and telemetry repeat.
+        """
+        unanswered_writes = {
+            (write.node, write.cell, write.value): write
+            for writes in self.writes.values()
+            for write in writes
+            if write.outcome == "unknown" and isinstance(write.value, str)
+        }
+        for node, time_s, update in self.cell_updates:
+            if isinstance(update.value, str):
+                write = unanswered_writes.get((node, update.cell, update.value))
+                if write and not write.result and write.start_s <= time_s:
+                    write.result = update
 
     def _complete_attached_record(self) -> None:
         """Take the channels, and the sends whose response was lost, from the nodes' reports."""

@@ -85,10 +85,12 @@ class RecordBuilder:
             record.Read(name, self.connections[name], "poll", time_s, time_s, [*views.values()])
         )
 
-    def stream_view(self, time_s, status, **fields):
+    def stream_view(self, time_s, status, subscribed_s=1, **fields):
         views = [create_view("owner", status, **fields)]
         connection = self.connections["reader"]
-        self.events.append(record.Read("reader", connection, "subscription", 1, time_s, views))
+        self.events.append(
+            record.Read("reader", connection, "subscription", subscribed_s, time_s, views)
+        )
 
     def send_message(self, time_s, state="acknowledged", recipient="reader"):
         number = len(self.sends) + 1
@@ -213,6 +215,35 @@ def test_reader_may_lose_its_inbox_only_with_its_disk(builder, disk_action, expe
     builder.inbox = []
     builder.restart_node("reader", 700, disk_action)
     builder.deliver_message(711, builder.send_message(710))
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize("is_attached", [False, True])
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_write_confirmed_only_by_the_subscription_must_survive(builder, is_attached, is_confirmed):
+    builder.events[0].is_attached = is_attached
+    builder.events.append(record.Write("owner", "status", "lost", 699, 700, "unknown"))
+    if is_confirmed:
+        update = CellWrite("status", "lost", Version(1, 0xA, 3), "pending")
+        builder.events.append(record.WriteUpdate("owner", 699.5, update))
+    builder.restart_node("owner", 700)
+    assert ("confirmed_write_lost" in builder.get_kinds()) == is_confirmed
+
+
+@pytest.mark.parametrize(("subscribed_s", "is_reported"), [(689, False), (691, True)])
+def test_subscription_follows_a_poll_that_ended_before_it(builder, subscribed_s, is_reported):
+    builder.poll_node(690, NEW)
+    builder.stream_view(692, OLD, subscribed_s)
+    assert ("older_version_shown" in builder.get_kinds()) == is_reported
+
+
+@pytest.mark.parametrize(("received_at", "expected"), [(691, set()), (692, {"inbox_entry_lost"})])
+def test_inbox_is_compared_across_a_connection_without_a_replay(builder, received_at, expected):
+    builder.deliver_message(691, builder.send_message(690))
+    builder.restart_node("reader", 700)
+    assert isinstance(builder.events.pop(), record.InboxEntry)
+    builder.inbox = [replace(builder.inbox[0], received_at=received_at)]
+    builder.restart_node("reader", 710)
     assert builder.get_kinds() == expected
 
 
