@@ -7,7 +7,7 @@ from click.testing import CliRunner
 
 from cellmesh.cli.main import main
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh
-from tests.support.notice_node import AGE_S, EPOCH_OFFSET, PROTOCOL
+from tests.support.notice_node import AGE_S, EPOCH_OFFSET, PROTOCOL, STALL_S
 
 SPEED = 20
 
@@ -22,6 +22,13 @@ def mesh(tmp_path, monkeypatch, pytestconfig):
 def run_command(mesh, *arguments):
     target = ("--data-directory", str(mesh.data_directory), "--node", "ana")
     return CliRunner().invoke(main, [*arguments, *target])
+
+
+def test_stall_before_the_store_does_not_delay_the_stated_send_time(mesh):
+    with mesh.connect("ana") as ana:
+        ana.send_message("ben", "emit after a stall")
+        (message,) = ana.read_inbox()
+    assert message.sent_at < float(message.text) + STALL_S / 100
 
 
 def test_inbox_states_send_time_lateness_and_reset(mesh):

@@ -1,5 +1,7 @@
 """A protocol that emits the rarer events of the node contract when a message's text asks for it."""
 
+import time
+
 from cellmesh.protocol.effects import (
     GapNoticed,
     HistoryReset,
@@ -16,6 +18,7 @@ from docs.examples.one_hop import OneHopNode
 PROTOCOL = f"{__name__}:NoticeNode"
 EPOCH_OFFSET = 1 << 48
 AGE_S = 240
+STALL_S = 1
 
 
 class NoticeNode(OneHopNode):
@@ -35,6 +38,9 @@ class NoticeNode(OneHopNode):
                 MessageDelivered(MessageId(2, 7, 5), "ben", "#all", "old", AGE_S * 10**6, True)
             )
             events.append(MessageDelivered(MessageId(2, 7, 900), "ben", "#all", "undated"))
+        elif text == "emit after a stall":  # The text is no earlier than the true send time.
+            events.append(MessageDelivered(MessageId(2, 7, 5), "ben", "#all", str(time.time()), 0))
+            time.sleep(STALL_S)
         elif text == "emit reset":
             events.append(HistoryReset(2, "ben", 8))
         elif text == "emit last status and gone":

@@ -62,8 +62,12 @@ async def run_node(
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
 
+    def measure_lateness_s(wall_clock_s: float) -> float:
+        now_s = node_clock.read_wall_clock_s(mesh_clock.read_us())
+        return (now_s - wall_clock_s) / mesh_clock.speed
+
     disable_wakeup_preemption()
-    store = NodeStore(directory.get_store_directory(address), speed=mesh_clock.speed)
+    store = NodeStore(directory.get_store_directory(address), mesh_clock.speed, measure_lateness_s)
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)

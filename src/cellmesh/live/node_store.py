@@ -3,7 +3,8 @@
 import logging
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import get_args
 
 import msgspec
@@ -30,13 +31,25 @@ class _Settings(msgspec.Struct):
 
 
 class NodeStore(SqliteStore):
-    """Each change is buffered, and is durable after the next `sync`."""
+    """Each change is buffered, and is durable after the next `sync`.
+
+    `measure_lateness_s` returns the real time since the node's wall clock had a given reading.
+    """
 
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     _sent_indexes: dict[str, int]
     _watermark: InboxWatermark
+
+    def __init__(
+        self,
+        directory: Path,
+        speed: float = 1.0,
+        measure_lateness_s: Callable[[float], float] = lambda wall_clock_s: 0.0,
+    ) -> None:
+        super().__init__(directory, speed=speed)
+        self._measure_lateness_s = measure_lateness_s
 
     def open(self) -> dict[str, bytes]:
         records = super().open()
@@ -64,8 +77,11 @@ class NodeStore(SqliteStore):
         inbox_events: Iterable[InboxEvent] = (),
         wall_clock_s: float = 0.0,
     ) -> None:
-        """Stamp inbox entries with the real time, since a node's own clock runs at mesh speed."""
-        super().write(records, inbox_events, time.time())
+        """Stamp inbox entries with the real time, since a node's own clock runs at mesh speed.
+
+        The stamp is that of the input, at which `age_us` holds, even if the process stalled since.
+        """
+        super().write(records, inbox_events, time.time() - self._measure_lateness_s(wall_clock_s))
 
     def publish_newest_cursor(self) -> int:
         """Return the newest cursor. Call before any client is shown an entry or a cursor."""
