@@ -10,6 +10,7 @@ class PlantedBug(NamedTuple):
     replacement: str
     # (path, original, replacement) of a second check that would hide the defect.
     second_edit: tuple[str, str, str] | None = None
+    only_delays: bool = False  # A missed convergence limit counts as finding it.
 
     @property
     def edits(self) -> list[tuple[str, str, str]]:
@@ -142,5 +143,6 @@ PLANTED_BUGS = (
         "gossip/repair.py",
         "missing_entries = find_missing_entries(store, scope, value)",
         "return",
+        only_delays=True,
     ),
 )

@@ -4,6 +4,7 @@ Run `python -m tools.planted_bugs.search` in the repository. Each bug is applied
 copy of the source. A seed that also fails without the bug does not count as finding it.
 """
 
+import itertools
 import os
 import re
 import shutil
@@ -16,9 +17,12 @@ from pathlib import Path
 
 import click
 
+from cellmesh.cli.soak import iterate_seeds
 from tools.planted_bugs.bugs import PLANTED_BUGS, PlantedBug
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
+SIZE_CLASS = "tiny"  # Every size runs the same code, and this one is the fastest.
+TIMING_KINDS = {"slow_convergence", "no_convergence"}  # Any change can cause these.
 
 
 def get_target_path(source_directory: Path, path: str) -> Path:
@@ -35,11 +39,11 @@ def plant_bug(source_directory: Path, bug: PlantedBug) -> None:
 
 
 def find_first_failure(
-    source_directory: Path, first_seed: int, last_seed: int
+    source_directory: Path, first_seed: int, seed_count: int
 ) -> tuple[int, list[str]] | None:
     """Return the first failing seed and its kinds of finding."""
     import_path = os.pathsep.join([str(source_directory), *sys.path])
-    options = f"--seed {first_seed} --seeds {last_seed - first_seed + 1} --max-failures 1"
+    options = f"--seed {first_seed} --seeds {seed_count} --sizes {SIZE_CLASS} --max-failures 1"
     process = subprocess.run(
         [sys.executable, "-m", "cellmesh", "soak", "--jobs", "1", *options.split()],
         env={**os.environ, "PYTHONPATH": import_path},
@@ -55,7 +59,7 @@ def find_first_failure(
 
 @cache
 def is_clean_seed(source_directory: Path, seed: int) -> bool:
-    return find_first_failure(source_directory, seed, seed) is None
+    return find_first_failure(source_directory, seed, 1) is None
 
 
 def search_bug(clean_directory: Path, max_seed_count: int, bug: PlantedBug) -> str:
@@ -63,13 +67,15 @@ def search_bug(clean_directory: Path, max_seed_count: int, bug: PlantedBug) -> s
     with tempfile.TemporaryDirectory() as temporary_directory:
         source_directory = shutil.copytree(clean_directory, Path(temporary_directory) / "src")
         plant_bug(source_directory, bug)
-        seed = 0
-        while seed < max_seed_count and (
-            failure := find_first_failure(source_directory, seed + 1, max_seed_count)
+        seeds, count = list(itertools.islice(iterate_seeds(1, SIZE_CLASS), max_seed_count)), 0
+        while count < max_seed_count and (
+            failure := find_first_failure(source_directory, seeds[count], max_seed_count - count)
         ):
             seed, kinds = failure
-            if is_clean_seed(clean_directory, seed):
-                return f"| {bug.name} | {seed} | {', '.join(f'`{kind}`' for kind in kinds)} |"
+            count = seeds.index(seed) + 1
+            is_specific = bug.only_delays or not TIMING_KINDS.issuperset(kinds)
+            if is_specific and is_clean_seed(clean_directory, seed):
+                return f"| {bug.name} | {count} | {', '.join(f'`{kind}`' for kind in kinds)} |"
     return f"| {bug.name} | not in {max_seed_count} | |"
 
 
