@@ -364,6 +364,8 @@ class Gossip:
             if is_new and demand and not (origin.is_turn or self._context.is_repeater):
                 # A radio's turn is weak beside a repeater's, so it also uses the windows.
                 state.take_custody(entry)
+            if isinstance(entry, SessionEnd) and not (is_new or origin.is_turn or relay):
+                self.uplink.offer_entry(entry, now_us)  # Its owner has no echo, and soon stops.
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
             if demand and receipt is not None and not is_new:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)

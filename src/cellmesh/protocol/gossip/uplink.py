@@ -225,7 +225,7 @@ class Uplink:
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
         for entry in list(self.offered_entries.values()) if may_offer else ():
-            if state.store.get_entry(entry.key) is entry:
+            if state.store.get_entry(entry.key) == entry:
                 self._add_entry(body, entry, capacity_bits, Purpose.REPAIR)
             else:
                 del self.offered_entries[entry.key]
