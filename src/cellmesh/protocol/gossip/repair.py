@@ -35,6 +35,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Digest, Inventory
 
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
+AUDIT_AGE_SHARE = 0.25  # Of its age, between the audits of a message whose recipient stays away.
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
 
 
@@ -66,7 +67,7 @@ class Repair:
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
-        self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (tick, digest).
+        self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (time, digest).
         self._change_count = 0
 
     def is_subscribed(self, scope: Scope) -> bool:
@@ -216,32 +217,20 @@ class Repair:
 
     def request_audit(self, now_us: int) -> None:
         """Ask whether the relays have the direct messages that this radio holds undelivered."""
-        senders = sorted(
-            {
-                held.entry.owner
-                for held in self._store.list_undelivered_messages()
-                if held.received_us + 2 * self.settle_us <= now_us
-            }
-        )
-        # An unchanged audit is repeated once in a tick at most, the least recent first.
-        for sender in sorted(senders, key=lambda key: self._audits.get(key, (-1, 0))):
+        changed_us = {
+            held.entry.owner: max(held.received_us, self._root_us)
+            for held in self._store.list_undelivered_messages()
+            if held.received_us + 2 * self.settle_us <= now_us
+        }
+        for sender in sorted(changed_us, key=lambda key: self._audits.get(key, (0, 0))):
             scope = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
-            audit = (now_us // TICK_US, self._store.compute_digest(scope))
-            if audit != self._audits.get(sender):
-                self._audits[sender] = audit
+            audited_us, audited_digest = self._audits.get(sender, (0, 0))
+            interval_us = max(TICK_US, (now_us - changed_us[sender]) * AUDIT_AGE_SHARE)
+            digest = self._store.compute_digest(scope)
+            if digest != audited_digest or now_us >= audited_us + interval_us:
+                self._audits[sender] = (now_us, digest)
                 self.request_scope(scope)
                 return
-
-    def request_sites(self, now_us: int) -> None:
-        """Request the sites that running repeaters have had time to publish."""
-        for address in self._grid.repeaters:
-            record = self._state.replica.records[address]
-            is_due = (
-                record is not None
-                and 0 < now_us - record.learned_us - self._grid.lap_us < GONE_TIMEOUT_US
-            )
-            if is_due and self._store.get_entry(("site", address)) is None:
-                self.request_scope(get_bucket_scope(SITES_TOPIC, address))
 
     def has_message_requests(self) -> bool:
         return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
@@ -283,6 +272,10 @@ class Repair:
         if state.unacknowledged_entries:
             for held in self._store.list_entries(scope):
                 state.acknowledge_entry(held.entry)
+        for sender in self._audits if scope.topic == UNDELIVERED_TOPIC else ():
+            audit = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
+            if scope == audit or scope in audit.list_ancestors():  # It stands for this node's.
+                self._audits[sender] = (now_us, self._store.compute_digest(audit))
         if digest.is_request and scope in self._requests and scope not in self._surpluses:
             self._sent_requests[scope] = self._requests.pop(scope)  # One answer serves both.
         if digest.is_request and self.is_relay and scope.topic >= 0:
