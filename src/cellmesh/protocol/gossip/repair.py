@@ -232,6 +232,17 @@ class Repair:
                 self.request_scope(scope)
                 return
 
+    def request_sites(self, now_us: int) -> None:
+        """Request the sites that running repeaters have had time to publish."""
+        for address in self._grid.repeaters:
+            record = self._state.replica.records[address]
+            is_due = (
+                record is not None
+                and 0 < now_us - record.learned_us - self._grid.lap_us < GONE_TIMEOUT_US
+            )
+            if is_due and self._store.get_entry(("site", address)) is None:
+                self.request_scope(get_bucket_scope(SITES_TOPIC, address))
+
     def has_message_requests(self) -> bool:
         return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
 
