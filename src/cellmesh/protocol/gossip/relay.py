@@ -109,7 +109,7 @@ class Relay:
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
-        if rng.random() < min(
+        if self._readers_us and rng.random() < min(
             SESSION_SKETCH_SHARE, (self._densities[False] / CRITICAL_DENSITY) ** 2
         ):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
