@@ -82,9 +82,14 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh.apply_action("partition", ["dee"])
     send_through_lost_holder(mesh, "earlier")
     mesh.apply_action("partition", ["cho", "dee"])
+    for node in ("ridge", "ben"):  # So "ana" does not learn that they lack "earlier".
+        mesh.set_link_blocked(node, "ana", True)
     mesh.apply_action("heal", ["ana"])
-    send_until_acknowledged(mesh, "ana", "ben", "later")
+    mesh.send_message("ana", "ben", "later")
+    mesh.advance(30)
     mesh.apply_action("crash", ["ana"])
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked(node, "ana", False)
     mesh.advance(180)
     restart_node(mesh, "ana", "wipe")
     mesh.advance(300)

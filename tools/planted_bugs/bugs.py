@@ -26,10 +26,10 @@ PLANTED_BUGS = (
         "        self.outbox.acknowledge_message(message.id)\n        return message.id\n",
     ),
     PlantedBug(
-        "acknowledge a message on the echo of one fragment",
-        "gossip/engine.py",
-        "if origin.is_turn and is_stored:",
-        "if origin.is_turn:",
+        "acknowledge entries on a digest that differs",
+        "gossip/repair.py",
+        "if value == store.compute_digest(scope):",
+        "if True:",
     ),
     PlantedBug(
         "acknowledge a cell that no other node holds",
