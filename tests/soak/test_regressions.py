@@ -82,11 +82,12 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh.apply_action("partition", ["dee"])
     send_through_lost_holder(mesh, "earlier")
     mesh.apply_action("partition", ["cho", "dee"])
+    mesh.advance(120)  # Until "ana" has stopped repeating "earlier".
     for node in ("ridge", "ben"):  # So "ana" does not learn that they lack "earlier".
         mesh.set_link_blocked(node, "ana", True)
     mesh.apply_action("heal", ["ana"])
     mesh.send_message("ana", "ben", "later")
-    mesh.advance(30)
+    mesh.advance(90)
     mesh.apply_action("crash", ["ana"])
     for node in ("ridge", "ben"):
         mesh.set_link_blocked(node, "ana", False)
