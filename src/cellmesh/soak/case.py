@@ -66,10 +66,10 @@ class SizeClass(NamedTuple):
 
 SIZE_CLASSES = (
     SizeClass("tiny", 0.80, (3, 12), (200, 1800), (1, 14)),
-    SizeClass("small", 0.08, (13, 29), (300, 1500), (3, 25)),
-    SizeClass("medium", 0.08, (30, 80), (300, 1500), (5, 40)),
-    SizeClass("large", 0.02, (81, 320), (300, 1500), (5, 40)),
-    SizeClass("long", 0.02, (3, 5), (3600, 10 * 3600), (1, 14)),
+    SizeClass("small", 0.05, (13, 29), (300, 1500), (3, 25)),
+    SizeClass("medium", 0.09, (30, 80), (300, 1500), (5, 40)),
+    SizeClass("large", 0.045, (81, 320), (300, 1500), (5, 40)),
+    SizeClass("long", 0.015, (3, 5), (3600, 10 * 3600), (1, 14)),
 )
 
 
