@@ -127,6 +127,8 @@ class Repair:
             self._note_match(digest, exposure, demand, now_us)
             return
         is_subscribed = self.is_subscribed(scope)
+        if not (demand or is_request):
+            demand = self._get_answer_demand(scope)
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
@@ -160,6 +162,7 @@ class Repair:
         self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure
+        demand = demand or self._get_answer_demand(scope)
         surplus, own_hashes = 0, set()
         for held in self._store.list_entries(scope):
             own_hashes.add(value := hash_entry(held.entry, salt))
@@ -297,6 +300,11 @@ class Repair:
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
+
+    def _get_answer_demand(self, scope: Scope) -> float:
+        """A radio supplies its parent, and whichever relay answers its request."""
+        is_requested = not self._sent_requests.keys().isdisjoint([scope, *scope.list_ancestors()])
+        return MIN_NEARNESS * is_requested
 
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
