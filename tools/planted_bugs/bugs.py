@@ -10,6 +10,7 @@ class PlantedBug(NamedTuple):
     replacement: str
     # (path, original, replacement) of a second check that would hide the defect.
     second_edit: tuple[str, str, str] | None = None
+    only_delays: bool = False  # A missed convergence limit counts as finding it.
 
     @property
     def edits(self) -> list[tuple[str, str, str]]:
@@ -25,10 +26,10 @@ PLANTED_BUGS = (
         "        self.outbox.acknowledge_message(message.id)\n        return message.id\n",
     ),
     PlantedBug(
-        "acknowledge a message on the echo of one fragment",
-        "gossip/engine.py",
-        "if origin.is_turn and is_stored:",
-        "if origin.is_turn:",
+        "acknowledge entries on a digest that differs",
+        "gossip/repair.py",
+        "if value == store.compute_digest(scope):",
+        "if True:",
     ),
     PlantedBug(
         "acknowledge a cell that no other node holds",
@@ -142,5 +143,6 @@ PLANTED_BUGS = (
         "gossip/repair.py",
         "missing_entries = find_missing_entries(store, scope, value)",
         "return",
+        only_delays=True,
     ),
 )

@@ -106,7 +106,7 @@ class ReplicatedState:
 
     def take_custody(self, entry: Entry) -> None:
         """Treat a stored entry like an own one until another relay is heard with it."""
-        if self.store.get_entry(entry.key) is entry:
+        if self.store.get_entry(entry.key) == entry:
             self.unacknowledged_entries[entry.key] = entry
 
     def acknowledge_entry(self, entry: Entry) -> None:

@@ -12,23 +12,29 @@ from functools import lru_cache
 from itertools import accumulate
 
 from cellmesh.protocol.context import SYNC_DURATION_US
-from cellmesh.protocol.provisioning import Network, NodeKind
+from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 
 # journal/slot-grid.md has the measurements behind these.
 REPORT_COUNT = 4
+REPORT_SIZE_BYTES = 16  # A fix takes 11; a full row, or a fix with three predecessors, up to 16.
+WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
-REPORT_SIZE_BYTES = 16  # A fix takes 11; a full row, a receipt or a request takes up to 16.
-WINDOW_SIZE_BYTES = 49  # Holds nine in ten field messages whole.
-MIN_TURN_SIZE_BYTES = 88  # A beacon, a liveness set, a fragment and a few rows.
+MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
 MAX_TURN_SIZE_BYTES = 250
 TURN_BASE_SIZE_BYTES = 58  # For everything but rows.
-ROW_SIZE_BYTES = 15  # Of turns, for each owner that has a report slot in the round.
-# Independent relays capture different reports from one slot; their number grows as a square root.
-LANE_FACTOR = 0.95
-LANE_OFFSET = 0.35
+ROW_SIZE_BYTES = 16  # Of turns, for each owner with a slot in the round: 4 turns of 4 bytes.
+# Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
+SHORT_TURNS = ((2, 110), (2, 88))
+MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
+# Independent relays capture different reports from one slot: about FACTOR * sqrt(relays) - OFFSET
+# at a capture rate of 90%. Two relays capture only one.
+LANE_FACTOR = 0.92
+LANE_OFFSET = 0.32
 OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
 RELAYS_PER_TURN = 2
-MIN_COLOUR_COUNT = 8  # A chain of relays that each hear two on either side needs 5.
+MIN_COLOUR_COUNT = (
+    8  # A chain of relays that each hear two on either side needs 5; radios add some.
+)
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 
 
@@ -45,7 +51,6 @@ class SlotGrid:
         self.owner_count = max(roster, default=0) + 1
         relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
         self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count) - LANE_OFFSET)
-        turn_count = min(TURN_COUNT, 1 + math.ceil(self.lane_count))
         needed_count = len(self.repeaters) / RELAYS_PER_TURN
         self.colour_count = max(MIN_COLOUR_COUNT, 2 * math.ceil(needed_count / 2))
         # Not in roster order, in which a regular layout would pair neighbours.
@@ -54,12 +59,19 @@ class SlotGrid:
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / turn_count
-        turn_size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / TURN_COUNT
+        size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
+        usual_turns = (TURN_COUNT, min(size_bytes, MAX_TURN_SIZE_BYTES))
+        for turns in (usual_turns, *SHORT_TURNS, usual_turns):
+            self._lay_out_round(radio, *turns)
+            if self.cycle_us <= MAX_FRESH_CYCLE_US:
+                break
+
+    def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
         airtimes_us = {
             SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
             SlotKind.WINDOW: radio.airtime_us[WINDOW_SIZE_BYTES],
-            SlotKind.TURN: radio.airtime_us[min(turn_size_bytes, MAX_TURN_SIZE_BYTES)],
+            SlotKind.TURN: radio.airtime_us[turn_size_bytes],
         }
         self.sizes_bytes = {kind: radio.get_max_size_bytes(airtimes_us[kind]) for kind in SlotKind}
         self._kinds = (
@@ -67,10 +79,11 @@ class SlotGrid:
         )
         # A node can sync what it received in one slot and still send in the next.
         guard_us = radio.turnaround_us + SYNC_DURATION_US + CLOCK_ERROR_US
-        durations_us = (airtimes_us[kind] + guard_us for kind in self._kinds)
-        *self._offsets_us, self.round_us = accumulate(durations_us, initial=0)
-        self.lap_us = self.round_us * self.colour_count // turn_count
-        self.cycle_us = self.round_us * self._cycle_report_count // REPORT_COUNT
+        durations_us = [airtimes_us[kind] + guard_us for kind in self._kinds]
+        self._offsets_us = list(accumulate(durations_us[:-1], initial=0))
+        self.round_us: int = sum(durations_us)
+        self.lap_us: int = self.round_us * self.colour_count // turn_count
+        self.cycle_us: int = self.round_us * self._cycle_report_count // REPORT_COUNT
         self._indexes = {
             kind: [index for index, other in enumerate(self._kinds) if other is kind]
             for kind in SlotKind

@@ -10,7 +10,7 @@ from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
-from cellmesh.protocol.entries import Entry, Message, Receipt, Session, Site
+from cellmesh.protocol.entries import Entry, Message, Receipt, Session, SessionEnd, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.relay import Relay
@@ -25,6 +25,7 @@ from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
 from cellmesh.protocol.wire.envelope import Envelope, Frame, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
+    LIVENESS_STEP_US,
     Digest,
     Fragment,
     FrameOrigin,
@@ -180,6 +181,8 @@ class Gossip:
                     self.relay.note_differences(False, difference_count, len(item.addresses))
             elif isinstance(item, LivenessSet):
                 self._liveness.merge_set(item, now_us)
+                if item.mask >> self._context.address & 1:
+                    self.uplink.reporter.note_evidence(item.step * LIVENESS_STEP_US // TICK_US)
             else:
                 neighbour = neighbours.get(sender) or neighbours.note_frame(
                     sender, margin_db, now_us
@@ -357,7 +360,7 @@ class Gossip:
                         state.acknowledge_row(row)
         else:
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
-            is_bound &= frame.has_predecessors or len(rows) == 1
+            is_bound &= frame.has_predecessors or not any(row.form for row in rows[:-1])
             self.uplink.note_rows(rows, frame.slot, now_us)
         if not is_bound:
             rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
@@ -385,6 +388,12 @@ class Gossip:
                 state.take_custody(entry)
             elif is_new and not (origin.is_turn or demand) and isinstance(entry, Message):
                 self.uplink.note_overheard_message(entry, now_us)
+            if isinstance(entry, SessionEnd) and not (is_new or origin.is_turn or relay):
+                self.uplink.offer_entry(entry, now_us)  # Its owner has no echo, and soon stops.
+            if isinstance(entry, Session) and not origin.is_turn:
+                self.uplink.reporter.note_announcement(entry.owner, now_us)
+                if not (is_new or relay):
+                    self.uplink.note_repeated_session(entry)
             receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
             if demand and receipt is not None and not is_new:
                 self._offer_entry(state.store.entries[receipt.key], demand, now_us)

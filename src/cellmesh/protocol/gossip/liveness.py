@@ -16,6 +16,7 @@ LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. After this many steps, evidence still has
 # half of the timeout left in which to reach every reader.
 MAX_AGE_STEPS = 10
+SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 HEADER_SIZE_BITS = 28
 
@@ -64,6 +65,8 @@ class Liveness:
             )
             if sizes_bits.sum() <= LIVENESS_SIZE_BITS - HEADER_SIZE_BITS:
                 break
+        if self._context.rng.random() > ((frame_step - step) / SAFE_AGE_STEPS) ** 2:
+            return
         part_count = min(
             int(sizes_bits.sum() // (LIVENESS_SIZE_BITS - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT
         )

@@ -28,7 +28,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     Session: 0.7,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,
     Receipt: 1.5,
-    Site: 2.5,
+    Site: 4.0,
 }
 OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
@@ -45,6 +45,7 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_urgent: bool = False
+    requested_us: int = 0
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
 
@@ -67,13 +68,16 @@ class GossipQueue:
         self.request_item(content, created_us, 0, now_us)
         is_recent = self._is_recent(created_us, now_us)
         self._items[content.key].deficit = limit if is_recent else min(limit, OLD_EXPOSURE_LIMIT)
-        self._items[content.key].retry_count = self._retry_count
+        self._items[content.key].retry_count = self._retry_count * (
+            type(content) is not Session or not self.has_parallel_paths()
+        )
 
     def request_item(
         self, content: Entry | Fragment, created_us: int, demand: float, now_us: int
     ) -> None:
         item = self._items.setdefault(content.key, QueuedItem(content, created_us, now_us))
         item.content, item.demand = content, max(item.demand, demand)
+        item.requested_us = now_us
         is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
@@ -106,7 +110,8 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if deficit or item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders):
+            is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
+            if deficit or (is_needed and self._is_recent(item.requested_us, now_us)):
                 due_items.append((deficit, item))
             else:
                 del self._items[key]

@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.frames import Fragment, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
-TRANSIT_EXPOSURE_LIMIT = 1.3
+TRANSIT_EXPOSURE_LIMIT = 2
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
@@ -30,10 +30,11 @@ SKETCH_SHARE = 0.7
 REQUEST_SIZE_BITS = 60
 TYPICAL_ROW_COUNT = 40
 ROW_SHARE_EXPONENT = 0.25
-HEARTBEAT_SHARE = 0.1
+HEARTBEAT_SHARE = 0.04
+OVERDUE_SHARE = 0.15
 SESSION_SKETCH_SHARE = 0.95
 CRITICAL_DENSITY = 0.025
-REQUEST_DENSITY = 0.0007
+REQUEST_DENSITY = 0.002
 DENSITY_SAMPLE_COUNT = 200
 MAX_DENSITY_SMOOTHING = 0.2
 
@@ -104,17 +105,23 @@ class Relay:
         for deficit, item in self.queue.list_due_items(now_us):
             (recent_items if item.is_urgent else backlog).append((deficit, item))
         backlog.sort(key=lambda pair: (type(pair[1].content) is not Session, pair[1].demand <= 0))
-        self._add_updates(body, recent_items, 0)
+        overdue_bits = min(
+            self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
+            int(body.free_bits * OVERDUE_SHARE),
+        )
+        self._add_updates(body, recent_items, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
-        if rng.random() < min(
+        if self._readers_us and rng.random() < min(
             SESSION_SKETCH_SHARE, (self._densities[False] / CRITICAL_DENSITY) ** 2
         ):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
             rows, due_count = self.rows.list_rows(
-                Form.HEARTBEAT, int(body.free_bits * HEARTBEAT_SHARE / 7), now_us
+                Form.HEARTBEAT,
+                max(int(body.free_bits * HEARTBEAT_SHARE), overdue_bits) // MIN_ROW_SIZE_BITS,
+                now_us,
             )
             self.rows.add_rows(body, rows[:due_count], slot, now_us)
             self._session_coder.add_parity(body, rng)

@@ -35,6 +35,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Digest, Inventory
 
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
+AUDIT_AGE_SHARE = 0.25  # Of its age, between the audits of a message whose recipient stays away.
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
 
 
@@ -54,6 +55,7 @@ class Repair:
         self.settle_us = SETTLE_ROUNDS * grid.round_us
         self.gap_timer = GapTimer(grid, state)
         self.is_relay = False
+        self.unanswered_count = 0  # Of requests that were sent again since the last progress.
         self.has_progress = False  # A request was answered since the caller last cleared this.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
         self._sent_requests: dict[Scope, int] = {}
@@ -66,7 +68,7 @@ class Repair:
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
-        self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (tick, digest).
+        self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (time, digest).
         self._change_count = 0
 
     def is_subscribed(self, scope: Scope) -> bool:
@@ -133,6 +135,8 @@ class Repair:
             self._note_match(digest, exposure, demand, now_us)
             return
         is_subscribed = self.is_subscribed(scope)
+        if not (demand or is_request):
+            demand = self._get_answer_demand(scope)
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
@@ -166,6 +170,7 @@ class Repair:
         self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure
+        demand = demand or self._get_answer_demand(scope)
         surplus, own_hashes = 0, set()
         for held in self._store.list_entries(scope):
             own_hashes.add(value := hash_entry(held.entry, salt))
@@ -188,6 +193,9 @@ class Repair:
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
+            self.unanswered_count += (
+                self._sent_requests.get(scope) == request.value and scope.topic != UNDELIVERED_TOPIC
+            )
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
 
@@ -223,19 +231,18 @@ class Repair:
 
     def request_audit(self, now_us: int) -> None:
         """Ask whether the relays have the direct messages that this radio holds undelivered."""
-        senders = sorted(
-            {
-                held.entry.owner
-                for held in self._store.list_undelivered_messages()
-                if held.received_us + 2 * self.settle_us <= now_us
-            }
-        )
-        # An unchanged audit is repeated once in a tick at most, the least recent first.
-        for sender in sorted(senders, key=lambda key: self._audits.get(key, (-1, 0))):
+        changed_us = {
+            held.entry.owner: max(held.received_us, self._root_us)
+            for held in self._store.list_undelivered_messages()
+            if held.received_us + 2 * self.settle_us <= now_us
+        }
+        for sender in sorted(changed_us, key=lambda key: self._audits.get(key, (0, 0))):
             scope = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
-            audit = (now_us // TICK_US, self._store.compute_digest(scope))
-            if audit != self._audits.get(sender):
-                self._audits[sender] = audit
+            audited_us, audited_digest = self._audits.get(sender, (0, 0))
+            interval_us = max(TICK_US, (now_us - changed_us[sender]) * AUDIT_AGE_SHARE)
+            digest = self._store.compute_digest(scope)
+            if digest != audited_digest or now_us >= audited_us + interval_us:
+                self._audits[sender] = (now_us, digest)
                 self.request_scope(scope)
                 return
 
@@ -290,6 +297,10 @@ class Repair:
         if state.unacknowledged_entries:
             for held in self._store.list_entries(scope):
                 state.acknowledge_entry(held.entry)
+        for sender in self._audits if scope.topic == UNDELIVERED_TOPIC else ():
+            audit = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
+            if scope == audit or scope in audit.list_ancestors():  # It stands for this node's.
+                self._audits[sender] = (now_us, self._store.compute_digest(audit))
         if digest.is_request and scope in self._requests and scope not in self._surpluses:
             self._sent_requests[scope] = self._requests.pop(scope)  # One answer serves both.
         if digest.is_request and self.is_relay and scope.topic >= 0:
@@ -300,6 +311,11 @@ class Repair:
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
+
+    def _get_answer_demand(self, scope: Scope) -> float:
+        """A radio supplies its parent, and whichever relay answers its request."""
+        is_requested = not self._sent_requests.keys().isdisjoint([scope, *scope.list_ancestors()])
+        return MIN_NEARNESS * is_requested
 
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT

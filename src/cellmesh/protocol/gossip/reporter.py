@@ -26,6 +26,7 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._session = state.owner.session
         self._echoed_tick = -1
+        self._announced_us = 0  # When the relays last seemed to lack a predecessor's session.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
@@ -46,7 +47,7 @@ class Reporter:
             self._echoed_position = self._echoed_full_row = None
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
         is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
-        is_flush_due = is_idle and (echoed is None or row.telemetry != echoed.telemetry)
+        is_flush_due = is_idle and (echoed is None or row[3:5] != echoed[3:5])
         if is_flush_due or (self._is_full_row_due and row != echoed):
             return row
         if row.position != self._echoed_position:
@@ -58,7 +59,7 @@ class Reporter:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
         tick_count = tick - self._echoed_tick - self._heartbeat_tick_count
-        return min(tick_count * TICK_US, now_us - self._grid.cycle_us) / self._grid.cycle_us
+        return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry alone waits for the next."""
@@ -66,6 +67,14 @@ class Reporter:
         return row is not None and (
             row.tick > self._echoed_tick + 1 or row.position not in (None, self._echoed_position)
         )
+
+    def note_evidence(self, tick: int) -> None:
+        """Take a relay's evidence of this owner."""
+        self._echoed_tick = max(self._echoed_tick, tick)
+
+    def note_announcement(self, owner: int, now_us: int) -> None:
+        if 0 < self._address - owner <= PREDECESSOR_COUNT:
+            self._announced_us = now_us
 
     def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
         for row in rows:
@@ -75,6 +84,11 @@ class Reporter:
     def list_predecessor_rows(self, now_us: int) -> tuple[Row, ...]:
         """Return the rows of the last slots, which a relay may capture from this owner instead."""
         rows = []
+        # A relay that holds other sessions of the predecessors could not open a frame with fixes.
+        has_fixes = (
+            now_us > self._announced_us + self._grid.cycle_us / 2
+            and self.count_unheard_cycles(now_us) < 1
+        )
         for address, (row, heard_us) in sorted(self._predecessor_reports.items()):
             if now_us - heard_us < 2 * self._grid.round_us:
                 fix = self._state.get_row(address, Form.FIX, now_us)
@@ -82,20 +96,19 @@ class Reporter:
                     row.position is not None
                     and fix.tick > row.tick - self._heartbeat_tick_count - 1
                 )
-                rows.append(fix if is_new else Row(address, Form.HEARTBEAT, row.tick))
-        return tuple(rows) if self._echoed_position else ()
+                rows.append(fix if is_new and has_fixes else Row(address, Form.HEARTBEAT, row.tick))
+        return tuple(rows)
 
     def note_echo(self, row: Row) -> None:
-        self._echoed_tick = max(self._echoed_tick, row.tick)
+        self.note_evidence(row.tick)
+        if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
+            self._echoed_full_row = row
         if row.position and (not self._echoed_position or row.position > self._echoed_position):
             self._echoed_position = row.position
         sent = self.unechoed_row
-        if sent is None or row.tick < sent.tick or row.form < sent.form:
+        if sent is None or (sent.position and sent.position != self._echoed_position):
             return
-        if all(
-            own is None or (cell and cell >= own)
-            for own, cell in zip(sent[3:5], row[3:5], strict=True)
-        ):
+        # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.
+        if row.tick >= sent.tick - (row.form is Form.FIX):
             self.unechoed_row = None
-            if sent.form is Form.FULL:
-                self._echoed_full_row, self._is_full_row_due = sent, False
+            self._is_full_row_due &= sent.form is not Form.FULL

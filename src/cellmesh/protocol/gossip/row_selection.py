@@ -25,15 +25,16 @@ MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # journal/exposure.md has the measurements behind the rest. Lags are in cycles.
 HEARTBEAT_GROWTH = 2.5
 NEIGHBOUR_GAIN = 2
-HEARTBEAT_WEIGHT = 0.7
-TELEMETRY_WEIGHT = 0.3
-UNCHANGED_WEIGHT = 0.15  # Of a full row that only lets restarted readers vouch for their copies.
+HEARTBEAT_WEIGHT = 0.35
+TELEMETRY_WEIGHT = 0.1
+UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a crew together.
 DUE_LAG = 0.03  # A row below this is a mere repeat.
 ECHO_LAG = 0.3
 UNSENT_LAG = 0.2
 ARQ = 1
+STILL_WEIGHT = 0.15
 MIN_LAG = 1e-200
 
 
@@ -61,16 +62,12 @@ class RowSelector:
             heartbeat_lags[address] = (
                 self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
             )
-            if position != (previous := self._positions[address]):
+            if position != self._positions[address]:
                 self._positions[address] = position
                 fix_lags[address] += 1
             if form is Form.FULL:
-                if (
-                    position != previous
-                    and position
-                    and position.sequence >> SUBTICK_BITS < tick - 2
-                ):
-                    full_lags[address] += 1  # An old fix alone would not be shown.
+                if position and position.sequence >> SUBTICK_BITS < tick - 2:
+                    full_lags[address] += STILL_WEIGHT  # An old fix alone would not be shown.
                 is_changed, self._telemetry[address] = (
                     telemetry != self._telemetry[address],
                     telemetry,
@@ -85,11 +82,16 @@ class RowSelector:
                     self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
                 )
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.
-                self._lags[form][address] = max(self._lags[form][address], ECHO_LAG)
+                lags = self._lags[min(form, Form.FIX)]
+                lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
             heartbeat_lags[address] *= factor
             for lags in self._lags[1 : form + 1]:
                 lags[address] *= cell_factor
+
+    def count_overdue_owners(self) -> int:
+        """Return of how many owners two reports or more have not been passed on."""
+        return sum(lag > 2 * HEARTBEAT_WEIGHT for lag in self._lags[Form.HEARTBEAT])
 
     def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""

@@ -4,6 +4,8 @@ Beside its report slot and its entries, a radio sends only as many frames as it 
 one in each cycle and one for each answered request, so a failing channel carries no more traffic.
 """
 
+from collections import deque
+
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
@@ -21,18 +23,21 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3
-MAX_EXTRA_SHARE = 0.15
-MAX_MAIL_SHARE = 0.35
+MAX_EXTRA_SHARE = 0.12
+MAX_MAIL_SHARE = 0.3
 EXTRA_SHARE_SMOOTHING = 0.08
-OVERDUE_CYCLES = 0.8
+OVERDUE_CYCLES = 1.4
 UNHEARD_CYCLES = 3
+MAX_UNANSWERED_COUNT = 2
 WINDOW_ROW_ROUNDS = 40
 OFFER_WINDOW_LOAD = 8
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 PERSISTENT_ATTEMPT_COUNT = 4  # Windows without an echo before the sender backs off,
-IDLE_WINDOW_CREDIT = 0.5
+IDLE_WINDOW_CREDIT = 0.35
+BUSY_SLOT_COUNT = 80
+BUSY_BACKOFF = 0.1
 WINDOW_BACKOFF = 0.7  # by this factor of its probability for each further one,
 MAX_WINDOW_LOAD = 3  # until all owners together would send this many frames for each lane.
 
@@ -61,6 +66,7 @@ class Uplink:
         self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
         self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
         self._offered_us = 0  # When an offer was last made or echoed.
+        self._token_period_us = max(grid.cycle_us, grid.lap_us)
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._window_attempt_count = 0.0
@@ -69,9 +75,10 @@ class Uplink:
         self._report_count = 0
         self._echoed_us = DISTANT_PAST_US
         self._usage: TurnUsage | None = None
-        self._is_unheard = self._is_overdue = False
+        self._is_unheard = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._contended_slot = -1  # The window after the last one in which a frame was heard.
+        self._busy_slots: deque[int] = deque(maxlen=16)
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
@@ -85,7 +92,7 @@ class Uplink:
     def draw_extra_slot(self, first_slot: int, now_us: int) -> int | None:
         has_requests = self._repair.has_requests()
         if self._repair.has_progress:
-            self._repair.has_progress = False
+            self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
         if (
             self._has_token(now_us)
@@ -106,6 +113,7 @@ class Uplink:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
         else:
+            self._busy_slots.append(slot)
             self._contended_slot = self._grid.find_slot(SlotKind.WINDOW, slot + 1)
 
     def announce_usage(self, usage: TurnUsage) -> None:
@@ -128,13 +136,18 @@ class Uplink:
             self._window_row_us = now_us
 
     def add_token(self) -> None:
-        self._token_us -= self._grid.cycle_us
+        self._token_us -= self._token_period_us
 
     def note_idle_window(self) -> None:
         self._window_attempt_count = max(0, self._window_attempt_count - IDLE_WINDOW_CREDIT)
 
     def note_overheard_message(self, message: Message, now_us: int) -> None:
         self._overheard_messages[message.key] = (message, now_us)
+
+    def note_repeated_session(self, session: Session) -> None:
+        """Announce once for the preceding owner, whose own announcements reach no relay."""
+        if session.owner + 1 == self._context.address and not self._state.unacknowledged_entries:
+            self._state.take_custody(session)
 
     def note_receipt(self, now_us: int) -> None:
         """Send a receipt that this node has just made without waiting for its report slot."""
@@ -159,13 +172,17 @@ class Uplink:
                 parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
-        self._is_overdue = unheard_cycle_count > OVERDUE_CYCLES and not self._backbone.is_relay
+        is_overdue = (
+            unheard_cycle_count > OVERDUE_CYCLES
+            or self._repair.unanswered_count > MAX_UNANSWERED_COUNT
+        )
         self._report_count += 1
         reporter.start_cycle(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
         self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
-        self._needs_window |= self._is_overdue and is_window_free
+        if is_overdue and is_window_free:
+            self._needs_window, self._window_row_us = True, now_us
         if now_us > self._offered_us + self._repair.settle_us:
             self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
         for key, (message, heard_us) in list(self._overheard_messages.items()):
@@ -181,7 +198,11 @@ class Uplink:
         if is_extra and not self._has_room():
             return None
         # A report has room for one item, so mail gets a token before the retry of a row does.
-        receipts = [each for each in state.unacknowledged_entries.values() if type(each) is Receipt]
+        receipts = [
+            each
+            for each in state.unacknowledged_entries.values()
+            if isinstance(each, Receipt | Session) and each is not session
+        ]
         has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
         is_due = not is_extra or now_us >= self._retry_us
         # A relay that has lost its disk cannot open a short header.
@@ -211,12 +232,15 @@ class Uplink:
         if own_row and any(
             body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
         ):
-            form = HeaderForm.WITH_PREDECESSORS
+            form = HeaderForm.WITH_PREDECESSORS if any(row.form for row in rows) else form
         elif needs_row and not self._add_row(body, now_us):
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
-            body.add_item(self._create_update(receipt, receipt))
+            if body.add_item(self._create_update(receipt, receipt)) and isinstance(
+                receipt, Session
+            ):
+                state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
         self._repair.add_requests(body)
@@ -224,12 +248,18 @@ class Uplink:
             return None
         if is_extra:
             self._spend_token(now_us)
-            self._retry_us = NEVER_US if is_due else self._retry_us
+            if is_due:
+                self._retry_us = (
+                    now_us + SPREAD_ROUNDS * self._grid.round_us if receipts else NEVER_US
+                )
         return form, body
 
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         grid, state = self._grid, self._state
         probability = WINDOW_BACKOFF ** (self._window_attempt_count + 1 - PERSISTENT_ATTEMPT_COUNT)
+        if self._window_attempt_count:  # In a busy window, a retry mostly precedes a slow echo.
+            recent_count = sum(slot - each <= BUSY_SLOT_COUNT for each in self._busy_slots)
+            probability = min(probability, 1 / (1 + BUSY_BACKOFF * recent_count**2))
         min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
         if self._context.rng.random() > max(probability, min_probability):
             self.is_deferring = True
@@ -252,8 +282,10 @@ class Uplink:
             elif self._backbone.needs_advertisement(now_us):
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
+            self._repair.add_requests(body)
+            self._repair.unanswered_count = 0
         for entry in list(self.offered_entries.values()) if may_offer else ():
-            if state.store.get_entry(entry.key) is entry:
+            if state.store.get_entry(entry.key) == entry:
                 self._add_entry(body, entry, capacity_bits, Purpose.REPAIR)
             else:
                 del self.offered_entries[entry.key]
@@ -293,11 +325,11 @@ class Uplink:
         )
 
     def _has_token(self, now_us: int) -> bool:
-        return now_us - self._token_us >= self._grid.cycle_us
+        return now_us - self._token_us >= self._token_period_us
 
     def _spend_token(self, now_us: int) -> None:
-        cycle_us = self._grid.cycle_us
-        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * cycle_us) + cycle_us
+        period_us = self._token_period_us
+        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * period_us) + period_us
 
     def _add_route(self, body: FrameBody, now_us: int) -> bool:
         route = self._backbone.get_advertisement(now_us)

@@ -250,9 +250,9 @@ def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
         writer.write_unsigned(lap, 4)
-    writer.write_unsigned(usage.heard_mask.bit_length(), 3)
-    writer.write_bits(usage.heard_mask, usage.heard_mask.bit_length())
-    writer.write_bits(usage.peer_mask & usage.heard_mask, usage.heard_mask.bit_length())
+    writer.write_unsigned(width := (usage.heard_mask | usage.peer_mask).bit_length(), 3)
+    writer.write_bits(usage.heard_mask, width)
+    writer.write_bits(usage.peer_mask, width)
     writer.write_flag(usage.is_resigning)
 
 
