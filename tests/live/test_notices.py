@@ -1,6 +1,7 @@
 """Send times, late marks, reset notices and expiry, from a protocol's events to the commands."""
 
 import itertools
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -29,6 +30,23 @@ def test_stall_before_the_store_does_not_delay_the_stated_send_time(mesh):
         ana.send_message("ben", "emit after a stall")
         (message,) = ana.read_inbox()
     assert message.sent_at < float(message.text) + STALL_S / 100
+
+
+def test_wall_clock_does_not_go_back_at_a_boot_or_a_launch(mesh):
+    def read_wall_clock_s():
+        with mesh.connect("ana") as ana:
+            ana.send_message("ben", "emit wall clock")
+            return float(ana.read_inbox()[-1].text)
+
+    for is_relaunch in False, True:
+        time.sleep(2)
+        earlier_s = read_wall_clock_s()
+        if is_relaunch:
+            mesh.restart()
+        else:
+            mesh.run_drill("kill", "ana")
+            mesh.run_drill("start", "ana")
+        assert read_wall_clock_s() > earlier_s
 
 
 def test_inbox_states_send_time_lateness_and_reset(mesh):

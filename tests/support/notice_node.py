@@ -26,6 +26,7 @@ class NoticeNode(OneHopNode):
         super().__init__(context)
         self._epoch += EPOCH_OFFSET
         self._stored_records = context.stored_records
+        self._boot_wall_clock_s = context.wall_clock_s
         self._previous_id = None
         self._gone_owner = None
 
@@ -41,6 +42,9 @@ class NoticeNode(OneHopNode):
         elif text == "emit after a stall":  # The text is no earlier than the true send time.
             events.append(MessageDelivered(MessageId(2, 7, 5), "ben", "#all", str(time.time()), 0))
             time.sleep(STALL_S)
+        elif text == "emit wall clock":
+            reading = str(self._boot_wall_clock_s + now_us / 1e6)
+            events.append(MessageDelivered(MessageId(2, 7, 5), "ben", "#all", reading))
         elif text == "emit reset":
             events.append(HistoryReset(2, "ben", 8))
         elif text == "emit last status and gone":

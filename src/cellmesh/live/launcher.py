@@ -27,6 +27,7 @@ from cellmesh.live.player import ScenarioPlayer, log_action_errors
 from cellmesh.live.processes import ChildProcess
 from cellmesh.live.remote_listener import RemoteListener
 from cellmesh.live.router import AgentSession, Router
+from cellmesh.live.wall_clock import WallClock
 from cellmesh.scenario.model import Action
 from cellmesh.simulation.forking import describe_exit_status
 
@@ -58,6 +59,7 @@ class Launcher:
         )
         self._player = ScenarioPlayer(mesh.scenario, self._router, TimeCheckpoint(directory))
         self._clock = MeshClock.start_at(self._player.start_us, speed)
+        self._wall_clock = WallClock(directory, self._clock)
         self._channel_pid: int | None = None
 
     async def run(
@@ -76,6 +78,7 @@ class Launcher:
                     nodes = local_nodes[index::agent_count]
                     tasks.create_task(self._supervise_agent(nodes, booted))
                 tasks.create_task(self._player.play_scenario(self._clock))
+                tasks.create_task(self._wall_clock.renew_lease())
                 if remote_access:
                     listener = RemoteListener(
                         self._manifest, self._router, self._clock, self._create_assignment
@@ -96,6 +99,7 @@ class Launcher:
             self._mesh.scenario.settings.seed,
             self._clock.speed,
             self._mesh.keys.select_nodes(nodes),
+            self._wall_clock.origin_s,
         )
 
     async def _supervise_channel(self) -> None:

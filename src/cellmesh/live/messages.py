@@ -105,6 +105,7 @@ class Assignment(_Message):
     seed: int
     speed: float
     keys: MeshKeys
+    min_wall_clock_origin_s: float = 0.0  # A node's wall clock at mesh time 0 is at least this.
 
 
 class Dismiss(_Message):

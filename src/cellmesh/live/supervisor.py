@@ -133,7 +133,9 @@ class NodeSupervisor:
     async def _start_node(self, address: int) -> str | None:
         node = self._nodes[address]
         async with self._boot_semaphore:
-            node.clock.wall_clock_origin_s = time.time() - self.clock.read_us() / 1e6
+            node.clock.wall_clock_origin_s = max(
+                time.time() - self.clock.read_us() / 1e6, self._assignment.min_wall_clock_origin_s
+            )
             process = ChildProcess(
                 f"node {node.name!r}",
                 partial(
