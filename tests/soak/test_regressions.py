@@ -362,3 +362,19 @@ def test_no_gap_notice_while_the_sender_is_in_contact(start_mesh):
     for link in links:
         mesh.set_link_blocked(*link, False)
     mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["first", "second"], 120)
+
+
+def test_restarted_reader_shows_no_telemetry_from_an_older_disk(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("snapshot", ["ana"])
+    mesh.write_cell("ana", TelemetryWrite(22, 22))
+    mesh.advance(90)
+    nodes = ["ridge", "ana", "ben", "cho"]
+    mesh.apply_action("crash", nodes)
+    mesh.apply_action("restore", ["ana"])
+    mesh.apply_action("start", nodes)
+    mesh.advance(120)
+    assert mesh.read_cell("ben", "ana", CellKind.TELEMETRY) is None
+    copy = mesh.write_cell("ana", TelemetryWrite(33, 33))
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.TELEMETRY) == copy, 60)
+    assert mesh.finish().violations == []

@@ -10,6 +10,7 @@ The node holds the session with the highest epoch, but shows a cell of it only i
 - the node knows of no later write, which the owner's disk may have lost.
 """
 
+import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -39,6 +40,8 @@ MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a r
 # How long after a shutdown a reader waits for the last text cells; it must report within 120 s.
 LAST_WRITES_TIMEOUT_US = 100 * SECOND_US
 GONE_KEY_PREFIX = "gone/"
+ROW_FLOORS_KEY = "row-floors"
+ROW_FLOOR_FORMAT = struct.Struct("<I")  # A tick, for each owner and each of `ROW_KINDS`.
 
 
 class ShownCell(NamedTuple):
@@ -75,6 +78,11 @@ class Replica:
         self._alive_addresses: set[int] = set()
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
+        # The ticks of the shown row cells. One record holds all, and joins whichever sync is next.
+        self._row_floors = bytearray(context.load_record(ROW_FLOORS_KEY, b""))
+        for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(self._row_floors)):
+            owner, kind_index = divmod(index, len(ROW_KINDS))
+            self._lost_stamps[owner, ROW_KINDS[kind_index]] = tick << SUBTICK_BITS
         for address in sorted(self._gone_addresses):
             context.emit_event(OwnerGone(address, is_restored=True))
 
@@ -149,7 +157,8 @@ class Replica:
             copy = create_copy(self._context.network, write.session, write.kind, cell)
             self._context.effects.held_copies.append(copy)
         if write.kind in ROW_KINDS:
-            self._lost_stamps[write.owner, write.kind] = write.stamp
+            key = (write.owner, write.kind)
+            self._lost_stamps[key] = max(write.stamp, self._lost_stamps.get(key, 0))
         elif record is not None and record.session != write.session:
             record.cells[write.kind] = None
         elif record is not None:
@@ -280,6 +289,8 @@ class Replica:
                 )
                 written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
                 record.shown_cells[kind] = ShownCell(record.session, cell, written_us)
+                if kind in ROW_KINDS:
+                    self._store_row_floor(address, kind, cell)
         if address not in self._alive_addresses:
             if not self._report_alive(record, now_us):
                 return
@@ -293,6 +304,14 @@ class Replica:
                 self._report_gone(address)
             else:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
+
+    def _store_row_floor(self, address: int, kind: int, cell: Cell) -> None:
+        floors, size_bytes = self._row_floors, ROW_FLOOR_FORMAT.size
+        offset = (address * len(ROW_KINDS) + ROW_KINDS.index(kind)) * size_bytes
+        if offset >= len(floors):
+            floors += bytes(offset + size_bytes - len(floors))
+        ROW_FLOOR_FORMAT.pack_into(floors, offset, cell.sequence >> SUBTICK_BITS)
+        self._context.defer_record(ROW_FLOORS_KEY, floors)
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
