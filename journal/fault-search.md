@@ -8,12 +8,131 @@ the faults to `events.csv` was rejected: it cannot express a crash at a disk ope
 0.1 s after an acknowledgement, a one-way link or an injected frame.
 
 Most cases have 3 to 12 nodes, because a wrong answer needs few nodes and many faults. The aim was
-1 CPU second a seed; the mean is 2.5 s.
+1 CPU second a seed; the mean is 1.8 s for these, and 4.9 s over all sizes.
 
 Convergence is judged only in the final quiet. Periodic writes stop early in half of the cases,
 because a new position every 30 s hides a repair that does not work.
 
-## Planted bugs
+## With slotted gossip
+
+A seed reproduces only at the commit whose message names it, because every change moves the frames.
+Each row below is one run, and the changes are cumulative. Differences of a few seeds are noise.
+
+| First 200 `tiny` seeds | Unbacked acknowledgement | Avoidable gap | Missed convergence |
+|---|---|---|---|
+| As first written | 35 | 10 | 26 |
+| Held copies, recovered links, inventories | 0 | 14 | 23 |
+| Parity only for unknown sessions | 0 | 8 | 15 |
+| Gap timeout only without a prospect | 0 | 0 | 16 |
+| Entries before requests | 0 | 0 | 12 |
+| Parent failures by evidence | 0 | 0 | 16 |
+
+### Wrong answers
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 174 and 34 more | A write of a session that is not the held one was stored, but not reported | Report every stored version |
+| 122, 56 | `KeyError`: an unacknowledged receipt was evicted | An unacknowledged entry is in the store |
+| 5, 36, 127, 1417 | Repair took longer than the gap timeout | It runs only while the sender is away or reset, nobody returns, and no old message is on the air |
+| 126, 159 | A direct message was given up for lack of its sender's key | It waits for the key |
+| 148, 200 | A wiped sender's message overtook those that it had recovered | Link to recovered messages and to what they name |
+| 112 | One reset notice stood for two sibling sessions | One for each |
+| 227, 1421, 1621 | A gap or a dropped link looked like a lost disk | Mark late, keep the link, or omit a confirmed message |
+| 226 | A write on a new mesh clock lost to an older one | Compare by the wall clock |
+| 500120, 500295, 500299 | A restarted reader showed a row from an older disk | Store the shown ticks |
+| 90, 213 | A node with a lagging clock accepted a replay | A frame that moves the clock gives only the time |
+| 1000 | False gone: every beacon of a relay on a later clock collided | Announce the clock in report slots too |
+| 1055 | Late gone: only radios heard a shutdown | They offer a notice that its owner repeats |
+
+With the prospect rules, a gap timeout of 8 laps gave no avoidable notice on 400 seeds, as 20 laps
+did, and 27 instead of 30 missed convergence.
+
+### Convergence
+
+Most failures in small meshes were livelocks, not a lack of airtime.
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 91, 105, 115 | A two-sided difference needed up to 14 round trips | One inventory of short hashes |
+| 36, 130, 6 | Parity took 85% of the turns for a difference that it cannot repair | Count and delegate only what it carries |
+| 25, 230 | Offers were dropped just before the window | They last for five rounds |
+| 229, 182 | A former relay, or an auditor, ignored digests of what only it held | Whoever holds entries of a scope compares it |
+| 1256, 1620 | Repeated requests starved an entry's last fragments | Serve requests in rotation |
+| 28, 1131 | An entry was repeated for ever, because its echo was missing or ignored | Echo an owner; end custody |
+| 1034, 1148 | Two repeaters shared their turns, so they never exchanged sites | Probe while sites are missing |
+| 159, 1055 | Audits spent the duty cycle and the tokens | Back off, and share them |
+| 212 | Rows left room for one fragment in a turn | The backlog goes first: 14 instead of 19 of 28 hard seeds |
+
+These had no measurable gain:
+
+| Change | Missed convergence | Kept |
+|---|---|---|
+| Borrowing free colours, alone | 12 to 11 of 39 | Yes; 9 with backlogged radios as relays and later fixes |
+| Suppressing equal requests and inventories | 12 to 14 of 30 | Yes, as a bound |
+| Requests and a shorter lease after a merge | 19 to 19 of 28 | The requests |
+| A weight of 0.03 for unchanged rows | 19 to 18 of 28 | No |
+| Echoes of old entries before rows | 27 to 32 of 48 | No |
+
+### The checker and the tests
+
+If an owner's restored disk and a reader's wiped disk both lack a write, their inputs equal those of
+a run without that write, so no protocol can keep the older one from showing. That now counts as
+unordered after a disk loss. Excusing a reader's plain restart for rows as well was wrong: the review
+reverted it, and the reader now stores a floor. A late message may also be covered by a reset notice
+for some overtaking messages, and be undetectable for the earlier ones.
+
+The limit of 480 s for a message behind a lost one is restored. Six regression tests required
+behaviour of the rooted protocol that late delivery replaces: no gap notice while a group is silent,
+no acknowledgement without a stream's first entry, no delivery after a gap, no overtaking across a
+lost disk (two tests), and a particular forwarding frame. They now require the notices, the late
+delivery or the delivery itself, within the same time limits.
+
+### Still open
+
+Meshes of 30 nodes or more seldom converge: 80 of 91 cases miss their limit, although the largest
+backlog of any failed case needs 18 s of airtime. In the traces:
+
+- after a heal, 12 to 16 relays share 6 colours, and each new relay fetches every channel's history;
+- three to seven offers and retries collide in each window;
+- a radio relay's turns are lost at its parent, whose side then gets few rows of the chain behind it
+  (1320, a false gone report);
+- the margin of a marginal link is estimated from the frames that arrive, so radios keep such parents
+  (1102, 1249);
+- unchanged full rows fill the turns of a quiet mesh.
+
+An owner that lost two disks adopts the row with the higher mesh stamp, which may be the earlier
+(500557). A gap can hide an earlier session from a reader. The other wrong answers of the last run,
+those of the `long` seeds 500149, 500311 and 500474 included, are not traced.
+
+### Planted bugs in slotted gossip
+
+`python -m tools.planted_bugs.search --seeds 100` at commit `6d0be8e`. The second bug has since been
+replaced by an acknowledgement on a differing digest, which is not measured.
+
+| Planted bug | Seeds to find it | Found as |
+|---|---|---|
+| acknowledge a message that no other node has synced | 1 | `ack_without_second_holder` |
+| acknowledge a message on the echo of one fragment | 1 | `ack_without_second_holder` |
+| acknowledge a cell that no other node holds | 1 | `ack_without_second_holder` |
+| forget the version floor within a session | 1 | `version_regression` |
+| show a copy from before the reader's boot | 43 | `late_gone` |
+| use a row without proof of its session | 1 | `ack_without_second_holder` |
+| trust a higher epoch without proof of order | not in 100 | |
+| refresh the age of a relayed row | 52 | `late_gone` |
+| report an owner gone one minute late | 43 | `late_gone` |
+| never raise the epoch after a wipe | 10 | `stuck_copy`, `no_convergence` |
+| never adopt a later write from a lost disk | 43 | `later_write_displaced` |
+| let a republished row displace a later write | 43 | `later_write_displaced` |
+| store an inbox cursor that is one message behind | 1 | `message_duplicated` |
+| skip a gap without a notice | 47 | `loss_without_gap_notice` |
+| give up a missing message at once | 3 | `avoidable_gap_notice`, `message_reordered` |
+| never report a lost disk | 52 | `message_reordered` |
+| overwrite an unacknowledged message | 47 | `unacknowledged_message_evicted` |
+| do not link a session's messages to the previous session's | 1 | `false_history_reset` |
+| accept a replayed frame | 2 | `replay_accepted` |
+| ignore a difference between digests | 1 | `stuck_copy`, `no_convergence` |
+
+## Planted bugs in the rooted protocol
 
 `python -m tools.planted_bugs.search --seeds 300`, at commit `a9d3f3b`; the two rows with a mark (*) at
 `f04a6f0`. A seed that fails without the bug does not count.

@@ -1,8 +1,8 @@
 """When a reader stops waiting for a message that is still within its sender's ring.
 
 No reader can prove that nobody holds a message. The timeout therefore runs only while no holder
-is in prospect: the sender is out of contact or has lost its disk, no other node has returned, and no
-old messages are on the air.
+is in prospect: the sender is out of contact or has lost its disk, no other node has returned, and
+no old messages are on the air.
 """
 
 from cellmesh.protocol.access.slots import SlotGrid
