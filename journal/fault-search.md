@@ -100,6 +100,10 @@ backlog of any failed case needs 18 s of airtime. In the traces:
   (1102, 1249);
 - unchanged full rows fill the turns of a quiet mesh.
 
+Merging the grid of `68830fd` made small meshes worse. Of the first 120 `tiny` seeds from 500001, 3
+fail at `97ca41b`, 16 at the merge `78248d3`, and 16 with the stored row floors as well. Five tests
+of tests/soak fail from the merge on, with or without the floors.
+
 An owner that lost two disks adopts the row with the higher mesh stamp, which may be the earlier
 (500557). A gap can hide an earlier session from a reader. The other wrong answers of the last run,
 those of the `long` seeds 500149, 500311 and 500474 included, are not traced.

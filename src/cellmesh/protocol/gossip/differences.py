@@ -1,6 +1,6 @@
 """Anti-entropy of entries by digests. It has no frames of its own, so it adds no airtime.
 
-A digest is the XOR of a scope's fingerprints. A node that holds more than the digest's sender solves
+A digest is the XOR of a scope's fingerprints. A node that holds more than its sender solves
 the difference over GF(2) for the entries that the sender lacks. A node that cannot solve it lacks
 something itself, and sends its own digest as a request. If neither can, each holds something that
 the other lacks: a relay then lists the scope in an inventory, or splits it if it is too large.
