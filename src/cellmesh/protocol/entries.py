@@ -1,4 +1,4 @@
-"""Entries: the immutable facts that are stored, gossiped and repaired until their readers have them.
+"""Entries: immutable facts that are stored, gossiped and repaired until their readers have them.
 
 Of two entries with one `key`, the one with the higher `order` supersedes the other at every node.
 The classes are also the stored format, so a change of their fields needs a migration.

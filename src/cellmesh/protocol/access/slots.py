@@ -35,6 +35,7 @@ RELAYS_PER_TURN = 2
 MIN_COLOUR_COUNT = (
     8  # A chain of relays that each hear two on either side needs 5; radios add some.
 )
+MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 
 
@@ -51,7 +52,7 @@ class SlotGrid:
         self.owner_count = max(roster, default=0) + 1
         relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
         self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count) - LANE_OFFSET)
-        needed_count = len(self.repeaters) / RELAYS_PER_TURN
+        needed_count = min(len(self.repeaters) / RELAYS_PER_TURN, MAX_COLOUR_COUNT)
         self.colour_count = max(MIN_COLOUR_COUNT, 2 * math.ceil(needed_count / 2))
         # Not in roster order, in which a regular layout would pair neighbours.
         shuffled = random.Random(0).sample(self.repeaters, len(self.repeaters))
