@@ -13,12 +13,13 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
-# An older set is shorter, because it has fewer exceptions. After this many steps, evidence still has
-# half of the timeout left in which to reach every reader.
+# An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
+# timeout in which to reach every reader.
 MAX_AGE_STEPS = 10
 SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 HEADER_SIZE_BITS = 28
+MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
 class Liveness:
@@ -81,6 +82,3 @@ class Liveness:
             if body.add_item(LivenessSet(step, span, exceptions), None, body.free_bits // 2):
                 return
             part_count *= 2
-
-
-MAX_PART_COUNT = 16

@@ -10,8 +10,7 @@ from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 4
-HEARTBEAT_CYCLES = 0.6  # An unchanged owner reports in every second cycle,
-MAX_HEARTBEAT_INTERVAL_US = 170 * SECOND_US  # or in every one if they are long.
+HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -22,7 +21,7 @@ class Reporter:
         self._state = state
         cycle_count = round(grid.cycle_us / FULL_ROW_CYCLE_US)
         self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
-        interval_us = min(HEARTBEAT_CYCLES * grid.cycle_us, MAX_HEARTBEAT_INTERVAL_US)
+        interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._session = state.owner.session
         self._echoed_tick = -1

@@ -1,9 +1,8 @@
 """Which rows a relay sends next.
 
 For each owner and form, a relay estimates how far its readers' copies lag behind its own. A report
-adds the time since the previous one, and each exposure removes the share of readers that it reaches.
-The rows with the most lag for their size go first. So no owner starves under overload, and spare
-room repeats the whole table without a request.
+adds to the lag, and each exposure removes the share of readers that it reaches. The rows with the
+most lag go first. So no owner starves under overload, and spare room repeats the whole table.
 """
 
 import bisect
@@ -13,8 +12,8 @@ import numpy as np
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Form, Row
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
+from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -22,20 +21,20 @@ from cellmesh.protocol.wire.frames import Rows
 
 MIN_ROW_SIZE_BITS = 7  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
-# journal/exposure.md has the measurements behind the rest. Lags are in cycles.
-HEARTBEAT_GROWTH = 2.5
-NEIGHBOUR_GAIN = 2
-HEARTBEAT_WEIGHT = 0.35
+# A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
+HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
+HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
 TELEMETRY_WEIGHT = 0.1
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
+STILL_WEIGHT = 0.15  # Added if the position is old, because they cannot show that from a fix.
+NEIGHBOUR_GAIN = 2  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
-PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a crew together.
-DUE_LAG = 0.03  # A row below this is a mere repeat.
-ECHO_LAG = 0.3
-UNSENT_LAG = 0.2
+PRIORITY_STEP = 0.8  # In natural logarithms: half an exposure. Ties go by address.
+ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
+DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
 ARQ = 1
-STILL_WEIGHT = 0.15
 MIN_LAG = 1e-200
+MAX_LAG = 1e6
 
 
 class RowSelector:
@@ -44,7 +43,8 @@ class RowSelector:
         self._grid = grid
         self._state = state
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
-        self._growth = HEARTBEAT_GROWTH ** (grid.cycle_us / 180e6)
+        # Evidence is needed a few times in the timeout, however short the cycle is.
+        self._heartbeat_us = GONE_TIMEOUT_US // 5
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
         self.unsent_count = 0
         self._sent_rows: dict[int, tuple[Row, ...]] = {}  # In the last turn of each colour.
@@ -58,29 +58,25 @@ class RowSelector:
     ) -> None:
         heartbeat_lags, fix_lags, full_lags = self._lags
         for address, form, tick, position, telemetry, _ in new_rows:
-            self._ticks[address], self._reported_us[address] = tick, now_us
-            heartbeat_lags[address] = (
-                self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
-            )
+            self._reported_us[address] = now_us
             if position != self._positions[address]:
                 self._positions[address] = position
                 fix_lags[address] += 1
             if form is Form.FULL:
                 if position and position.sequence >> SUBTICK_BITS < tick - 2:
                     full_lags[address] += STILL_WEIGHT  # An old fix alone would not be shown.
-                is_changed, self._telemetry[address] = (
-                    telemetry != self._telemetry[address],
-                    telemetry,
-                )
+                is_changed = telemetry != self._telemetry[address]
+                self._telemetry[address] = telemetry
                 full_lags[address] += TELEMETRY_WEIGHT if is_changed else UNCHANGED_WEIGHT
         factor = MISS_SHARE**exposure
         cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
         for address, form, tick, _, _, _ in rows:
-            if form is Form.HEARTBEAT and tick > self._ticks[address]:
+            if tick > self._ticks[address]:
+                advance_us = min((tick - self._ticks[address]) * TICK_US, self._heartbeat_us)
+                lag = heartbeat_lags[address] * 2 ** (advance_us / HEARTBEAT_DOUBLING_US)
+                lag += HEARTBEAT_WEIGHT * advance_us / self._heartbeat_us
+                heartbeat_lags[address] = min(lag, MAX_LAG)
                 self._ticks[address], self._reported_us[address] = tick, now_us
-                heartbeat_lags[address] = (
-                    self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
-                )
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.
                 lags = self._lags[min(form, Form.FIX)]
                 lags[address] = max(lags[address], ECHO_LAG)
@@ -94,7 +90,7 @@ class RowSelector:
         return sum(lag > 2 * HEARTBEAT_WEIGHT for lag in self._lags[Form.HEARTBEAT])
 
     def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
-        """Return the rows by priority, and how many are due. An owner may recur in a fuller form."""
+        """Return the rows by priority, and how many are due. An owner recurs in each form."""
         heard_us = np.array(self._state.replica.heard_us)
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
@@ -114,7 +110,7 @@ class RowSelector:
             self._state.get_row(address, Form(form), now_us)
             for address, form in zip(addresses[indexes].tolist(), forms.tolist(), strict=True)
         ]
-        self.unsent_count = int((lags[order] > UNSENT_LAG).sum())
+        self.unsent_count = int((lags[order] > MISS_SHARE).sum())
         return rows, int((lags[order] > DUE_LAG).sum())
 
     def add_rows(self, body: FrameBody, rows: list[Row], slot: int, now_us: int) -> None:
