@@ -181,6 +181,10 @@ class ItemGenerator:
         value = self._draw_integer((1 << FINGERPRINT_BITS) - 1)
         return frames.Digest(self._draw_scope(), value, bool(self._rng.getrandbits(1)))
 
+    def _draw_acknowledgement(self):
+        entry = self.draw_content(self._rng.choice(ENTRY_TYPES))
+        return frames.Acknowledgement(entry.fingerprint, self._draw_integer())
+
     def _draw_inventory(self):
         hashes = self._draw_tuple(lambda: self._rng.getrandbits(frames.INVENTORY_HASH_BITS), 0, 30)
         return frames.Inventory(self._draw_scope(), hashes)

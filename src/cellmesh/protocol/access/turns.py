@@ -28,7 +28,6 @@ MAX_SPARSE_COUNT = 5
 MIN_REPEATER_PERIOD = 2
 MIN_RADIO_PERIOD = 6
 SITE_SETTLE_LAPS = 4
-BORROW_PROBABILITY = 0.5
 
 
 @dataclass(slots=True)
@@ -60,13 +59,12 @@ class TurnScheduler:
         self._peer_turns: deque[int] = deque(maxlen=grid.colour_count)
         self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
         self.needs_beacon = True
-        self.has_backlog = False  # Then the relay also borrows colours that are free for two hops.
 
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
 
-    def count_free_colours(self, now_us: int) -> int:
-        return self._compute_costs(now_us).count(0)
+    def list_free_colours(self, now_us: int) -> list[int]:
+        return [colour for colour, cost in enumerate(self._compute_costs(now_us)) if not cost]
 
     def has_news(self) -> bool:
         return any(known.claim.lap and not known.send_count for known in self._claims.values())
@@ -164,12 +162,6 @@ class TurnScheduler:
             colours.remove(rng.choice(sorted(colours)))
             colours.add(min(rng.sample(range(len(costs)), 2), key=costs.__getitem__))
             self.needs_beacon = True
-        if self.has_backlog:
-            colours.update(
-                each
-                for each in open_colours
-                if not costs[each] and rng.random() < BORROW_PROBABILITY
-            )
         return list(colours)
 
     def _list_reusable_colours(self, costs: list[float], now_us: int) -> set[int]:

@@ -3,6 +3,7 @@
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
@@ -10,31 +11,30 @@ from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
-from cellmesh.protocol.entries import Entry, Message, Receipt, Session, SessionEnd, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.reception import EntryReceiver, Reception
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_sketch import merge_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.gossip.uplink import Uplink
-from cellmesh.protocol.mail.recipients import is_direct
-from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
-from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
+from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import Envelope, Frame, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
+    Acknowledgement,
     Digest,
-    Fragment,
-    FrameOrigin,
     Inventory,
     LivenessSet,
     Route,
     Rows,
     SessionParity,
     Sketch,
+    TurnUsage,
     Update,
 )
 
@@ -53,6 +53,7 @@ class Activity(Enum):
     EXTRA_REPORT = auto()
     WINDOW = auto()
     TURN = auto()
+    BORROWED_TURN = auto()
 
 
 class Gossip:
@@ -70,21 +71,17 @@ class Gossip:
         self._session_coder = SessionCoder(state, grid.owner_count)
         self._liveness = Liveness(context, clock, state.replica)
         self._repair = Repair(context, grid, state, self._offer_entry)
-        self.uplink = Uplink(
-            context,
-            grid,
-            clock,
-            state,
-            self._envelope,
-            self._backbone,
-            self._repair,
-            self._fragmenter,
-        )
+        self._borrower = TurnBorrower(context, grid)
+        self._window = Window(context, grid, clock, state, self._fragmenter)
+        self.uplink = Uplink(context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window)
+        self._entries = EntryReceiver(context, clock, state, self._repair, self._fragmenter, self.uplink)
         self.relay: Relay | None = None
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
         self._turn_us = 0  # When this node last heard a turn.
+        self._beacon_us = DISTANT_PAST_US
+        self._free_colours: list[int] = []  # Unclaimed within two hops at this relay's last turn.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
@@ -93,7 +90,7 @@ class Gossip:
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
         """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
         grid, slots, offset_us = self.grid, self._slots, self._clock.offset_us
-        self._spread_new_entries(now_us)
+        self._entries.spread_new_entries(now_us)
         if not self._has_clock:
             return self._review_us
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
@@ -103,6 +100,8 @@ class Gossip:
             slots[Activity.WINDOW] = slot
         if self.relay is not None and Activity.TURN not in slots:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
+        if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
+            slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = self.relay is None or self._envelope.has_lagging_neighbour
         if (
@@ -134,7 +133,7 @@ class Gossip:
 
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int, now_us: int) -> bool:
         """Return whether the frame is accepted. Raises MalformedFrameError."""
-        state, radio, neighbours = self._state, self._context.radio, self._neighbours
+        state, radio = self._state, self._context.radio
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._envelope.open_frame(request_us, payload)) is None:
             return False
@@ -142,30 +141,14 @@ class Gossip:
             return False
         origin, sender = frame.origin, frame.origin.sender
         margin_db = rssi_dbm - radio.sensitivity_dbm
-        exposure = demand = 0.0
-        if origin.is_turn:
-            neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
-                self._repair.request_own_topics()
-            neighbour.turn_us = self._turn_us = now_us
-            if self.relay is not None:
-                self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
-            exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
-            if self.relay is not None or neighbour is self._backbone.get_parent():
-                demand = MIN_NEARNESS
-        else:
-            self.uplink.note_report(sender, frame.slot)
-            if sender in neighbours or self._backbone.is_root:
-                neighbours.note_frame(sender, margin_db, now_us)
-            if self.relay is not None:
-                demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
-        if self.relay is not None:
-            self.relay.note_sender(sender, now_us)
+        _, exposure, demand = reception = self._note_sender(frame, margin_db, now_us)
         for item in frame.items:
             if isinstance(item, Rows):
                 self._receive_rows(item, frame, exposure, now_us)
             elif isinstance(item, Update):
-                self._receive_update(item, origin, exposure, demand, now_us)
+                self._entries.receive_update(item, reception, now_us)
+            elif isinstance(item, Acknowledgement):
+                self._entries.receive_acknowledgement(item, sender, now_us)
             elif isinstance(item, Digest):
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
@@ -184,20 +167,53 @@ class Gossip:
                 if item.mask >> self._context.address & 1:
                     self.uplink.reporter.note_evidence(item.step * LIVENESS_STEP_US // TICK_US)
             else:
-                neighbour = neighbours.get(sender) or neighbours.note_frame(
-                    sender, margin_db, now_us
-                )
-                if not isinstance(item, Route):
-                    neighbour.usage = item
-                    self._turns.note_usage(item, now_us)
-                    if origin.is_turn and self.relay and sender in self.relay.queue.peers:
-                        lost_mask = self._turns.note_peer_usage(item, frame.slot)
-                        if not self.relay.queue.has_parallel_paths():
-                            self.relay.rows.note_lost_turns(lost_mask)
-                elif self._backbone.note_route(sender, neighbour, item, now_us):
-                    self._review_us = now_us
+                self._receive_beacon_item(item, frame, margin_db, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
         return True
+
+    def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
+        neighbours, origin, sender = self._neighbours, frame.origin, frame.origin.sender
+        exposure = demand = 0.0
+        if origin.is_turn:
+            neighbour = neighbours.note_frame(sender, margin_db, now_us)
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
+                self._repair.request_own_topics()
+                self._window.backoff.reset_probability()
+            neighbour.turn_us = self._turn_us = now_us
+            if self.relay is not None:
+                self._borrower.note_heard_turn(frame.slot)
+                self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
+            exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
+            if is_parent := neighbour is self._backbone.get_parent():
+                if FEEDBACK: self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
+            if self.relay is not None or is_parent:
+                demand = MIN_NEARNESS
+        else:
+            self.uplink.note_report(sender, frame.slot)
+            if sender in neighbours or self._backbone.is_root:
+                neighbours.note_frame(sender, margin_db, now_us)
+            if self.relay is not None:
+                demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
+        if self.relay is not None:
+            self.relay.note_sender(sender, now_us)
+        return Reception(origin, exposure, demand)
+
+    def _receive_beacon_item(
+        self, item: Route | TurnUsage, frame: Frame, margin_db: float, now_us: int
+    ) -> None:
+        neighbours, relay, sender = self._neighbours, self.relay, frame.origin.sender
+        neighbour = neighbours.get(sender) or neighbours.note_frame(sender, margin_db, now_us)
+        if isinstance(item, Route):
+            if self._backbone.note_route(sender, neighbour, item, now_us):
+                self._review_us = now_us
+            return
+        neighbour.usage = item
+        self._turns.note_usage(item, now_us)
+        if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
+            lost_mask = self._turns.note_peer_usage(item, frame.slot)
+            self._borrower.release_colours(lost_mask)
+            if not relay.queue.has_parallel_paths():
+                relay.rows.note_lost_turns(lost_mask)
 
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""
@@ -220,10 +236,11 @@ class Gossip:
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         # If every radio has a backlog, as many start to relay as there are free colours.
-        if self.uplink.has_backlog(now_us) and (
-            context.rng.random() * grid.owner_count < self._turns.count_free_colours(now_us)
+        if self._window.has_backlog(now_us) and (
+            context.rng.random() * grid.owner_count < len(self._turns.list_free_colours(now_us))
         ):
             self._backbone.renew_lease(now_us)
+        self.uplink.review_parent(now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)
@@ -246,8 +263,9 @@ class Gossip:
             )
             self._turns.start_relaying()
             state.new_entries += state.unacknowledged_entries.values()
-            state.new_entries += self.uplink.offered_entries.values()
-            self.uplink.offered_entries.clear()
+            state.new_entries += self._window.offered_entries.values()
+            self._window.offered_entries.clear()
+        self._entries.relay = self.relay
         self._repair.review_blocked_messages(now_us)
 
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
@@ -256,19 +274,24 @@ class Gossip:
         frame = None
         if activity is Activity.REPORT:
             row = uplink.start_report(slot, now_us)
+            self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
                 self._queue_own_items(self.relay, row, now_us)
                 return
         if self._budget.get_balance_us(now_us) < airtime_us[grid.get_size_bytes(slot)]:
             return
-        if activity is Activity.WINDOW:
-            frame = uplink.build_window(slot, now_us)
-        elif activity is not Activity.TURN:
+        if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
-        elif self.relay is not None:
+        elif activity is Activity.WINDOW:
+            if self._window.draw_access(slot, now_us):
+                frame = uplink.build_window(slot, now_us)
+            else:
+                self._sense_us = now_us + airtime_us[0] // 2
+        elif self.relay is not None and (
+            activity is Activity.TURN
+            or (self._may_borrow(now_us) and self._borrower.borrow_turn(slot, self._free_colours))
+        ):
             frame = self._build_turn(self.relay, slot, now_us)
-        if uplink.is_deferring:
-            uplink.is_deferring, self._sense_us = False, now_us + context.radio.airtime_us[0] // 2
         if frame is None:
             return
         self._last_slot, (form, body) = slot, frame
@@ -278,6 +301,16 @@ class Gossip:
         self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
         if grid.get_start_us(slot) >= self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us:
             self._store_clock_us = now_us
+
+    def _may_borrow(self, now_us: int) -> bool:
+        """A relay that hears no other may be cut off, so it saves its airtime."""
+        return (
+            self.relay is not None
+            and bool(self._free_colours)
+            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.lap_us
+            and self.relay.queue.has_backlog()
+            and self._budget.has_reserve(now_us)
+        )
 
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
@@ -298,19 +331,21 @@ class Gossip:
         turns.note_sent_turn(slot)
         relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
         is_resigning = backbone.is_resigning(now_us)
+        # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
+        has_room = PERLAP == 0 or (PERLAP == 1 and not relay.queue.has_backlog()) or now_us > self._beacon_us + self.grid.lap_us - self.grid.round_us
         is_beacon = (
             turns.needs_beacon
             or is_resigning
             or self._envelope.has_lagging_neighbour
             or self._state.owner.session.key in self._state.unacknowledged_entries
             or backbone.needs_advertisement(now_us)
-            or backbone.is_root
-            or self._context.rng.random() < probability
+            or (has_room and (backbone.is_root or self._context.rng.random() < probability))
         )
         form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
-        if is_beacon or turns.has_news() or not relay.queue.has_parallel_paths():
+        if is_beacon or turns.has_news() or (has_room and not relay.queue.has_parallel_paths()):
+            self._beacon_us = now_us
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if not turns.is_claim_confirmed and relay.queue.peers:
             self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
@@ -321,24 +356,11 @@ class Gossip:
                 backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
-        turns.has_backlog = relay.queue.has_demand() and self._budget.has_reserve(now_us)
+        self._free_colours = turns.list_free_colours(now_us)
         return form, body
 
-    def _spread_new_entries(self, now_us: int) -> None:
-        state = self._state
-        for entry in state.new_entries:
-            held = state.store.entries.get(entry.key)
-            if self.relay is not None and held is not None:
-                self.relay.spread_entry(held, now_us)
-            elif isinstance(entry, Receipt) and entry.key in state.unacknowledged_entries:
-                self.uplink.note_receipt(now_us)
-        state.new_entries.clear()
-
     def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
-        if self.relay is not None:
-            self.relay.offer_entry(held, demand, now_us)
-        else:
-            self.uplink.offer_entry(held.entry, now_us)
+        self._entries.offer_entry(held, demand, now_us)
 
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
@@ -349,6 +371,8 @@ class Gossip:
                 unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
                 is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
                 self.relay.note_differences(False, max(unknown_count, is_stale), len(rows))
+                for owner in owners if is_bound and ROWHOLD else ():
+                    self.relay.queue.note_holder(("session", owner), origin.sender)
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):
@@ -356,7 +380,7 @@ class Gossip:
             for row in rows:
                 if row.address == self._context.address:
                     self.uplink.reporter.note_echo(row)
-                    if is_bound:
+                    if is_bound and (row.form or not HBACK):  # The check omits the sessions of heartbeats.
                         state.acknowledge_row(row)
         else:
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
@@ -369,58 +393,4 @@ class Gossip:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
-
-    def _receive_update(
-        self, update: Update, origin: FrameOrigin, exposure: float, demand: float, now_us: int
-    ) -> None:
-        state, relay, (content, mesh_us) = self._state, self.relay, update
-        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
-        if isinstance(content, Message | Fragment):
-            self._repair.gap_timer.note_message(created_us, now_us)
-        entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
-        if entry is not None and self._is_relevant(entry):
-            if origin.is_turn:
-                self.uplink.note_echo(entry, now_us)
-                state.acknowledge_entry(entry)
-            is_new = state.merge_entry(entry, created_us, now_us)
-            if is_new and demand and not (origin.is_turn or self._context.is_repeater):
-                # A radio's turn is weak beside a repeater's, so it also uses the windows.
-                state.take_custody(entry)
-            elif is_new and not (origin.is_turn or demand) and isinstance(entry, Message):
-                self.uplink.note_overheard_message(entry, now_us)
-            if isinstance(entry, SessionEnd) and not (is_new or origin.is_turn or relay):
-                self.uplink.offer_entry(entry, now_us)  # Its owner has no echo, and soon stops.
-            if isinstance(entry, Session) and not origin.is_turn:
-                self.uplink.reporter.note_announcement(entry.owner, now_us)
-                if not (is_new or relay):
-                    self.uplink.note_repeated_session(entry)
-            receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
-            if demand and receipt is not None and not is_new:
-                self._offer_entry(state.store.entries[receipt.key], demand, now_us)
-            if demand and not is_new and (held := state.store.entries.get(entry.key)):
-                # The sender has missed every echo, or it lacks the entry that supersedes its own.
-                needs_echo = origin.sender == entry.owner or not origin.is_turn
-                if (
-                    needs_echo and not isinstance(entry, Session)
-                ) or held.entry.order != entry.order:
-                    self._offer_entry(held, demand, now_us)
-                    return
-        if relay is not None:
-            self._spread_new_entries(now_us)
-            relay.queue.add_exposure(content.key, exposure, origin.sender)
-
-    def _is_relevant(self, entry: Entry) -> bool:
-        """A radio that does not relay holds the mail of the scopes that it compares."""
-        store = self._state.store
-        if self._backbone.is_relay or entry.owner == self._context.address:
-            return True
-        if entry.key in store.entries:
-            return True  # It may be the echo of an offer.
-        if isinstance(entry, Message):
-            return self._repair.is_subscribed(Scope(entry.recipient)) or (
-                is_direct(entry.recipient)
-                and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
-            )
-        if isinstance(entry, Receipt):
-            return store.get_message(entry.id) is not None
-        return not isinstance(entry, Site)
+PERLAP = FEEDBACK = HBACK = ROWHOLD = 1

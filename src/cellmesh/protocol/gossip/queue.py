@@ -5,6 +5,7 @@ overheard one. A new item is due until its exposure reaches a limit. A requested
 it has had as much exposure as the request demanded.
 """
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 from cellmesh.protocol.entries import (
@@ -45,6 +46,7 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_urgent: bool = False
+    is_sent: bool = False
     requested_us: int = 0
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
@@ -93,14 +95,25 @@ class GossipQueue:
             item.demand -= exposure
             if sender is None:
                 item.retry_count -= 1
+                item.is_sent = True
             else:
                 item.holders.add(sender)
 
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2
 
-    def has_demand(self) -> bool:
-        return any(item.demand > 0 for item in self._items.values())
+    def note_holder(self, key: Key, sender: int) -> None:
+        """Take proof that `sender` holds an item, from a frame that did not carry the item."""
+        if (item := self._items.get(key)) is not None:
+            item.holders.add(sender)
+
+    def has_backlog(self) -> bool:
+        """Return whether an item is requested, or has yet to be sent for the first time."""
+        if BACKLOG == 0:
+            return any(item.demand > 0 for item in self._items.values())
+        return any(
+            item.demand > 0 or (item.deficit > 0 and (BACKLOG == 2 or not item.is_sent)) for item in self._items.values()
+        )
 
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
         """Return (remaining deficit, item), least exposed first. Repairs have no deficit."""
@@ -116,7 +129,18 @@ class GossipQueue:
             else:
                 del self._items[key]
         # Ageing only ends an item's term. Of equally exposed items, the oldest goes first.
-        return sorted(due_items, key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
+        due_items.sort(key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
+        item_counts: Counter[Key] = Counter()
+
+        def count_owner_items(pair: tuple[float, QueuedItem]) -> int:
+            content = pair[1].content
+            stream = content.key if isinstance(content, Fragment) else content.key[:2]
+            item_counts[stream] += FAIR
+            return item_counts[stream]
+
+        return sorted(due_items, key=count_owner_items)  # Round robin among the owners.
 
     def _is_recent(self, created_us: int, now_us: int) -> bool:
         return now_us - created_us < URGENT_ROUNDS * self._round_us
+FAIR = 1
+BACKLOG = 1

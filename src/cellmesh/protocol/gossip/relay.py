@@ -6,6 +6,7 @@ from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.entries import Entry, Message, Receipt, Session
+from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, GossipQueue, QueuedItem
@@ -17,7 +18,7 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
@@ -63,6 +64,7 @@ class Relay:
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
+        self._acknowledgements = PendingAcknowledgements(state.store)
         self.rows = RowSelector(context, grid, state)
         self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
         repair.start_relaying()
@@ -72,6 +74,13 @@ class Relay:
 
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
+
+    def note_received_entry(self, entry: Entry, origin: FrameOrigin) -> None:
+        """Acknowledge `entry` if its sender repeats it until then. A row does so for a session."""
+        is_retried = origin.sender in self.queue.peers and not self.queue.has_parallel_paths()
+        is_awaited = is_retried or origin.sender == entry.owner or not origin.is_turn
+        if is_awaited and not isinstance(entry, Session):
+            self._acknowledgements.add_entry(entry)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         if isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US:
@@ -109,7 +118,9 @@ class Relay:
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
         )
-        self._add_updates(body, recent_items, overdue_bits)
+        acknowledgement_bits = self._acknowledgements.count_bits(body)
+        self._add_updates(body, recent_items, overdue_bits + acknowledgement_bits)
+        self._acknowledgements.flush_items(body)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT

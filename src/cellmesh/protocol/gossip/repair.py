@@ -1,5 +1,6 @@
 """Which digests a node sends, what it does with those that it hears, and when it reports a gap."""
 
+import math
 from collections.abc import Callable
 
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS
@@ -19,6 +20,7 @@ from cellmesh.protocol.mail.recipients import (
     FIRST_CHANNEL_CODE,
     get_channel_code,
     is_direct,
+    list_recipients,
     list_roster_channels,
 )
 from cellmesh.protocol.provisioning import ADDRESS_BITS
@@ -37,6 +39,7 @@ from cellmesh.protocol.wire.frames import Digest, Inventory
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
 AUDIT_AGE_SHARE = 0.25  # Of its age, between the audits of a message whose recipient stays away.
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
+CREW_SIZE = 10  # The readers of a typical channel, whose digest has the weight of any other bucket.
 
 
 class Repair:
@@ -221,8 +224,9 @@ class Repair:
                 not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
             )
             elapsed_us = now_us - self._advertised_us.get(scope, 0)
-            if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
-                priorities.append((elapsed_us / max(age_us, self.settle_us), scope))
+            if is_needed and elapsed_us and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
+                weight = self._compute_weight(scope)
+                priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
         for _, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
             digest = Digest(scope, self._store.compute_digest(scope), False)
@@ -317,6 +321,12 @@ class Repair:
         is_requested = not self._sent_requests.keys().isdisjoint([scope, *scope.list_ancestors()])
         return MIN_NEARNESS * is_requested
 
+    def _compute_weight(self, scope: Scope) -> float:
+        """Rates by the square root of the reader count minimize a broadcast's mean wait."""
+        if scope.topic < FIRST_CHANNEL_CODE or not WEIGHT:
+            return 1
+        return math.sqrt(max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE))
+
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
 
@@ -332,3 +342,4 @@ class Repair:
         # A request that follows an inventory is meant for the sender of that inventory.
         elif now_us > self._listed_us.get(scope, DISTANT_PAST_US) + self.settle_us:
             self._inventories[scope] = demand
+WEIGHT = 1

@@ -4,42 +4,32 @@ Beside its report slot and its entries, a radio sends only as many frames as it 
 one in each cycle and one for each answered request, so a failing channel carries no more traffic.
 """
 
-from collections import deque
 
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
-from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.entries import Receipt, Session
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
+from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
-from cellmesh.protocol.store import Scope
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Fragment, Rows, TurnUsage, Update
+from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
 
-MAX_TOKEN_COUNT = 3
-MAX_EXTRA_SHARE = 0.12
-MAX_MAIL_SHARE = 0.3
-EXTRA_SHARE_SMOOTHING = 0.08
-OVERDUE_CYCLES = 1.4
-UNHEARD_CYCLES = 3
-MAX_UNANSWERED_COUNT = 2
-WINDOW_ROW_ROUNDS = 40
-OFFER_WINDOW_LOAD = 8
-BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
+MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
+MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
+MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
+EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
+OVERDUE_CYCLES = 1.4  # A report and its retry are lost by then.
+UNHEARD_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
+MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a window.
+WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
-PERSISTENT_ATTEMPT_COUNT = 4  # Windows without an echo before the sender backs off,
-IDLE_WINDOW_CREDIT = 0.35
-BUSY_SLOT_COUNT = 80
-BUSY_BACKOFF = 0.1
-WINDOW_BACKOFF = 0.7  # by this factor of its probability for each further one,
-MAX_WINDOW_LOAD = 3  # until all owners together would send this many frames for each lane.
+SILENT_LAP_FAILURES = 1.5  # After three laps, a silent parent costs more than a new relay.
 
 
 class Uplink:
@@ -52,7 +42,7 @@ class Uplink:
         envelope: Envelope,
         backbone: Backbone,
         repair: Repair,
-        fragmenter: Fragmenter,
+        window: Window,
     ) -> None:
         self._context = context
         self._grid = grid
@@ -61,30 +51,21 @@ class Uplink:
         self._envelope = envelope
         self._backbone = backbone
         self._repair = repair
-        self._fragmenter = fragmenter
+        self.window = window
         self.reporter = Reporter(context, grid, state)
-        self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
-        self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
-        self._offered_us = 0  # When an offer was last made or echoed.
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
-        self._window_attempt_count = 0.0
-        self.is_deferring = False  # It skipped a window, and the caller has yet to sense it.
-        self._overheard_messages: dict[Key, tuple[Message, int]] = {}  # Not yet heard in a turn.
         self._report_count = 0
-        self._echoed_us = DISTANT_PAST_US
         self._usage: TurnUsage | None = None
         self._is_unheard = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
-        self._contended_slot = -1  # The window after the last one in which a frame was heard.
-        self._busy_slots: deque[int] = deque(maxlen=16)
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
-        if self._has_own_entries(now_us) or (
-            (self.offered_entries or self._needs_window) and self._has_token(now_us)
+        if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
+            (self.window.offered_entries or self._needs_window) and self._has_token(now_us)
         ):
             return self._grid.find_slot(SlotKind.WINDOW, first_slot)
         return None
@@ -113,22 +94,18 @@ class Uplink:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
         else:
-            self._busy_slots.append(slot)
-            self._contended_slot = self._grid.find_slot(SlotKind.WINDOW, slot + 1)
+            self.window.backoff.note_busy_window(slot)
 
     def announce_usage(self, usage: TurnUsage) -> None:
         """Send a claim in a window, so that a relay which reuses the colour gives it up."""
         self._usage, self._needs_window = usage, True
 
-    def has_backlog(self, now_us: int) -> bool:
-        """Return whether many entries wait although a relay hears this radio."""
-        entry_count = len(self._state.unacknowledged_entries) + len(self.offered_entries)
-        return (
-            entry_count >= BACKLOG_ENTRY_COUNT and now_us < self._echoed_us + self._repair.settle_us
-        )
-
-    def offer_entry(self, entry: Entry, now_us: int) -> None:
-        self.offered_entries[entry.key], self._offered_us = entry, now_us
+    def review_parent(self, now_us: int) -> None:
+        """While an entry waits, give up a silent parent before its neighbour timeout."""
+        parent = self._backbone.get_parent()
+        if parent is not None and self._state.unacknowledged_entries:
+            silent_lap_count = (now_us - parent.heard_us) // self._grid.lap_us
+            parent.failure_count = max(parent.failure_count, SILENT_LAP_FAILURES * silent_lap_count)
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
@@ -137,12 +114,6 @@ class Uplink:
 
     def add_token(self) -> None:
         self._token_us -= self._token_period_us
-
-    def note_idle_window(self) -> None:
-        self._window_attempt_count = max(0, self._window_attempt_count - IDLE_WINDOW_CREDIT)
-
-    def note_overheard_message(self, message: Message, now_us: int) -> None:
-        self._overheard_messages[message.key] = (message, now_us)
 
     def note_repeated_session(self, session: Session) -> None:
         """Announce once for the preceding owner, whose own announcements reach no relay."""
@@ -153,14 +124,6 @@ class Uplink:
         """Send a receipt that this node has just made without waiting for its report slot."""
         self.add_token()
         self._retry_us = now_us
-
-    def note_echo(self, content: Entry, now_us: int) -> None:
-        """Take an entry from a relay's turn."""
-        self._next_fragments.pop(content, None)
-        self._overheard_messages.pop(content.key, None)
-        is_offered = self.offered_entries.pop(content.key, None) is not None
-        if is_offered or self._state.unacknowledged_entries.get(content.key) == content:
-            self._note_success(now_us)
 
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
@@ -183,12 +146,7 @@ class Uplink:
         is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
         if is_overdue and is_window_free:
             self._needs_window, self._window_row_us = True, now_us
-        if now_us > self._offered_us + self._repair.settle_us:
-            self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
-        for key, (message, heard_us) in list(self._overheard_messages.items()):
-            if now_us > heard_us + self._repair.settle_us:
-                del self._overheard_messages[key]
-                self._repair.request_scope(Scope(message.recipient))
+        self.window.expire_offers(now_us)
         return reporter.unechoed_row
 
     def build_report(
@@ -237,7 +195,7 @@ class Uplink:
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
-            if body.add_item(self._create_update(receipt, receipt)) and isinstance(
+            if body.add_item(self.window.create_update(receipt)) and isinstance(
                 receipt, Session
             ):
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
@@ -255,25 +213,10 @@ class Uplink:
         return form, body
 
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
-        grid, state = self._grid, self._state
-        probability = WINDOW_BACKOFF ** (self._window_attempt_count + 1 - PERSISTENT_ATTEMPT_COUNT)
-        if self._window_attempt_count:  # In a busy window, a retry mostly precedes a slow echo.
-            recent_count = sum(slot - each <= BUSY_SLOT_COUNT for each in self._busy_slots)
-            probability = min(probability, 1 / (1 + BUSY_BACKOFF * recent_count**2))
-        min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
-        if self._context.rng.random() > max(probability, min_probability):
-            self.is_deferring = True
-            return None
-        entries = state.unacknowledged_entries.values()
-        has_own_entries = self._has_own_entries(now_us)
-        offer_load = grid.lane_count if slot == self._contended_slot else OFFER_WINDOW_LOAD
-        may_offer = self._context.rng.random() * grid.owner_count < offer_load
-        if not (has_own_entries or self._needs_window or (may_offer and self.offered_entries)):
-            return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
-        capacity_bits = body.free_bits
-        for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
-            self._add_entry(body, entry, capacity_bits, None)
+        has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
+        if has_due_entries or self._needs_window:
+            self.window.add_unacknowledged_entries(body)
         if self._needs_window:
             self._needs_window = False
             if self._usage is not None and body.add_item(self._usage):
@@ -284,31 +227,14 @@ class Uplink:
             self._add_row(body, now_us)
             self._repair.add_requests(body)
             self._repair.unanswered_count = 0
-        for entry in list(self.offered_entries.values()) if may_offer else ():
-            if state.store.get_entry(entry.key) == entry:
-                self._add_entry(body, entry, capacity_bits, Purpose.REPAIR)
-            else:
-                del self.offered_entries[entry.key]
+        self.window.add_offers(body, slot)
         if not body.items:
             return None
-        if not has_own_entries:
+        if has_due_entries:
+            self.window.backoff.note_attempt()
+        else:
             self._spend_token(now_us)
-        self._window_attempt_count += has_own_entries
         return HeaderForm.WITH_SESSION, body
-
-    def _has_own_entries(self, now_us: int) -> bool:
-        """Return whether an entry needs a window. A relay's does only until its turn."""
-        since_us = now_us - self._grid.lap_us if self._backbone.is_relay else 0
-        return any(
-            not isinstance(entry, Session | Receipt | Site)
-            and self._state.store.entries[key].received_us >= since_us
-            for key, entry in self._state.unacknowledged_entries.items()
-        )
-
-    def _note_success(self, now_us: int) -> None:
-        self._offered_us = self._echoed_us = now_us
-        self.add_token()
-        self._window_attempt_count = 0
 
     def _is_unanswered(self) -> bool:
         entries = self._state.unacknowledged_entries.values()
@@ -340,19 +266,3 @@ class Uplink:
     def _add_row(self, body: FrameBody, now_us: int) -> bool:
         row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
         return row is None or body.add_item(Rows((row,)))
-
-    def _create_update(self, entry: Entry, content: Entry | Fragment) -> Update:
-        created_us = self._state.store.entries[entry.key].created_us
-        return Update(content, created_us + self._clock.offset_us)
-
-    def _add_entry(
-        self, body: FrameBody, entry: Entry, capacity_bits: int, purpose: Purpose | None
-    ) -> None:
-        """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
-        update = self._create_update(entry, entry)
-        if body.count_bits(update) <= capacity_bits:
-            body.add_item(update, purpose)
-            return
-        fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
-        if body.add_item(self._create_update(entry, fragments[index]), purpose):
-            self._next_fragments[entry] = (index + 1) % len(fragments)

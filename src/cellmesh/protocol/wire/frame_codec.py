@@ -36,6 +36,7 @@ from cellmesh.protocol.wire.frames import (
     CHECK_BITS,
     INVENTORY_HASH_BITS,
     SKETCH_FIELD_COUNT,
+    Acknowledgement,
     Claim,
     Digest,
     Fragment,
@@ -73,11 +74,12 @@ PURPOSES: dict[type, Purpose] = {
     Route: Purpose.SCHEDULING,
     TurnUsage: Purpose.SCHEDULING,
     SessionEnd: Purpose.LIVENESS,
-    WalkIn: Purpose.LIVENESS,
+    Acknowledgement: Purpose.MESSAGES,
     Sketch: Purpose.REPAIR,
     SessionParity: Purpose.REPAIR,
     Inventory: Purpose.REPAIR,
     Site: Purpose.SCHEDULING,
+    WalkIn: Purpose.LIVENESS,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -278,6 +280,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         item_type = _read_type(reader)
         if item_type is Rows:
             items.append(read_rows(reader, origin))
+        elif item_type is Acknowledgement:
+            items.append(Acknowledgement(reader.read_bits(FINGERPRINT_BITS), reader.read_unsigned()))
         elif item_type is Digest:
             items.append(_read_digest(reader))
         elif item_type is Inventory:
@@ -333,6 +337,9 @@ class FrameBody:
                 telemetry_bits = write_rows(writer, item, origin)
             case Update():
                 _write_update(writer, self._network, item, origin)
+            case Acknowledgement():
+                writer.write_bits(item.fingerprint, FINGERPRINT_BITS)
+                writer.write_unsigned(item.predecessor_count)
             case Digest():
                 _write_digest(writer, item)
             case Inventory():

@@ -34,6 +34,13 @@ class Update(NamedTuple):
     created_us: int  # A lower bound; negative if unknown.
 
 
+class Acknowledgement(NamedTuple):
+    """The sender, a relay, has stored an entry. It takes a fifth of the room of an echo."""
+
+    fingerprint: int
+    predecessor_count: int  # The next lower numbers of the entry's session that it also has.
+
+
 class Digest(NamedTuple):
     scope: Scope
     value: int
@@ -114,7 +121,7 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
+Item = Update | Acknowledgement | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
 
 
 class FrameOrigin(NamedTuple):

@@ -1,0 +1,53 @@
+"""The entries that a relay has to acknowledge, and what another relay's acknowledgement covers."""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt
+from cellmesh.protocol.store import EntryStore
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Acknowledgement, Update
+
+MAX_ITEM_COUNT = 4  # A quarter of the shortest turn.
+
+
+def _iterate_run(store: EntryStore, entry: Entry | None) -> Iterator[Entry]:
+    """Yield `entry`, and then each lower number of its session until one is not held."""
+    while entry is not None:
+        yield entry
+        if not isinstance(entry, Message | Receipt):
+            return
+        entry = store.get_entry((*entry.key[:-1], entry.id.number - 1))
+
+
+def list_acknowledged_entries(store: EntryStore, item: Acknowledgement) -> list[Entry]:
+    run = _iterate_run(store, store.find_entry(item.fingerprint))
+    return list(islice(run, 1 + item.predecessor_count))
+
+
+class PendingAcknowledgements:
+    def __init__(self, store: EntryStore) -> None:
+        self._store = store
+        self._keys: dict[Key, None] = {}
+
+    def add_entry(self, entry: Entry) -> None:
+        self._keys[entry.key] = None
+
+    def count_bits(self, body: FrameBody) -> int:
+        return sum(map(body.count_bits, self._list_items(body)))
+
+    def flush_items(self, body: FrameBody) -> None:
+        """Add the items that fit. The sender of any other entry repeats it."""
+        for item in self._list_items(body):
+            body.add_item(item)
+        self._keys.clear()
+
+    def _list_items(self, body: FrameBody) -> list[Acknowledgement]:
+        """Return items for the pending entries that `body` does not echo."""
+        keys = self._keys.keys() - {each.content.key for each in body.items if type(each) is Update}
+        items = []
+        for key in sorted(keys, reverse=True):
+            if key in keys and (run := list(_iterate_run(self._store, self._store.get_entry(key)))):
+                items.append(Acknowledgement(run[0].fingerprint, len(run) - 1))
+                keys.difference_update(entry.key for entry in run)
+        return items[:MAX_ITEM_COUNT]

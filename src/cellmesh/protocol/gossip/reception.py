@@ -1,0 +1,154 @@
+"""What a node does with the entries and acknowledgements that it receives."""
+
+from typing import NamedTuple
+
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, SessionEnd, Site
+from cellmesh.protocol.gossip.acknowledgements import list_acknowledged_entries
+from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.gossip.relay import Relay
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.gossip.uplink import Uplink
+from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
+from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, FrameOrigin, Update
+
+
+class Reception(NamedTuple):
+    """What one received frame means to this node."""
+
+    origin: FrameOrigin
+    exposure: float  # The share of this node's readers that the frame is taken to have reached.
+    demand: float  # The exposure that an answer needs, or 0 if this node should not answer.
+
+
+class EntryReceiver:
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: MeshClock,
+        state: ReplicatedState,
+        repair: Repair,
+        fragmenter: Fragmenter,
+        uplink: Uplink,
+    ) -> None:
+        self._context = context
+        self._clock = clock
+        self._state = state
+        self._repair = repair
+        self._fragmenter = fragmenter
+        self._uplink = uplink
+        self._overheard_messages: dict[Key, tuple[Message, int]] = {}  # Not yet heard in a turn.
+        self.relay: Relay | None = None
+
+    def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
+        content, mesh_us = update
+        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
+        if isinstance(content, Message | Fragment):
+            self._repair.gap_timer.note_message(created_us, now_us)
+        entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
+        if entry is not None and self._is_relevant(entry):
+            self._receive_entry(entry, created_us, reception, now_us)
+            held = self._state.store.entries.get(entry.key)
+            if held is not None and held.entry.order != entry.order:
+                if reception.demand:  # The sender lacks the entry that supersedes its own.
+                    self.offer_entry(held, reception.demand, now_us)
+                return
+        if self.relay is not None:
+            self.spread_new_entries(now_us)
+            self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
+
+    def receive_acknowledgement(self, item: Acknowledgement, sender: int, now_us: int) -> None:
+        for entry in list_acknowledged_entries(self._state.store, item):
+            self._note_echo(entry, now_us)
+            if self.relay is not None:
+                self.relay.queue.note_holder(entry.key, sender)
+
+    def spread_new_entries(self, now_us: int) -> None:
+        state = self._state
+        for entry in state.new_entries:
+            held = state.store.entries.get(entry.key)
+            if self.relay is not None and held is not None:
+                self.relay.spread_entry(held, now_us)
+            elif isinstance(entry, Receipt) and entry.key in state.unacknowledged_entries:
+                self._uplink.note_receipt(now_us)
+        state.new_entries.clear()
+
+    def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
+        """Send an entry that a neighbour is shown to lack."""
+        entry = held.entry
+        if self.relay is not None:
+            self.relay.offer_entry(held, demand, now_us)
+        elif CUSTODY and isinstance(entry, Message) and self._has_few_holders(entry):
+            self._state.take_custody(entry)
+        else:
+            self._uplink.window.offer_entry(entry, now_us)
+
+    def review_overheard_messages(self, now_us: int) -> None:
+        """Ask whether the relays have the messages that they have not echoed."""
+        for key, (message, heard_us) in list(self._overheard_messages.items()):
+            if now_us > heard_us + self._repair.settle_us:
+                del self._overheard_messages[key]
+                self._repair.request_scope(Scope(message.recipient))
+
+    def _receive_entry(
+        self, entry: Entry, created_us: int, reception: Reception, now_us: int
+    ) -> None:
+        state, relay, uplink = self._state, self.relay, self._uplink
+        origin, _, demand = reception
+        if origin.is_turn:
+            self._note_echo(entry, now_us)
+        is_new = state.merge_entry(entry, created_us, now_us)
+        if relay is not None and ACK:
+            relay.note_received_entry(entry, origin)
+        if demand and not is_new and isinstance(entry, Message):
+            if receipt := state.store.get_receipt(entry.id):
+                self.offer_entry(state.store.entries[receipt.key], demand, now_us)
+        if not ACK and relay and not is_new and not isinstance(entry, Session) and (origin.sender == entry.owner or not origin.is_turn) and (held := state.store.entries.get(entry.key)):
+            self.offer_entry(held, demand + reception.exposure, now_us)
+        if origin.is_turn:
+            return
+        if isinstance(entry, Session):
+            uplink.reporter.note_announcement(entry.owner, now_us)
+        if relay is not None:
+            if is_new and not self._context.is_repeater:
+                state.take_custody(entry)  # A radio's turn is weak, so it also uses the windows.
+        elif is_new:
+            if isinstance(entry, Message):
+                self._overheard_messages[entry.key] = (entry, now_us)
+        elif isinstance(entry, SessionEnd):
+            uplink.window.offer_entry(entry, now_us)  # Its owner has no echo, and soon stops.
+        elif isinstance(entry, Session):
+            uplink.note_repeated_session(entry)
+
+    def _note_echo(self, entry: Entry, now_us: int) -> None:
+        self._overheard_messages.pop(entry.key, None)
+        if self._uplink.window.note_echo(entry, now_us):
+            self._uplink.add_token()
+        self._state.acknowledge_entry(entry)
+
+    def _has_few_holders(self, message: Message) -> bool:
+        """Return whether so few radios can take custody of `message` that they cannot implode."""
+        is_delivered = self._state.store.get_receipt(message.id) is not None
+        is_own = message.owner == self._context.address
+        return not is_delivered and (is_own or is_direct(message.recipient))
+
+    def _is_relevant(self, entry: Entry) -> bool:
+        """A radio that does not relay holds the mail of the scopes that it compares."""
+        store = self._state.store
+        if self.relay is not None or entry.owner == self._context.address:
+            return True
+        if entry.key in store.entries:
+            return True  # It may be the echo of an offer.
+        if isinstance(entry, Message):
+            return self._repair.is_subscribed(Scope(entry.recipient)) or (
+                is_direct(entry.recipient)
+                and bool(store.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, entry.owner)))
+            )
+        if isinstance(entry, Receipt):
+            return store.get_message(entry.id) is not None
+        return not isinstance(entry, Site)
+ACK = CUSTODY = 1
