@@ -185,6 +185,10 @@ class ItemGenerator:
         entry = self.draw_content(self._rng.choice(ENTRY_TYPES))
         return frames.Acknowledgement(entry.fingerprint, self._draw_integer())
 
+    def _draw_reservation(self):
+        origin = self._origin
+        return frames.Reservation(self._draw_address() if origin.is_turn else origin.sender)
+
     def _draw_inventory(self):
         hashes = self._draw_tuple(lambda: self._rng.getrandbits(frames.INVENTORY_HASH_BITS), 0, 30)
         return frames.Inventory(self._draw_scope(), hashes)

@@ -1,7 +1,8 @@
-"""The probability with which a node sends in the message window.
+"""Access to the message window: by contention, and by reservation once that fails.
 
-It halves for each failed attempt and doubles for each window that the node senses idle. From 3 to
-20 contenders then send 1.3 to 2.4 frames in a window, where capture makes the throughput highest.
+A node's probability halves for each failed attempt and doubles for each window that it senses idle.
+From 3 to 20 contenders then send about two frames in a window, of which capture often saves one.
+A node whose attempt has failed also reserves a window in its report slot, and a relay grants it.
 """
 
 from collections import deque
@@ -14,6 +15,36 @@ MAX_WINDOW_LOAD = 2.5  # Frames for each lane, if all owners send with the lowes
 UNHEARD_PROBABILITY = 0.2  # A node that nobody answers spends 3% of its time on idle windows.
 BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
 BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
+GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
+
+
+class WindowGrants:
+    """The reservations that a relay has heard. Each gets one grant, from any one relay."""
+
+    def __init__(self, grid: SlotGrid) -> None:
+        self._grid = grid
+        self._requests_us: dict[int, int] = {}  # By address, in order of first request.
+        self._granted_round = -1
+
+    def note_request(self, address: int, now_us: int) -> None:
+        self._requests_us[address] = now_us
+
+    def cancel_request(self, address: int) -> None:
+        self._requests_us.pop(address, None)
+
+    def note_grant(self, address: int, slot: int) -> None:
+        self.cancel_request(address)
+        self._granted_round = self._grid.count_slots(SlotKind.WINDOW, slot)
+
+    def grant_window(self, slot: int, now_us: int) -> int | None:
+        """Return who gets the window after `slot`. A node that still waits renews each cycle."""
+        if self._granted_round == self._grid.count_slots(SlotKind.WINDOW, slot):
+            return None
+        since_us = now_us - self._grid.cycle_us - self._grid.round_us
+        address = next((key for key, each in self._requests_us.items() if each > since_us), None)
+        if address is not None:
+            self.note_grant(address, slot)
+        return address
 
 
 class WindowBackoff:
@@ -21,20 +52,23 @@ class WindowBackoff:
         self._grid = grid
         self._min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
         self._probability = 1.0
-        self._attempt_count = 0  # Since the last success.
+        self.attempt_count = 0  # Since the last success.
         self._is_outcome_unknown = False
+        self._own_round = self._granted_round = -GRANT_ROUNDS
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
 
-    def get_probability(self, slot: int) -> float:
-        if not self._attempt_count:
+    def get_probability(self, slot: int, is_fresh: bool) -> float:
+        """A first attempt after a pause is `is_fresh`, and defers to no grant."""
+        round_number = self._grid.count_slots(SlotKind.WINDOW, slot)
+        if is_fresh or round_number == self._own_round:
             return 1.0
-        probability = min(
-            self._probability,
-            # In a busy window, a retry mostly precedes a slow echo.
-            1 / (1 + BUSY_WEIGHT * self.count_busy_windows(slot, BUSY_ROUNDS) ** 2),
-            max(UNHEARD_PROBABILITY, ECHO_ROUNDS / self._attempt_count),
-        )
-        return max(probability, self._min_probability)
+        is_reserved = round_number < self._granted_round + GRANT_ROUNDS
+        return self._compute_retry_probability(slot) * (1 - is_reserved / self._grid.lane_count)
+
+    def note_grant(self, slot: int, is_own: bool) -> None:
+        self._granted_round = self._grid.count_slots(SlotKind.WINDOW, slot)
+        if is_own:
+            self._own_round = self._granted_round
 
     def count_busy_windows(self, slot: int, round_count: int) -> int:
         """Return in how many of the `round_count` windows before `slot` a frame was heard."""
@@ -50,9 +84,9 @@ class WindowBackoff:
             self._busy_rounds.clear()
 
     def note_attempt(self) -> None:
-        self._attempt_count += 1
+        self.attempt_count += 1
         self._is_outcome_unknown = True
-        if self._attempt_count >= ECHO_ROUNDS:
+        if self.attempt_count >= ECHO_ROUNDS:
             self.note_failure()
 
     def note_failure(self) -> None:
@@ -62,5 +96,17 @@ class WindowBackoff:
             self._probability = max(self._min_probability, self._probability * BACKOFF_FACTOR)
 
     def reset_probability(self) -> None:
-        self._probability, self._attempt_count, self._is_outcome_unknown = 1.0, 0, False
+        self._probability, self.attempt_count, self._is_outcome_unknown = 1.0, 0, False
+
+    def _compute_retry_probability(self, slot: int) -> float:
+        if not self.attempt_count:
+            return 1.0
+        probability = min(
+            self._probability,
+            # In a busy window, a retry mostly precedes a slow echo.
+            1 / (1 + BUSY_WEIGHT * self.count_busy_windows(slot, BUSY_ROUNDS) ** 2),
+            max(UNHEARD_PROBABILITY, ECHO_ROUNDS / self.attempt_count),
+        )
+        return max(probability, self._min_probability)
+
 CLEAR = 1

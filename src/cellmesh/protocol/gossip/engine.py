@@ -15,7 +15,7 @@ from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.reception import EntryReceiver, Reception
 from cellmesh.protocol.gossip.relay import Relay
-from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS, Repair
 from cellmesh.protocol.gossip.row_sketch import merge_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.gossip.uplink import Uplink
@@ -30,6 +30,7 @@ from cellmesh.protocol.wire.frames import (
     Digest,
     Inventory,
     LivenessSet,
+    Reservation,
     Route,
     Rows,
     SessionParity,
@@ -149,6 +150,8 @@ class Gossip:
                 self._entries.receive_update(item, reception, now_us)
             elif isinstance(item, Acknowledgement):
                 self._entries.receive_acknowledgement(item, sender, now_us)
+            elif isinstance(item, Reservation):
+                self._receive_reservation(item.address, frame, now_us)
             elif isinstance(item, Digest):
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
@@ -194,9 +197,19 @@ class Gossip:
                 neighbours.note_frame(sender, margin_db, now_us)
             if self.relay is not None:
                 demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
+                if self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
+                    self.relay.grants.cancel_request(sender)
         if self.relay is not None:
             self.relay.note_sender(sender, now_us)
         return Reception(origin, exposure, demand)
+
+    def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
+        if frame.origin.is_turn:
+            self._window.backoff.note_grant(frame.slot, address == self._context.address)
+            if self.relay is not None:
+                self.relay.grants.note_grant(address, frame.slot)
+        elif self.relay is not None:
+            self.relay.grants.note_request(address, now_us)
 
     def _receive_beacon_item(
         self, item: Route | TurnUsage, frame: Frame, margin_db: float, now_us: int
@@ -235,9 +248,9 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        # If every radio has a backlog, as many start to relay as there are free colours.
+        # Only a radio that has just won a window has a backlog. They share the free colours.
         if self._window.has_backlog(now_us) and (
-            context.rng.random() * grid.owner_count < len(self._turns.list_free_colours(now_us))
+            context.rng.random() * SETTLE_ROUNDS * grid.lane_count < len(self._turns.list_free_colours(now_us))
         ):
             self._backbone.renew_lease(now_us)
         self.uplink.review_parent(now_us)
@@ -283,9 +296,9 @@ class Gossip:
         if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.WINDOW:
-            if self._window.draw_access(slot, now_us):
+            if self._window.draw_access(slot, self.relay is not None, now_us):
                 frame = uplink.build_window(slot, now_us)
-            else:
+            if frame is None:
                 self._sense_us = now_us + airtime_us[0] // 2
         elif self.relay is not None and (
             activity is Activity.TURN
@@ -372,7 +385,7 @@ class Gossip:
                 is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
                 self.relay.note_differences(False, max(unknown_count, is_stale), len(rows))
                 for owner in owners if is_bound and ROWHOLD else ():
-                    self.relay.queue.note_holder(("session", owner), origin.sender)
+                    self.relay.queue.add_exposure(("session", owner), 0, origin.sender)
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):

@@ -51,6 +51,11 @@ class QueuedItem:
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
 
+    def get_backlog_rank(self) -> tuple[bool, ...]:
+        """Sessions go first, since rows depend on them; then requests, and mail before cells."""
+        content = self.content
+        return not isinstance(content, Session), self.demand <= 0, isinstance(content, CellWrite)
+
 
 class GossipQueue:
     def __init__(self, round_us: int) -> None:
@@ -89,7 +94,7 @@ class GossipQueue:
     def add_exposure(self, key: Key, exposure: float, sender: int | None) -> None:
         """`sender` is None for this relay's own send."""
         if (item := self._items.get(key)) is not None:
-            if item.deficit <= exposure:  # Last, so that a repeated request starves no other item.
+            if exposure and item.deficit <= exposure:  # Last, so that a repeat starves no other.
                 self._items[key] = self._items.pop(key)
             item.deficit -= exposure
             item.demand -= exposure
@@ -102,17 +107,12 @@ class GossipQueue:
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2
 
-    def note_holder(self, key: Key, sender: int) -> None:
-        """Take proof that `sender` holds an item, from a frame that did not carry the item."""
-        if (item := self._items.get(key)) is not None:
-            item.holders.add(sender)
-
     def has_backlog(self) -> bool:
         """Return whether an item is requested, or has yet to be sent for the first time."""
         if BACKLOG == 0:
             return any(item.demand > 0 for item in self._items.values())
         return any(
-            item.demand > 0 or (item.deficit > 0 and (BACKLOG == 2 or not item.is_sent)) for item in self._items.values()
+            item.demand > 0 or (item.deficit > 0 and (BACKLOG == 2 or (not item.is_sent and (BACKLOG == 3 or self.peers - item.holders)))) for item in self._items.values()
         )
 
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:

@@ -63,9 +63,10 @@ class EntryReceiver:
 
     def receive_acknowledgement(self, item: Acknowledgement, sender: int, now_us: int) -> None:
         for entry in list_acknowledged_entries(self._state.store, item):
+            if self.relay is not None:  # It stands for the echo that this node was waiting for.
+                is_pending = entry.key in self._state.unacknowledged_entries
+                self.relay.queue.add_exposure(entry.key, is_pending, sender)
             self._note_echo(entry, now_us)
-            if self.relay is not None:
-                self.relay.queue.note_holder(entry.key, sender)
 
     def spread_new_entries(self, now_us: int) -> None:
         state = self._state

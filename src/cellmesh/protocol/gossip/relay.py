@@ -1,5 +1,6 @@
 """What a relay sends in its turn, which is gathering, distribution, acknowledgement and repair."""
 
+from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
@@ -18,7 +19,7 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
@@ -65,6 +66,7 @@ class Relay:
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
         self._acknowledgements = PendingAcknowledgements(state.store)
+        self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
         repair.start_relaying()
@@ -79,7 +81,8 @@ class Relay:
         """Acknowledge `entry` if its sender repeats it until then. A row does so for a session."""
         is_retried = origin.sender in self.queue.peers and not self.queue.has_parallel_paths()
         is_awaited = is_retried or origin.sender == entry.owner or not origin.is_turn
-        if is_awaited and not isinstance(entry, Session):
+        is_own = isinstance(entry, Message) and entry.owner == self._context.address
+        if is_awaited and not (isinstance(entry, Session) or (is_own and origin.is_turn)):
             self._acknowledgements.add_entry(entry)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
@@ -108,12 +111,15 @@ class Relay:
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
+        if (address := self.grants.grant_window(slot, now_us)) is not None:
+            body.add_item(Reservation(address))
         self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self.queue.list_due_items(now_us):
-            (recent_items if item.is_urgent else backlog).append((deficit, item))
-        backlog.sort(key=lambda pair: (type(pair[1].content) is not Session, pair[1].demand <= 0))
+            is_pending = type(self._state.unacknowledged_entries.get(item.content.key)) is Message
+            (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
+        backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),

@@ -190,9 +190,9 @@ class Repair:
 
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
-        # Messages come before cells, and the newest difference first.
-        newest_first = list(reversed(self._requests))
-        for scope in sorted(newest_first, key=lambda each: each.topic == CELLS_TOPIC):
+        # Messages come before cells; then the answer with the most readers; then the newest.
+        scopes = sorted(reversed(self._requests), key=lambda each: -self._compute_weight(each))
+        for scope in sorted(scopes, key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break

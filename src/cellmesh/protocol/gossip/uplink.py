@@ -181,6 +181,8 @@ class Uplink:
             form = HeaderForm.WITH_CLOCK
         rows = () if is_extra or form else reporter.list_predecessor_rows(now_us)
         body = self._envelope.create_body(form, slot)
+        if form is HeaderForm.SHORT:
+            self.window.add_reservation(body, now_us)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:

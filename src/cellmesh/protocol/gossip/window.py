@@ -1,5 +1,7 @@
 """Which entries a node sends in the message window: its unacknowledged ones, and its offers."""
 
+from collections.abc import Iterator
+
 from cellmesh.protocol.access.contention import WindowBackoff
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.clock import MeshClock
@@ -10,10 +12,10 @@ from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Fragment, Update
+from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
-IDLE_OFFER_LOAD = 8  # Offers after an idle window, if all owners had one. Few hold the same entry.
+OFFER_LOAD = 8  # Offers in a window, if all owners had one. Few hold the same entry.
 
 
 class Window:
@@ -34,7 +36,9 @@ class Window:
         self.backoff = WindowBackoff(grid)
         self.offered_entries: dict[Key, Entry] = {}  # Held here, and missing at the parent.
         self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
+        self._sent_keys: set[Key] = set()  # In this node's last window.
         self._offered_us = 0
+        self._idle_us = DISTANT_PAST_US
         self._echoed_us = DISTANT_PAST_US
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
@@ -43,11 +47,7 @@ class Window:
         if is_relay and len(entries) >= BACKLOG_ENTRY_COUNT:
             return False
         since_us = now_us - self._grid.lap_us if is_relay else 0
-        return any(
-            not isinstance(entry, Session | Receipt | Site)
-            and self._state.store.entries[key].received_us >= since_us
-            for key, entry in entries.items()
-        )
+        return any(each >= since_us for each in self._iterate_pending_times_us())
 
     def has_backlog(self, now_us: int) -> bool:
         """Return whether many entries wait although a relay hears this radio."""
@@ -63,30 +63,42 @@ class Window:
             self.offered_entries.clear()  # The parent's next digest renews those that it lacks.
 
     def note_echo(self, entry: Entry, now_us: int) -> bool:
-        """Take proof that a relay holds `entry`; return whether this node was sending it."""
+        """Take proof that a relay holds `entry`; return whether that is this node's success."""
         self._next_fragments.pop(entry, None)
         is_offered = self.offered_entries.pop(entry.key, None) is not None
-        if is_awaited := is_offered or self._state.unacknowledged_entries.get(entry.key) == entry:
+        is_pending = self._state.unacknowledged_entries.get(entry.key) == entry
+        if is_answer := (is_offered or is_pending) and entry.key in self._sent_keys:
             self._echoed_us = now_us
             self.backoff.reset_probability()
-        return is_awaited
+        return is_answer or is_pending
 
-    def draw_access(self, slot: int, now_us: int) -> bool:
-        """Return whether to send in `slot`. A node that has just succeeded leaves others half."""
-        probability = self.backoff.get_probability(slot)
-        if now_us < self._echoed_us + YIELD_ROUNDS * self._grid.round_us:
-            probability /= 2
-        return self._context.rng.random() < probability
+    def note_idle_window(self, now_us: int) -> None:
+        self._idle_us = now_us
+        self.backoff.note_idle_window()
+
+    def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
+        if not (is_fresh := self.has_due_entries(is_relay, now_us)):
+            self.backoff.reset_probability()
+        is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
+        return self._context.rng.random() < self.backoff.get_probability(slot, is_fresh)
+
+    def add_reservation(self, body: FrameBody, now_us: int) -> None:
+        """In a report, request a window if an entry has had its chance in one."""
+        since_us = now_us - self._grid.round_us
+        if RESERVE and any(each < since_us for each in self._iterate_pending_times_us()):
+            body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
         entries = self._state.unacknowledged_entries.values()
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
-    def add_offers(self, body: FrameBody, slot: int) -> None:
+    def add_offers(self, body: FrameBody, now_us: int) -> None:
+        """An offer may be needless, so it only follows an idle window."""
         grid = self._grid
-        load = grid.lane_count if self.backoff.count_busy_windows(slot, 1) else IDLE_OFFER_LOAD
-        if self._context.rng.random() * grid.owner_count >= load:
+        if IDLEOFFER and now_us > self._idle_us + grid.round_us:
+            return
+        if self._context.rng.random() * grid.owner_count >= OFFER_LOAD:
             return
         for entry in list(self.offered_entries.values()):
             if self._state.store.get_entry(entry.key) == entry:
@@ -98,13 +110,22 @@ class Window:
         created_us = self._state.store.entries[entry.key].created_us
         return Update(fragment or entry, created_us + self._clock.offset_us)
 
+    def _iterate_pending_times_us(self) -> Iterator[int]:
+        """Yield when each entry that needs a window was stored. The others fit into reports."""
+        for key, entry in self._state.unacknowledged_entries.items():
+            if not isinstance(entry, Session | Receipt | Site):
+                yield self._state.store.entries[key].received_us
+
     def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> None:
         """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
-        update = self.create_update(entry)
-        if body.count_bits(update) <= body.free_bits + body.writer.size_bits:
-            body.add_item(update, purpose)
-            return
-        fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
-        if body.add_item(self.create_update(entry, fragments[index]), purpose):
-            self._next_fragments[entry] = (index + 1) % len(fragments)
-YIELD_ROUNDS = 1
+        update, next_index = self.create_update(entry), None
+        if body.count_bits(update) > body.free_bits + body.writer.size_bits:
+            fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
+            update, next_index = self.create_update(entry, fragments[index]), (index + 1) % len(fragments)
+        if not body.items:
+            self._sent_keys.clear()
+        if body.add_item(update, purpose):
+            self._sent_keys.add(entry.key)
+            if next_index is not None:
+                self._next_fragments[entry] = next_index
+RESERVE = IDLEOFFER = 1

@@ -44,6 +44,7 @@ from cellmesh.protocol.wire.frames import (
     Inventory,
     Item,
     LivenessSet,
+    Reservation,
     Route,
     Rows,
     SessionParity,
@@ -80,6 +81,7 @@ PURPOSES: dict[type, Purpose] = {
     Inventory: Purpose.REPAIR,
     Site: Purpose.SCHEDULING,
     WalkIn: Purpose.LIVENESS,
+    Reservation: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -282,6 +284,9 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_rows(reader, origin))
         elif item_type is Acknowledgement:
             items.append(Acknowledgement(reader.read_bits(FINGERPRINT_BITS), reader.read_unsigned()))
+        elif item_type is Reservation:
+            address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
+            items.append(Reservation(address))
         elif item_type is Digest:
             items.append(_read_digest(reader))
         elif item_type is Inventory:
@@ -340,6 +345,8 @@ class FrameBody:
             case Acknowledgement():
                 writer.write_bits(item.fingerprint, FINGERPRINT_BITS)
                 writer.write_unsigned(item.predecessor_count)
+            case Reservation() if origin.is_turn:
+                writer.write_bits(item.address, ADDRESS_BITS)
             case Digest():
                 _write_digest(writer, item)
             case Inventory():

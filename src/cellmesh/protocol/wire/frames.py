@@ -41,6 +41,12 @@ class Acknowledgement(NamedTuple):
     predecessor_count: int  # The next lower numbers of the entry's session that it also has.
 
 
+class Reservation(NamedTuple):
+    """In a turn, it grants the next window to `address`. Elsewhere, its sender requests a grant."""
+
+    address: int
+
+
 class Digest(NamedTuple):
     scope: Scope
     value: int
@@ -121,7 +127,7 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Acknowledgement | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
+Item = Update | Acknowledgement | Reservation | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
 
 
 class FrameOrigin(NamedTuple):
