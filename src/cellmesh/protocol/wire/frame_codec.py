@@ -36,6 +36,7 @@ from cellmesh.protocol.wire.frames import (
     CHECK_BITS,
     INVENTORY_HASH_BITS,
     SKETCH_FIELD_COUNT,
+    Acknowledgement,
     Claim,
     Digest,
     Fragment,
@@ -43,6 +44,7 @@ from cellmesh.protocol.wire.frames import (
     Inventory,
     Item,
     LivenessSet,
+    Reservation,
     Route,
     Rows,
     SessionParity,
@@ -73,11 +75,13 @@ PURPOSES: dict[type, Purpose] = {
     Route: Purpose.SCHEDULING,
     TurnUsage: Purpose.SCHEDULING,
     SessionEnd: Purpose.LIVENESS,
-    WalkIn: Purpose.LIVENESS,
+    Acknowledgement: Purpose.MESSAGES,
     Sketch: Purpose.REPAIR,
     SessionParity: Purpose.REPAIR,
     Inventory: Purpose.REPAIR,
     Site: Purpose.SCHEDULING,
+    WalkIn: Purpose.LIVENESS,
+    Reservation: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -278,6 +282,11 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         item_type = _read_type(reader)
         if item_type is Rows:
             items.append(read_rows(reader, origin))
+        elif item_type is Acknowledgement:
+            items.append(Acknowledgement(reader.read_bits(FINGERPRINT_BITS), reader.read_unsigned()))
+        elif item_type is Reservation:
+            address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
+            items.append(Reservation(address))
         elif item_type is Digest:
             items.append(_read_digest(reader))
         elif item_type is Inventory:
@@ -333,6 +342,11 @@ class FrameBody:
                 telemetry_bits = write_rows(writer, item, origin)
             case Update():
                 _write_update(writer, self._network, item, origin)
+            case Acknowledgement():
+                writer.write_bits(item.fingerprint, FINGERPRINT_BITS)
+                writer.write_unsigned(item.predecessor_count)
+            case Reservation() if origin.is_turn:
+                writer.write_bits(item.address, ADDRESS_BITS)
             case Digest():
                 _write_digest(writer, item)
             case Inventory():

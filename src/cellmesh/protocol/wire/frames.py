@@ -34,6 +34,19 @@ class Update(NamedTuple):
     created_us: int  # A lower bound; negative if unknown.
 
 
+class Acknowledgement(NamedTuple):
+    """The sender, a relay, has stored an entry. It takes a fifth of the room of an echo."""
+
+    fingerprint: int
+    predecessor_count: int  # The next lower numbers of the entry's session that it also has.
+
+
+class Reservation(NamedTuple):
+    """In a turn, it grants the next window to `address`. Elsewhere, its sender requests a grant."""
+
+    address: int
+
+
 class Digest(NamedTuple):
     scope: Scope
     value: int
@@ -114,7 +127,7 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
+Item = Update | Acknowledgement | Reservation | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
 
 
 class FrameOrigin(NamedTuple):
