@@ -364,6 +364,32 @@ def test_no_gap_notice_while_the_sender_is_in_contact(start_mesh):
     mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["first", "second"], 120)
 
 
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize("reader_actions", [None, (), ("wipe",)], ids=str)
+def test_reader_waits_an_hour_for_a_sender_that_holds_the_message(
+    start_mesh, recipient, reader_actions
+):
+    mesh = start_mesh(duration_s=5000)
+    if reader_actions is not None:
+        restart_node(mesh, "ben", *reader_actions)
+        mesh.advance(120)
+    mesh.send_message("ana", "#all", "opening")
+    mesh.advance(60)
+    mesh.apply_action("partition", ["ana", "cho"])
+    send_until_acknowledged(mesh, "ana", recipient, "first")
+    mesh.advance(120)  # Until "ana" has stopped repeating "first".
+    mesh.apply_action("crash", ["cho"])
+    links = [("ridge", "ana"), ("ben", "ana")]
+    for link in links:
+        mesh.set_link_blocked(*link, True)
+    mesh.apply_action("heal")
+    mesh.send_message("ana", recipient, "second")
+    mesh.advance(3600)
+    for link in links:
+        mesh.set_link_blocked(*link, False)
+    mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["opening", "first", "second"], 120)
+
+
 def test_restarted_reader_shows_no_telemetry_from_an_older_disk(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("snapshot", ["ana"])

@@ -55,7 +55,7 @@ class ReplicatedState:
         self.store = EntryStore(context)
         self.sessions = SessionTable()
         self.replica = Replica(context, clock)
-        self.inbox = Inbox(context, self.directory, self._was_delivered)
+        self.inbox = Inbox(context, self.directory)
         self.outbox = Outbox(context, self.directory)
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
@@ -187,9 +187,6 @@ class ReplicatedState:
             if cell is not None
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
-
-    def _was_delivered(self, message: Message) -> bool:
-        return self.owner.has_lost_disk or self.store.get_receipt(message.id) is not None
 
     def _restore_entries(self) -> None:
         context, store = self._context, self.store

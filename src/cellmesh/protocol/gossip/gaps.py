@@ -2,7 +2,8 @@
 
 No reader can prove that nobody holds a message. The timeout therefore runs only while no holder
 is in prospect: the sender is out of contact or has lost its disk, no other node has returned, and
-no old messages are on the air.
+no old messages are on the air. A sender that provably holds the message is awaited for as long as
+it is heard, however overloaded the channel is.
 """
 
 from cellmesh.protocol.access.slots import SlotGrid
@@ -41,16 +42,35 @@ class GapTimer:
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
         prospect_us = max([self._repaired_us, *self._returned_us.values()])
-        links = self._state.inbox.list_missing_links(message)
-        if any(self._will_sender_supply(message, link) for link in links):
-            since_us = max(since_us, self._returned_us.get(message.owner, 0))
-            prospect_us = max(prospect_us, self._state.replica.heard_us[message.owner])
-        # A sender can lose its disk without noticing, so no prospect lasts for ever.
+        heard_us = self._state.replica.heard_us[message.owner]
+        for link in self._state.inbox.list_missing_links(message):
+            if self._may_sender_supply(message, link):
+                since_us = max(since_us, self._returned_us.get(message.owner, 0))
+                prospect_us = max(prospect_us, heard_us)
+                if self._must_sender_supply(message, link):
+                    since_us = max(since_us, heard_us)
+        # A node can lose its disk without noticing, so a prospect without proof is bounded.
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
 
-    def _will_sender_supply(self, message: Message, link: Link) -> bool:
+    def _must_sender_supply(self, message: Message, link: Link) -> bool:
+        """A session holds its own ring, and spreads each direct message until it has a receipt."""
+        is_current = link.session_id == self._state.sessions.get_session_id(message.owner)
+        return is_current and not self._may_have_confirmed(message.owner, link)
+
+    def _may_have_confirmed(self, sender: int, link: Link) -> bool:
+        """Return whether an earlier session of this node may have sent a receipt for `link`."""
         state = self._state
-        if is_direct(link.recipient) and state.owner.has_lost_disk:
+        return (
+            is_direct(link.recipient)
+            and state.owner.session.epoch > 1
+            and not state.inbox.is_sent_since_boot(sender, link)
+        )
+
+    def _may_sender_supply(self, message: Message, link: Link) -> bool:
+        state = self._state
+        if state.inbox.has_left_ring(message.owner, link):
+            return False
+        if state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == state.sessions.get_session_id(message.owner)
         return is_current or not state.inbox.has_reset(message.owner)

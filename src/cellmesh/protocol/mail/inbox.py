@@ -1,6 +1,5 @@
 """Delivery of each sender's messages in order, once each, with notices for gaps and resets."""
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -24,6 +23,7 @@ class SenderState(msgspec.Struct, array_like=True):
     unordered_ids: list[int] = []  # Sessions that are known to be separated by a lost disk.
     is_reset_due: bool = False
     has_reset: bool = False
+    earlier_ids: list[int] = []  # Sessions that provably precede a delivered message.
 
 
 class ReceivedMessage(NamedTuple):
@@ -33,11 +33,7 @@ class ReceivedMessage(NamedTuple):
 
 
 class Inbox:
-    def __init__(
-        self, context: NodeContext, directory: Directory, was_delivered: Callable[[Message], bool]
-    ) -> None:
-        """`was_delivered` tells whether a lost disk of this node may have had a direct message."""
-        self._was_delivered = was_delivered
+    def __init__(self, context: NodeContext, directory: Directory) -> None:
         self._context = context
         self._directory = directory
         self.recipient_names = {context.address: context.member.name} | {
@@ -49,12 +45,16 @@ class Inbox:
             for sender, state in context.load_records(SENDER_KEY_PREFIX, SenderState)
         }
         self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
+        self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
+        self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
         self.receipts: list[Receipt] = []  # To be published.
 
     def add_message(self, message: Message, sent_us: int, now_us: int) -> None:
         """Take a message that has just been stored."""
         if self._is_addressed(message):
+            if message.session.session_id not in self._get_state(message.owner).cursors:
+                self._started_us.setdefault(message.id[:2], now_us)
             messages = self.blocked_messages.setdefault(message.owner, [])
             messages.append(ReceivedMessage(message, sent_us, now_us))
             messages.sort(key=lambda each: (each.message.session.epoch, each.message.number))
@@ -87,18 +87,34 @@ class Inbox:
         """Return the time of the last delivery from the session of `message`, or 0."""
         return self._delivered_us.get(message.id[:2], 0)
 
+    def is_sent_since_boot(self, sender: int, link: Link) -> bool:
+        """Return whether a missing message provably follows the boot, so no lost disk had it."""
+        return (sender, link.session_id) in self._fresh_sessions
+
     def has_reset(self, sender: int) -> bool:
         """Return whether `sender` is known to have lost a disk."""
         state = self._get_state(sender)
         return state.has_reset or state.is_reset_due
 
     def is_beyond_ring(self, sender: int) -> bool:
-        """Return whether the first blocked message waits only for messages that left the ring."""
-        messages = [each.message for each in self.blocked_messages[sender]]
-        newest_numbers = {message.session.session_id: message.number for message in messages}
-        links = self.list_missing_links(messages[0])
+        """Return whether the first blocked message waits only for messages that left the ring.
+
+        That is unknown if the gap includes the start of a session, which links to earlier ones.
+        """
+        message, cursors = self.blocked_messages[sender][0].message, self._get_state(sender).cursors
+        links = self.list_missing_links(message)
         return bool(links) and all(
-            link.number <= newest_numbers.get(link.session_id, 0) - RING_SIZE for link in links
+            self.has_left_ring(sender, link)
+            and (link.session_id in cursors or message.session.epoch == 1)
+            for link in links
+        )
+
+    def has_left_ring(self, sender: int, link: Link) -> bool:
+        """Return whether a blocked message is at least a ring ahead of the one that `link` names."""
+        return any(
+            message.session.session_id == link.session_id
+            and message.number >= link.number + RING_SIZE
+            for message, _, _ in reversed(self.blocked_messages.get(sender, []))
         )
 
     def deliver_messages(self, sender: int, now_us: int) -> None:
@@ -145,16 +161,14 @@ class Inbox:
         if not is_late and self._is_overtaken(state, message.session):
             if any(state.last_gap_numbers.values()):  # A gap hid the link to its session.
                 state.cursors[session_id], is_late = number, True
-            elif message.recipient == context.address and self._was_delivered(message):
-                return
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
-        is_late |= state.has_reset and any(
-            other_id != session_id and self._delivered_us.get((sender, other_id), 0) > sent_us
-            for other_id in state.cursors
-        )
+        self._record_earlier_sessions(state, message, sent_us)
+        is_late |= state.has_reset and state.cursors.keys() - state.earlier_ids != {session_id}
         self._delivered_us[sender, session_id] = now_us
+        if sent_us >= 0:
+            self._fresh_sessions.add((sender, session_id))
         context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
         context.emit_event(
             MessageDelivered(
@@ -166,6 +180,15 @@ class Inbox:
                 is_late,
             )
         )
+
+    def _record_earlier_sessions(self, state: SenderState, message: Message, sent_us: int) -> None:
+        """Sessions never overlap, so one that had started by `sent_us` precedes `message`."""
+        earlier_ids = {link.session_id for link in message.links} | {
+            session_id
+            for session_id in state.cursors
+            if self._started_us.get((message.owner, session_id), 0) <= sent_us
+        }
+        state.earlier_ids += sorted(earlier_ids - {message.session.session_id, *state.earlier_ids})
 
     @staticmethod
     def _is_overtaken(state: SenderState, session: Session) -> bool:

@@ -136,8 +136,16 @@ class Outbox:
         return links, -1
 
     def _is_redundant(self, sent: SentMessage, new: Link) -> bool:
-        """A link to a delivered message only shows that a later session has the same disk."""
-        return sent.state is WriteState.DELIVERED and sent.link.session_id == new.session_id
+        """Return whether a channel message needs no link to the direct message `sent`.
+
+        A delivered message still connects its session to the earlier ones, for a reader that has
+        lost its disk, until the session has a message to that channel.
+        """
+        if sent.state is not WriteState.DELIVERED or sent.link.session_id != new.session_id:
+            return False
+        previous = self._newest_by_recipient.get(new.recipient)
+        is_first_session = sent.link.number == sent.index + 1
+        return is_first_session or bool(previous and previous.link.session_id == new.session_id)
 
     def _evict_oldest(self) -> None:
         message_id, oldest = next(iter(self._ring.items()))

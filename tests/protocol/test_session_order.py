@@ -1,0 +1,89 @@
+"""The order of one sender's sessions in an inbox: links, late marks and gaps between sessions."""
+
+import itertools
+import random
+
+import pytest
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
+from cellmesh.protocol.entries import Receipt
+from cellmesh.protocol.values import RING_SIZE
+
+NOTICE_NAMES = {GapNoticed: "gap", HistoryReset: "reset"}
+
+
+def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+    return [
+        NOTICE_NAMES.get(type(event)) or event.text + " (late)" * event.is_late
+        for event in reader.merge_entries(*messages, created_us=created_us)
+        if isinstance(event, GapNoticed | HistoryReset | MessageDelivered)
+    ]
+
+
+def send_confirmed_message(sender, recipient, text):
+    message = sender.send_message(recipient, text)
+    sender.state.acknowledge_entry(message)
+    if not recipient.startswith("#"):
+        sender.merge_entries(Receipt(message.id))
+    return message
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))), ids=str)
+def test_confirmed_message_connects_two_sessions_for_a_wiped_reader(ana, ben, order):
+    messages = [send_confirmed_message(ana, "ben", "a")]
+    ana = ana.boot_successor()
+    messages += [send_confirmed_message(ana, "ben", "b"), ana.send_message("#all", "c")]
+    assert deliver_messages(ben, *(messages[index] for index in order)) == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_wiped_reader_gets_no_notice_or_late_mark_from_a_sender_with_its_disk(ana, ben, seed):
+    rng, messages, channel_texts = random.Random(seed), [], set()
+    for number in range(20):
+        if rng.random() < 0.3:
+            ana = ana.boot_successor()
+        recipient, text = rng.choice(("#all", "#crew", "ben", "ben")), f"{number:02}"
+        messages.append(send_confirmed_message(ana, recipient, text))
+        if recipient != "ben":
+            channel_texts.add(text)
+    rng.shuffle(messages)
+    entries = deliver_messages(ben, *messages)
+    assert entries == sorted(filter(str.isdigit, entries))
+    assert channel_texts <= set(entries)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_linked_messages_of_unknown_age_are_not_late_after_a_reset(ana, ben, is_restarted):
+    assert deliver_messages(ben, ana.send_message("#all", "a")) == ["a"]
+    overtaken = ana.send_message("#all", "b")
+    ana = ana.boot_successor({})
+    first, second = (ana.send_message("#all", text) for text in "cd")
+    assert deliver_messages(ben, first, created_us=ben.now_us) == ["reset", "c"]
+    third = ana.boot_successor().send_message("#all", "e")
+    ben = ben.boot_successor() if is_restarted else ben
+    assert deliver_messages(ben, third, overtaken, second) == ["b (late)", "d", "e"]
+
+
+def test_message_that_a_reset_overtook_is_late_at_a_restarted_reader(ana, ben):
+    first, overtaken = (ana.send_message("#all", text) for text in "ab")
+    deliver_messages(ben, first, ana.boot_successor({}).send_message("#all", "c"))
+    assert deliver_messages(ben.boot_successor(), overtaken) == ["b (late)"]
+
+
+def test_reader_that_once_lost_a_disk_gets_a_direct_message_from_a_restored_sender(ana, ben):
+    lost_session, ben = ben.session, ben.boot_successor({})
+    ben.merge_entries(lost_session)
+    snapshot = dict(ana.records)
+    ana = ana.boot_successor().boot_successor()
+    assert deliver_messages(ben, ana.send_message("#all", "a")) == ["a"]
+    message = ana.boot_successor(snapshot).send_message("ben", "b")
+    assert deliver_messages(ben, message) == ["reset", "b (late)"]
+
+
+def test_gap_at_the_start_of_a_later_session_is_not_known_to_be_beyond_the_ring(ana, ben):
+    send_confirmed_message(ana, "#all", "hidden by the gap")
+    ana = ana.boot_successor()
+    messages = [send_confirmed_message(ana, "#all", "text") for _ in range(RING_SIZE + 1)]
+    assert deliver_messages(ben, *messages[1:]) == []
+    assert not ben.state.inbox.is_beyond_ring(ana.session.owner)
