@@ -49,3 +49,7 @@ planted-bugs: $(VENV)/runtime-installed
 .PHONY: audit
 audit: $(VENV)/runtime-installed
 	$(BIN)/python -m audit $(SCENARIO) $(AUDIT_OPTIONS)
+
+.PHONY: gate
+gate: $(VENV)/dev-installed
+	$(BIN)/python benchmarks/millbrook_gate.py

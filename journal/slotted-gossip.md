@@ -43,7 +43,18 @@ Halving a scope when both sides lack something took up to 14 round trips, and wa
 
 `millbrook`, steady state. The product's figures are from 900 s on, so they include the end of the cold start.
 
-LEDGER
+| Line | Model | Product at `acb7f07` | Why |
+|---|---|---|---|
+| Round | 5.1 s | 6.2 s | Report slots hold a session or a request, and turns are longer ([slot grid](slot-grid.md)) |
+| Cycle | 144 s | 183 s | It follows from the round |
+| Bits per row | 30.8 | 25.5 | Fewer full rows |
+| Sends per report | 7.8 | 9.1 to 9.5 | Heartbeats count as sends, and a longer cycle has more turns |
+| Reports captured | 92% | 96 to 98% | Reports repeat their predecessors' rows |
+| Nodes that a turn reaches | 70% | 69% | |
+| Entries' share of the turns | 23% | 26% | |
+
+Rows take 57 to 60% of the turns' bits, messages 19%, statuses 5%, liveness sets 3 to 4%, digests 3% and
+receipts 2%.
 
 ## Tried in the models before the build, and failed
 

@@ -176,7 +176,11 @@ class Uplink:
             and (session.key in state.unacknowledged_entries or self._is_unheard)
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
-        form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
+        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
+        # After a report without an echo, the relays in range may lack the session.
+        is_doubtful = needs_row and reporter.count_unheard_cycles(now_us) >= HDR
+        has_session_id = needs_session or needs_route or is_doubtful
+        form = HeaderForm.WITH_SESSION if has_session_id else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
         rows = () if is_extra or form else reporter.list_predecessor_rows(now_us)
@@ -187,7 +191,6 @@ class Uplink:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
             body.add_item(Update(session, now_us + self._clock.offset_us))
-        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
         own_row = reporter.unechoed_row
         if own_row and any(
             body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
@@ -268,3 +271,4 @@ class Uplink:
     def _add_row(self, body: FrameBody, now_us: int) -> bool:
         row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
         return row is None or body.add_item(Rows((row,)))
+HDR = 1
