@@ -1,5 +1,51 @@
 # What the live audit found
 
+## With slotted gossip
+
+The figures are `acknowledged_message_lost`, `earlier_write_shown`, `message_reordered`,
+`confirmed_write_lost` and `false_gone`. `crew` ran at speed 12 and `district` at 4. None converged.
+
+| Commit | `crew` 1 | `crew` 2 | `crew` 3 | `district` 1 |
+|---|---|---|---|---|
+| `c73fc30` | 0, 11, 3, 0, 0 | 1, 27, 11, 20, 0 | 3, 12, 6, 0, 0 | 3, 8, 0, 47, 266 |
+| `9942469` | 1, 10, 0, 0, 0 | 2, 9, 2, 0, 19 | 7, 20, 2, 0, 0 | 7, 7, 0, 0, 276 |
+
+**The lost writes were the live runtime's fault.** Each boot reset a node's wall clock to the real
+time, although it runs at mesh speed, so a wiped owner's later status had the lower stamp. The lead is
+now stored. Deriving it from `mesh-time` would fail, because that file lags behind the clock.
+
+**The backlog.** I replayed the faults and sends of `crew` 1 in virtual time. **Wrong guess:** with
+five frames in each window, I blamed collisions, but a stronger backoff changed little. At `9942469` a
+repeater decodes 355 of 539 windows, and already holds 60% of the messages in them. Its turns of 88
+bytes echo 1.1 entries each, so senders repeat what has arrived. One seed each; none converges:
+
+| Change at `9942469` | Delivered |
+|---|---|
+| None (`c73fc30`: 0.844) | 0.659 |
+| A stronger backoff in windows | 0.697 |
+| Relays borrow more turns | 0.736 |
+| A radio with overdue messages relays | 0.813 |
+| Turns of 160 bytes; of 240 | 0.843; 0.939 |
+| Turns of 160 bytes, and that radio relays | 0.941 |
+
+**False gone reports** had two causes. In a replay of `district`, no relay decoded any of one radio's
+14 frames in 750 s, although its neighbours did. In `crew` 2, a wiped owner needed 690 s to raise its
+epoch. In `crew` 3, a wiped owner adopted an old status while 24 nodes held the later one, and two wiped
+readers showed it.
+
+**Review of the checker's changes.**
+
+| Change | Verdict |
+|---|---|
+| `bf5cb6c`: a restarted reader may show an older position or telemetry | Reverted. The writes have a provable order, and the reader has its disk. |
+| `bf5cb6c`: both ends lost the later write | Kept, although the design's "never displaces" has no such exception: neither end has a trace of the write. Narrowed to an owner whose disk lacked it at the republication. |
+| `bf5cb6c`: each overtaking message is announced or undetectable | Kept, and given a test. |
+| `1633811`: deliveries of one instant are no knowledge | Narrowed to those that follow the overtaking message. |
+| `840133e`: no 120 s limit above 80 nodes in the fault search | Kept. It is looser than promise 5, which the checker still reports as missed. An excessive backlog still fails its seed. |
+
+I tried two fixes for the first row on 100 tiny seeds. An owner that withholds republished rows is safe,
+but 8 more seeds miss convergence. A reader that stores each shown row is safe with no further miss.
+
 ## With the record protocol
 
 **A false `silent_loss`.** The audit excused an overtaken message only if it arrived during the same
@@ -106,3 +152,6 @@ order, and a client cannot see whether it did.
 
 The first `crew` run with these checks, on the protocol of wire version 3, had 17 `earlier_write_shown`, 10
 `gone_forgotten` and 71 `last_write_not_shown`. Five earlier runs of that protocol had been called clean.
+That run had a position staleness p95 of 22 s when steady and 174 s under faults, a message delay p99 of
+9 and 57 s, and converged in 107 s (copies) and 224 s (messages). At `910c24b`, `district` and `millbrook`
+both had `acknowledged_message_lost` and many `false_gone`, and neither converged.
