@@ -82,7 +82,7 @@ class Gossip:
         self._store_clock_us = self._sense_us = NEVER_US
         self._turn_us = 0  # When this node last heard a turn.
         self._beacon_us = DISTANT_PAST_US
-        self._free_colours: list[int] = []  # Unclaimed within two hops at this relay's last turn.
+        self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
@@ -369,7 +369,7 @@ class Gossip:
                 backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
-        self._free_colours = turns.list_free_colours(now_us)
+        self._free_colours = turns.list_free_colours(now_us) if relay.queue.has_backlog() else []
         return form, body
 
     def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:

@@ -101,6 +101,7 @@ class Repair:
             self._root_rank, self._root_us = root_rank, now_us
 
     def request_scope(self, scope: Scope) -> None:
+        self._requests.pop(scope, None)  # It becomes the newest.
         self._requests[scope] = self._store.compute_digest(scope)
 
     def request_own_topics(self) -> None:
@@ -310,6 +311,7 @@ class Repair:
         if digest.is_request and self.is_relay and scope.topic >= 0:
             self._replies[scope] = MIN_NEARNESS
         if exposure and not digest.is_request:
+            self._requests.pop(scope, None)
             advertised_us = self._advertised_us.get(scope, 0)
             self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
             if not scope.depth:

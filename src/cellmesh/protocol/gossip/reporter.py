@@ -20,7 +20,8 @@ class Reporter:
         self._address = context.address
         self._grid = grid
         self._state = state
-        cycle_count = round(grid.cycle_us / FULL_ROW_CYCLE_US)
+        # Only where owners share slots do the predecessors' fixes need the room of a full row.
+        cycle_count = round(min(grid.cycle_us / FULL_ROW_CYCLE_US, grid.lane_count))
         self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
         interval_us = min(HEARTBEAT_CYCLES * grid.cycle_us, MAX_HEARTBEAT_INTERVAL_US)
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)

@@ -29,7 +29,7 @@ MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a wind
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
-SILENT_LAP_FAILURES = 1.5  # After three laps, a silent parent costs more than a new relay.
+SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
 
 
 class Uplink:
@@ -103,9 +103,10 @@ class Uplink:
     def review_parent(self, now_us: int) -> None:
         """While an entry waits, give up a silent parent before its neighbour timeout."""
         parent = self._backbone.get_parent()
-        if parent is not None and self._state.unacknowledged_entries:
-            silent_lap_count = (now_us - parent.heard_us) // self._grid.lap_us
-            parent.failure_count = max(parent.failure_count, SILENT_LAP_FAILURES * silent_lap_count)
+        if parent is None or not self._state.unacknowledged_entries:
+            return
+        if 0 <= parent.turn_us <= parent.heard_us < now_us - SILENT_PARENT_LAPS * self._grid.lap_us:
+            parent.heard_us = parent.turn_us = DISTANT_PAST_US
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
@@ -163,17 +164,13 @@ class Uplink:
         ]
         has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
         is_due = not is_extra or now_us >= self._retry_us
+        announcement = Update(session, now_us + self._clock.offset_us)
         # A relay that has lost its disk cannot open a short header.
         needs_session = (
             is_due
             and not has_mail
-            # A full row does not fit beside the session.
-            and (
-                self._report_count % 2
-                or not reporter.unechoed_row
-                or reporter.unechoed_row.form < Form.FULL
-            )
             and (session.key in state.unacknowledged_entries or self._is_unheard)
+            and (self._report_count % 2 or not self._displaces_full_row(announcement, slot))
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
@@ -186,7 +183,7 @@ class Uplink:
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
-            body.add_item(Update(session, now_us + self._clock.offset_us))
+            body.add_item(announcement)
         needs_row = is_due and not has_mail and reporter.unechoed_row is not None
         own_row = reporter.unechoed_row
         if own_row and any(
@@ -237,6 +234,13 @@ class Uplink:
         else:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body
+
+    def _displaces_full_row(self, announcement: Update, slot: int) -> bool:
+        row = self.reporter.unechoed_row
+        if row is None or row.form is not Form.FULL:
+            return False
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        return not (body.add_item(announcement) and body.add_item(Rows((row,))))
 
     def _is_unanswered(self) -> bool:
         entries = self._state.unacknowledged_entries.values()

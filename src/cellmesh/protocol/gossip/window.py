@@ -42,9 +42,10 @@ class Window:
         self._echoed_us = DISTANT_PAST_US
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
-        """A relay uses the window only until its turn, and never for a backlog."""
+        """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
-        if is_relay and len(entries) >= BACKLOG_ENTRY_COUNT:
+        is_streaming = now_us < self._echoed_us + self._grid.lap_us
+        if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
         since_us = now_us - self._grid.lap_us if is_relay else 0
         return any(each >= since_us for each in self._iterate_pending_times_us())
@@ -68,8 +69,9 @@ class Window:
         is_offered = self.offered_entries.pop(entry.key, None) is not None
         is_pending = self._state.unacknowledged_entries.get(entry.key) == entry
         if is_answer := (is_offered or is_pending) and entry.key in self._sent_keys:
-            self._echoed_us = now_us
             self.backoff.reset_probability()
+        if is_answer or is_pending:
+            self._echoed_us = now_us
         return is_answer or is_pending
 
     def note_idle_window(self, now_us: int) -> None:
