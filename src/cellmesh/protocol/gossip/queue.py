@@ -103,6 +103,11 @@ class GossipQueue:
                 item.is_sent = True
             else:
                 item.holders.add(sender)
+                item.retry_count *= not self.peers <= item.holders
+
+    def cancel_demand(self, key: Key) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.demand = 0
 
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2

@@ -63,10 +63,9 @@ class EntryReceiver:
 
     def receive_acknowledgement(self, item: Acknowledgement, sender: int, now_us: int) -> None:
         for entry in list_acknowledged_entries(self._state.store, item):
-            if self.relay is not None:  # It stands for the echo that this node was waiting for.
-                is_pending = entry.key in self._state.unacknowledged_entries
-                self.relay.queue.add_exposure(entry.key, is_pending, sender)
             self._note_echo(entry, now_us)
+            if self.relay is not None:
+                self.relay.queue.add_exposure(entry.key, 0, sender)
 
     def spread_new_entries(self, now_us: int) -> None:
         state = self._state
@@ -104,7 +103,7 @@ class EntryReceiver:
             self._note_echo(entry, now_us)
         is_new = state.merge_entry(entry, created_us, now_us)
         if relay is not None and ACK:
-            relay.note_received_entry(entry, origin)
+            relay.note_received_entry(entry, origin, is_new)
         if demand and not is_new and isinstance(entry, Message):
             if receipt := state.store.get_receipt(entry.id):
                 self.offer_entry(state.store.entries[receipt.key], demand, now_us)
@@ -129,6 +128,8 @@ class EntryReceiver:
         self._overheard_messages.pop(entry.key, None)
         if self._uplink.window.note_echo(entry, now_us):
             self._uplink.add_token()
+            if self.relay is not None:
+                self.relay.queue.cancel_demand(entry.key)
         self._state.acknowledge_entry(entry)
 
     def _has_few_holders(self, message: Message) -> bool:

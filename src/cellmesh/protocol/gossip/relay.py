@@ -24,6 +24,7 @@ from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Up
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
 TRANSIT_EXPOSURE_LIMIT = 2
+RETRY_SHARE = 0.3  # A peer sends an entry about three times even if this relay is a known holder.
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
@@ -77,9 +78,10 @@ class Relay:
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
-    def note_received_entry(self, entry: Entry, origin: FrameOrigin) -> None:
+    def note_received_entry(self, entry: Entry, origin: FrameOrigin, is_new: bool) -> None:
         """Acknowledge `entry` if its sender repeats it until then. A row does so for a session."""
         is_retried = origin.sender in self.queue.peers and not self.queue.has_parallel_paths()
+        is_retried = is_retried and (is_new or self._context.rng.random() < RETRY_SHARE)
         is_awaited = is_retried or origin.sender == entry.owner or not origin.is_turn
         is_own = isinstance(entry, Message) and entry.owner == self._context.address
         if is_awaited and not (isinstance(entry, Session) or (is_own and origin.is_turn)):

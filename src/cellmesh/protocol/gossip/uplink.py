@@ -214,6 +214,8 @@ class Uplink:
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
+        if self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
+            self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
         if has_due_entries or self._needs_window:
             self.window.add_unacknowledged_entries(body)
         if self._needs_window:
