@@ -79,12 +79,18 @@ class Relay:
         self._readers_us[sender] = now_us
 
     def note_received_entry(self, entry: Entry, origin: FrameOrigin, is_new: bool) -> None:
-        """Acknowledge `entry` if its sender repeats it until then. A row does so for a session."""
-        is_retried = origin.sender in self.queue.peers and not self.queue.has_parallel_paths()
-        is_retried = is_retried and (is_new or self._context.rng.random() < RETRY_SHARE)
-        is_awaited = is_retried or origin.sender == entry.owner or not origin.is_turn
-        is_own = isinstance(entry, Message) and entry.owner == self._context.address
-        if is_awaited and not (isinstance(entry, Session) or (is_own and origin.is_turn)):
+        """Acknowledge `entry` if its sender repeats it until then."""
+        if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
+            is_awaited = not (is_new or origin.is_turn)
+        elif origin.sender == entry.owner or not origin.is_turn:
+            is_awaited = True
+        else:
+            is_awaited = (
+                origin.sender in self.queue.peers
+                and not self.queue.has_parallel_paths()
+                and (is_new or self._context.rng.random() < RETRY_SHARE)
+            )
+        if is_awaited:
             self._acknowledgements.add_entry(entry)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:

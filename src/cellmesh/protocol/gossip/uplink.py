@@ -176,7 +176,8 @@ class Uplink:
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
-        rows = () if is_extra or form else reporter.list_predecessor_rows(now_us)
+        has_spare_room = not (is_extra or form or self._repair.has_message_requests())
+        rows = reporter.list_predecessor_rows(now_us) if has_spare_room else ()
         body = self._envelope.create_body(form, slot)
         if form is HeaderForm.SHORT:
             self.window.add_reservation(body, now_us)
