@@ -84,7 +84,6 @@ class EntryStore:
         self.entries: dict[Key, HeldEntry] = {}
         self.buckets: dict[Scope, Bucket] = {}
         self.change_count = 0
-        self._entries_by_fingerprint: dict[int, Entry] = {}
         self._streams: dict[Key, dict[int, Entry]] = {}  # By `_get_stream_key`, then by number.
         for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry):
             self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
@@ -92,9 +91,6 @@ class EntryStore:
     def get_entry(self, key: Key) -> Entry | None:
         held = self.entries.get(key)
         return None if held is None else held.entry
-
-    def find_entry(self, fingerprint: int) -> Entry | None:
-        return self._entries_by_fingerprint.get(fingerprint)
 
     def get_message(self, message_id: MessageId) -> Message | None:
         entry = self.get_entry(("message", *message_id))
@@ -141,7 +137,6 @@ class EntryStore:
         """Store an entry that `is_new`; return the keys that are now a ring behind, and evicted."""
         evicted_keys = []
         if (superseded := self.entries.get(entry.key)) is not None:
-            self._entries_by_fingerprint.pop(superseded.entry.fingerprint, None)
             self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
         self._index_entry(_hold_entry(entry, created_us, now_us))
         if isinstance(entry, Session | Receipt | Site):
@@ -152,7 +147,6 @@ class EntryStore:
             stream = self._streams[_get_stream_key(entry)]
             for number in [number for number in stream if number <= entry.id.number - RING_SIZE]:
                 evicted = self.entries.pop(stream.pop(number).key)
-                self._entries_by_fingerprint.pop(evicted.entry.fingerprint, None)
                 self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
                 self._store_record(evicted.entry, None)
                 evicted_keys.append(evicted.entry.key)
@@ -174,7 +168,6 @@ class EntryStore:
     def _index_entry(self, held: HeldEntry) -> None:
         entry = held.entry
         self.entries[entry.key] = held
-        self._entries_by_fingerprint[entry.fingerprint] = entry
         self.change_count += 1
         for topic in self._list_topics(entry):
             bucket = self.get_bucket(get_bucket_scope(topic, entry.owner))

@@ -12,7 +12,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 BACKOFF_FACTOR = 0.5
 ECHO_ROUNDS = 4  # Without a turn of the parent, an attempt counts as failed after this many.
 MAX_WINDOW_LOAD = 2.5  # Frames for each lane, if all owners send with the lowest probability.
-UNHEARD_PROBABILITY = 0.2  # A node that nobody answers spends 3% of its time on idle windows.
+UNHEARD_PROBABILITY = 0.15  # A node that nobody answers spends 2% of its time on idle windows.
 BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
 BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
 GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
@@ -105,7 +105,7 @@ class WindowBackoff:
             self._probability,
             # In a busy window, a retry mostly precedes a slow echo.
             1 / (1 + BUSY_WEIGHT * self.count_busy_windows(slot, BUSY_ROUNDS) ** 2),
-            max(UNHEARD_PROBABILITY, ECHO_ROUNDS / self.attempt_count),
+            max(UNHEARD_PROBABILITY, (ECHO_ROUNDS / self.attempt_count) ** 2),
         )
         return max(probability, self._min_probability)
 

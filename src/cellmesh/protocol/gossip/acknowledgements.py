@@ -1,6 +1,6 @@
 """The entries that a relay has to acknowledge, and what another relay's acknowledgement covers."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from cellmesh.protocol.entries import Entry, Key, Message, Receipt
@@ -20,9 +20,13 @@ def _iterate_run(store: EntryStore, entry: Entry | None) -> Iterator[Entry]:
         entry = store.get_entry((*entry.key[:-1], entry.id.number - 1))
 
 
-def list_acknowledged_entries(store: EntryStore, item: Acknowledgement) -> list[Entry]:
-    run = _iterate_run(store, store.find_entry(item.fingerprint))
-    return list(islice(run, 1 + item.predecessor_count))
+def list_acknowledged_entries(
+    store: EntryStore, item: Acknowledgement, awaited_keys: Iterable[Key]
+) -> list[Entry]:
+    """Return what `item` covers, if it names one of `awaited_keys`."""
+    entries = filter(None, map(store.get_entry, awaited_keys))
+    named = next((entry for entry in entries if entry.fingerprint == item.fingerprint), None)
+    return list(islice(_iterate_run(store, named), 1 + item.predecessor_count))
 
 
 class PendingAcknowledgements:

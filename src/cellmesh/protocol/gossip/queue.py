@@ -105,6 +105,9 @@ class GossipQueue:
                 item.holders.add(sender)
                 item.retry_count *= not self.peers <= item.holders
 
+    def list_keys(self) -> list[Key]:
+        return list(self._items)
+
     def cancel_demand(self, key: Key) -> None:
         if (item := self._items.get(key)) is not None:
             item.demand = 0

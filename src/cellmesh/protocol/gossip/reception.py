@@ -1,5 +1,6 @@
 """What a node does with the entries and acknowledgements that it receives."""
 
+from itertools import chain
 from typing import NamedTuple
 
 from cellmesh.protocol.clock import MeshClock
@@ -62,7 +63,13 @@ class EntryReceiver:
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
 
     def receive_acknowledgement(self, item: Acknowledgement, sender: int, now_us: int) -> None:
-        for entry in list_acknowledged_entries(self._state.store, item):
+        awaited_keys = chain(
+            self._state.unacknowledged_entries,
+            self._uplink.window.offered_entries,
+            self._overheard_messages,
+            self.relay.queue.list_keys() if self.relay else (),
+        )
+        for entry in list_acknowledged_entries(self._state.store, item, awaited_keys):
             self._note_echo(entry, now_us)
             if self.relay is not None:
                 self.relay.queue.add_exposure(entry.key, 0, sender)

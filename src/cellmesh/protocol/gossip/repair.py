@@ -239,7 +239,7 @@ class Repair:
         changed_us = {
             held.entry.owner: max(held.received_us, self._root_us)
             for held in self._store.list_undelivered_messages()
-            if held.received_us + 2 * self.settle_us <= now_us
+            if not held.received_us or held.received_us + 2 * self.settle_us <= now_us
         }
         for sender in sorted(changed_us, key=lambda key: self._audits.get(key, (0, 0))):
             scope = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
