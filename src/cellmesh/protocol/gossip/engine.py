@@ -369,7 +369,9 @@ class Gossip:
                 backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
-        self._free_colours = turns.list_free_colours(now_us) if relay.queue.has_backlog() else []
+        # Among many relays, a colour that seems free is one whose senders collide here.
+        may_borrow = relay.queue.has_backlog() and not relay.queue.has_parallel_paths()
+        self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
         return form, body
 
     def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
