@@ -20,6 +20,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
+MAIL_REQUEST_COUNT = 3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
@@ -54,6 +55,7 @@ class Uplink:
         self.window = window
         self.reporter = Reporter(context, grid, state)
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
+        self._mail_cost_us = max(grid.cycle_us // MAIL_REQUEST_COUNT, grid.lap_us)
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._report_count = 0
@@ -76,7 +78,7 @@ class Uplink:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
         if (
-            self._has_token(now_us)
+            self._has_token(now_us, self._repair.has_message_requests())
             and self._has_room()
             and (
                 has_requests
@@ -105,8 +107,11 @@ class Uplink:
         parent = self._backbone.get_parent()
         if parent is None or not self._state.unacknowledged_entries:
             return
-        if 0 <= parent.turn_us <= parent.heard_us < now_us - SILENT_PARENT_LAPS * self._grid.lap_us:
-            parent.heard_us = parent.turn_us = DISTANT_PAST_US
+        since_us = now_us - SILENT_PARENT_LAPS * self._grid.lap_us
+        if 0 <= parent.turn_us < since_us:
+            parent.turn_us = DISTANT_PAST_US  # It has to be recruited again, if it still runs.
+            if parent.heard_us < since_us:
+                parent.heard_us = DISTANT_PAST_US
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
@@ -205,7 +210,7 @@ class Uplink:
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
         if is_extra:
-            self._spend_token(now_us)
+            self._spend_token(now_us, has_mail)
             if is_due:
                 self._retry_us = (
                     now_us + SPREAD_ROUNDS * self._grid.round_us if receipts else NEVER_US
@@ -259,12 +264,12 @@ class Uplink:
             and (Receipt in map(type, entries) or self._repair.has_message_requests())
         )
 
-    def _has_token(self, now_us: int) -> bool:
-        return now_us - self._token_us >= self._token_period_us
+    def _has_token(self, now_us: int, is_mail: bool = False) -> bool:
+        return now_us - self._token_us >= (self._mail_cost_us if is_mail else self._token_period_us)
 
-    def _spend_token(self, now_us: int) -> None:
-        period_us = self._token_period_us
-        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * period_us) + period_us
+    def _spend_token(self, now_us: int, is_mail: bool = False) -> None:
+        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * self._token_period_us)
+        self._token_us += self._mail_cost_us if is_mail else self._token_period_us
 
     def _add_route(self, body: FrameBody, now_us: int) -> bool:
         route = self._backbone.get_advertisement(now_us)
