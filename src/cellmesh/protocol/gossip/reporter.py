@@ -19,7 +19,8 @@ class Reporter:
         self._address = context.address
         self._grid = grid
         self._state = state
-        cycle_count = round(grid.cycle_us / FULL_ROW_CYCLE_US)
+        # Only where owners share slots do the predecessors' fixes need the room of a full row.
+        cycle_count = round(min(grid.cycle_us / FULL_ROW_CYCLE_US, grid.lane_count))
         self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)

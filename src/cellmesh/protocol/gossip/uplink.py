@@ -20,6 +20,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
+MAIL_REQUEST_COUNT = 3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
@@ -29,7 +30,7 @@ MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a wind
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
-SILENT_LAP_FAILURES = 1.5  # After three laps, a silent parent costs more than a new relay.
+SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
 
 
 class Uplink:
@@ -54,6 +55,7 @@ class Uplink:
         self.window = window
         self.reporter = Reporter(context, grid, state)
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
+        self._mail_cost_us = max(grid.cycle_us // MAIL_REQUEST_COUNT, grid.lap_us)
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._report_count = 0
@@ -76,7 +78,7 @@ class Uplink:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
         if (
-            self._has_token(now_us)
+            self._has_token(now_us, self._repair.has_message_requests())
             and self._has_room()
             and (
                 has_requests
@@ -103,9 +105,13 @@ class Uplink:
     def review_parent(self, now_us: int) -> None:
         """While an entry waits, give up a silent parent before its neighbour timeout."""
         parent = self._backbone.get_parent()
-        if parent is not None and self._state.unacknowledged_entries:
-            silent_lap_count = (now_us - parent.heard_us) // self._grid.lap_us
-            parent.failure_count = max(parent.failure_count, SILENT_LAP_FAILURES * silent_lap_count)
+        if parent is None or not self._state.unacknowledged_entries:
+            return
+        since_us = now_us - SILENT_PARENT_LAPS * self._grid.lap_us
+        if 0 <= parent.turn_us < since_us:
+            parent.turn_us = DISTANT_PAST_US  # It has to be recruited again, if it still runs.
+            if parent.heard_us < since_us:
+                parent.heard_us = DISTANT_PAST_US
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
@@ -163,17 +169,13 @@ class Uplink:
         ]
         has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
         is_due = not is_extra or now_us >= self._retry_us
+        announcement = Update(session, now_us + self._clock.offset_us)
         # A relay that has lost its disk cannot open a short header.
         needs_session = (
             is_due
             and not has_mail
-            # A full row does not fit beside the session.
-            and (
-                self._report_count % 2
-                or not reporter.unechoed_row
-                or reporter.unechoed_row.form < Form.FULL
-            )
             and (session.key in state.unacknowledged_entries or self._is_unheard)
+            and (self._report_count % 2 or not self._displaces_full_row(announcement, slot))
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
         needs_row = is_due and not has_mail and reporter.unechoed_row is not None
@@ -183,14 +185,15 @@ class Uplink:
         form = HeaderForm.WITH_SESSION if has_session_id else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
-        rows = () if is_extra or form else reporter.list_predecessor_rows(now_us)
+        has_spare_room = not (is_extra or form or self._repair.has_message_requests())
+        rows = reporter.list_predecessor_rows(now_us) if has_spare_room else ()
         body = self._envelope.create_body(form, slot)
         if form is HeaderForm.SHORT:
             self.window.add_reservation(body, now_us)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
-            body.add_item(Update(session, now_us + self._clock.offset_us))
+            body.add_item(announcement)
         own_row = reporter.unechoed_row
         if own_row and any(
             body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
@@ -210,7 +213,7 @@ class Uplink:
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
         if is_extra:
-            self._spend_token(now_us)
+            self._spend_token(now_us, has_mail)
             if is_due:
                 self._retry_us = (
                     now_us + SPREAD_ROUNDS * self._grid.round_us if receipts else NEVER_US
@@ -220,6 +223,8 @@ class Uplink:
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
+        if self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
+            self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
         if has_due_entries or self._needs_window:
             self.window.add_unacknowledged_entries(body)
         if self._needs_window:
@@ -241,6 +246,13 @@ class Uplink:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body
 
+    def _displaces_full_row(self, announcement: Update, slot: int) -> bool:
+        row = self.reporter.unechoed_row
+        if row is None or row.form is not Form.FULL:
+            return False
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        return not (body.add_item(announcement) and body.add_item(Rows((row,))))
+
     def _is_unanswered(self) -> bool:
         entries = self._state.unacknowledged_entries.values()
         return self.reporter.needs_retry() or any(
@@ -255,12 +267,12 @@ class Uplink:
             and (Receipt in map(type, entries) or self._repair.has_message_requests())
         )
 
-    def _has_token(self, now_us: int) -> bool:
-        return now_us - self._token_us >= self._token_period_us
+    def _has_token(self, now_us: int, is_mail: bool = False) -> bool:
+        return now_us - self._token_us >= (self._mail_cost_us if is_mail else self._token_period_us)
 
-    def _spend_token(self, now_us: int) -> None:
-        period_us = self._token_period_us
-        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * period_us) + period_us
+    def _spend_token(self, now_us: int, is_mail: bool = False) -> None:
+        self._token_us = max(self._token_us, now_us - MAX_TOKEN_COUNT * self._token_period_us)
+        self._token_us += self._mail_cost_us if is_mail else self._token_period_us
 
     def _add_route(self, body: FrameBody, now_us: int) -> bool:
         route = self._backbone.get_advertisement(now_us)
