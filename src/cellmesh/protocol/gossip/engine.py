@@ -74,8 +74,12 @@ class Gossip:
         self._repair = Repair(context, grid, state, self._offer_entry)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, clock, state, self._fragmenter)
-        self.uplink = Uplink(context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window)
-        self._entries = EntryReceiver(context, clock, state, self._repair, self._fragmenter, self.uplink)
+        self.uplink = Uplink(
+            context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window
+        )
+        self._entries = EntryReceiver(
+            context, clock, state, self._repair, self._fragmenter, self.uplink
+        )
         self.relay: Relay | None = None
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
@@ -169,6 +173,8 @@ class Gossip:
                 self._liveness.merge_set(item, now_us)
                 if item.mask >> self._context.address & 1:
                     self.uplink.reporter.note_evidence(item.step * LIVENESS_STEP_US // TICK_US)
+                elif self.uplink.reporter.count_unheard_cycles(now_us) >= 1:
+                    self.uplink.note_exceptions(item, origin.time_us)
             else:
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -188,7 +194,8 @@ class Gossip:
                 self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if is_parent := neighbour is self._backbone.get_parent():
-                if FEEDBACK: self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
+                if FEEDBACK:
+                    self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
             if self.relay is not None or is_parent:
                 demand = MIN_NEARNESS
         else:
@@ -250,7 +257,8 @@ class Gossip:
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         # Only a radio that has just won a window has a backlog. They share the free colours.
         if self._window.has_backlog(now_us) and (
-            context.rng.random() * SETTLE_ROUNDS * grid.lane_count < len(self._turns.list_free_colours(now_us))
+            context.rng.random() * SETTLE_ROUNDS * grid.lane_count
+            < len(self._turns.list_free_colours(now_us))
         ):
             self._backbone.renew_lease(now_us)
         self.uplink.review_parent(now_us)
@@ -345,7 +353,11 @@ class Gossip:
         relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
-        has_room = PERLAP == 0 or (PERLAP == 1 and not relay.queue.has_backlog()) or now_us > self._beacon_us + self.grid.lap_us - self.grid.round_us
+        has_room = (
+            PERLAP == 0
+            or (PERLAP == 1 and not relay.queue.has_backlog())
+            or now_us > self._beacon_us + self.grid.lap_us - self.grid.round_us
+        )
         is_beacon = (
             turns.needs_beacon
             or is_resigning
@@ -395,7 +407,9 @@ class Gossip:
             for row in rows:
                 if row.address == self._context.address:
                     self.uplink.reporter.note_echo(row)
-                    if is_bound and (row.form or not HBACK):  # The check omits the sessions of heartbeats.
+                    if is_bound and (
+                        row.form or not HBACK
+                    ):  # The check omits the sessions of heartbeats.
                         state.acknowledge_row(row)
         else:
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
@@ -408,4 +422,6 @@ class Gossip:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
+
+
 PERLAP = FEEDBACK = HBACK = ROWHOLD = 1

@@ -4,7 +4,6 @@ Beside its report slot and its entries, a radio sends only as many frames as it 
 one in each cycle and one for each answered request, so a failing channel carries no more traffic.
 """
 
-
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
@@ -17,10 +16,12 @@ from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet, Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
-MAIL_REQUEST_COUNT = 3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
+MAIL_REQUEST_COUNT = (
+    3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
+)
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
@@ -28,6 +29,7 @@ OVERDUE_CYCLES = 1.4  # A report and its retry are lost by then.
 UNHEARD_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a window.
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
+STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
@@ -118,6 +120,20 @@ class Uplink:
         if self._grid.get_kind(slot) is SlotKind.WINDOW:
             self._window_row_us = now_us
 
+    def note_exceptions(self, item: LivenessSet, mesh_us: int) -> None:
+        """Of the owners whose evidence a whole set shows as stale, about one uses a window."""
+        lags = dict(item.exceptions)
+        min_lag = max(1, STALE_STEPS - mesh_us // LIVENESS_STEP_US + item.step)
+        own_lag = lags.get(self._context.address)
+        if own_lag is None or 0 < own_lag < min_lag or self._needs_window:
+            return
+        # Most owners without any evidence, whose lag is 0, are not running.
+        stale_count = sum(lag >= min_lag or lag == own_lag for lag in lags.values())
+        span_share = min(1, len(item.span) / self._grid.owner_count)
+        if self._context.rng.random() * stale_count < span_share:
+            self._needs_window = True
+            self.add_token()
+
     def add_token(self) -> None:
         self._token_us -= self._token_period_us
 
@@ -178,11 +194,7 @@ class Uplink:
             and (self._report_count % 2 or not self._displaces_full_row(announcement, slot))
         )
         needs_route = is_extra and self._backbone.needs_advertisement(now_us)
-        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
-        # After a report without an echo, the relays in range may lack the session.
-        is_doubtful = needs_row and reporter.count_unheard_cycles(now_us) >= HDR
-        has_session_id = needs_session or needs_route or is_doubtful
-        form = HeaderForm.WITH_SESSION if has_session_id else HeaderForm.SHORT
+        form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
         has_spare_room = not (is_extra or form or self._repair.has_message_requests())
@@ -194,6 +206,7 @@ class Uplink:
             self._needs_window |= not self._add_route(body, now_us)
         if needs_session:
             body.add_item(announcement)
+        needs_row = is_due and not has_mail and reporter.unechoed_row is not None
         own_row = reporter.unechoed_row
         if own_row and any(
             body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
@@ -203,9 +216,7 @@ class Uplink:
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
-            if body.add_item(self.window.create_update(receipt)) and isinstance(
-                receipt, Session
-            ):
+            if body.add_item(self.window.create_update(receipt)) and isinstance(receipt, Session):
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
@@ -283,4 +294,3 @@ class Uplink:
     def _add_row(self, body: FrameBody, now_us: int) -> bool:
         row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
         return row is None or body.add_item(Rows((row,)))
-HDR = 1
