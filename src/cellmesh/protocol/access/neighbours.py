@@ -12,7 +12,7 @@ PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by 
 NEARNESS_SCALE = 1.7  # The range of a relay, as a multiple of the median distance of those heard.
 MIN_NEARNESS = 0.1  # Two relays at the limit of their range still share some readers.
 GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
-NEIGHBOUR_TIMEOUT_LAPS = 8  # A link that loses half of its frames times out once in 256 laps.
+NEIGHBOUR_TIMEOUT_LAPS = 7  # A link that loses half of its frames times out once in 128 laps.
 
 
 @dataclass(slots=True)

@@ -17,7 +17,7 @@ from cellmesh.protocol.wire.frames import Claim, TurnUsage
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
 # The probability starts at a half, and is a third after `PROBE_LAPS`.
 PROBE_LAPS = 2
-LOSS_MEMORY_LAPS = 24  # Three neighbour timeouts, so that a relay tries other colours first.
+LOSS_MEMORY_LAPS = 24  # Over 3 neighbour timeouts, so that a relay tries other colours first.
 MOVE_RATE = 1.5  # Of the relays in range, about this many may take a given colour in one lap.
 MOVE_COST = 0.3  # Twice the standard deviation of an estimated delivery ratio.
 LOSS_SMOOTHING = 0.15  # Two lost turns in a row exceed NORMAL_LOSS, and one does not.
@@ -127,7 +127,7 @@ class TurnScheduler:
         heard_count = sum(each.delivery_ratio for key, each in relays.items() if key in repeaters)
         is_dense = heard_count > MAX_SPARSE_COUNT
         has_site_colour = self._context.address in repeaters and (
-            is_dense or len(sites) == len(repeaters) > len(costs)
+            is_dense or len(sites) == len(repeaters) > MAX_SPARSE_COUNT
         )
         if has_site_colour:
             self._colour, self.is_claim_confirmed = self._get_site_colour(sites), True
@@ -136,7 +136,7 @@ class TurnScheduler:
         else:
             self._move_claim(costs, open_colours)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
-        if has_site_colour and not is_dense:
+        if has_site_colour and not is_dense and len(repeaters) > len(costs):
             colours = self._list_reusable_colours(costs, MIN_SITE_PERIOD, MAX_REUSE_COST)
         else:
             min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
