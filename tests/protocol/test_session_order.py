@@ -13,12 +13,16 @@ from cellmesh.protocol.values import RING_SIZE
 NOTICE_NAMES = {GapNoticed: "gap", HistoryReset: "reset"}
 
 
-def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+def describe_events(events):
     return [
         NOTICE_NAMES.get(type(event)) or event.text + " (late)" * event.is_late
-        for event in reader.merge_entries(*messages, created_us=created_us)
+        for event in events
         if isinstance(event, GapNoticed | HistoryReset | MessageDelivered)
     ]
+
+
+def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+    return describe_events(reader.merge_entries(*messages, created_us=created_us))
 
 
 def send_confirmed_message(sender, recipient, text):
@@ -58,6 +62,7 @@ def test_linked_messages_of_unknown_age_are_not_late_after_a_reset(ana, ben, is_
     assert deliver_messages(ben, ana.send_message("#all", "a")) == ["a"]
     overtaken = ana.send_message("#all", "b")
     ana = ana.boot_successor({})
+    ana.merge_entries(overtaken.session)
     first, second = (ana.send_message("#all", text) for text in "cd")
     assert deliver_messages(ben, first, created_us=ben.now_us) == ["reset", "c"]
     third = ana.boot_successor().send_message("#all", "e")
@@ -87,3 +92,17 @@ def test_gap_at_the_start_of_a_later_session_is_not_known_to_be_beyond_the_ring(
     messages = [send_confirmed_message(ana, "#all", "text") for _ in range(RING_SIZE + 1)]
     assert deliver_messages(ben, *messages[1:]) == []
     assert not ben.state.inbox.is_beyond_ring(ana.session.owner)
+
+
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_reset_notice_for_the_lost_session_does_not_stand_for_the_new_one(ana, ben, has_gap):
+    first = ana.send_message("#all", "a")
+    ana = ana.boot_successor({})
+    if has_gap:
+        ana.send_message("#all", "missing")
+    ben.merge_entries(ana.session)
+    assert deliver_messages(ben, first) == ["reset", "a"]
+    entries = deliver_messages(ben, ana.send_message("#all", "b"), created_us=ben.now_us)
+    if has_gap:
+        ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
+    assert entries + describe_events(ben.take_events()) == ["gap"] * has_gap + ["reset", "b"]

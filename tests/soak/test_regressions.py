@@ -32,7 +32,8 @@ def assert_ordered_or_announced(mesh, reader):
     """The reader knew the sender's lost session, so a reset notice precedes "second"."""
     entries = describe_inbox(mesh, reader)
     assert "reset" in entries[: entries.index("second")]
-    assert entries[-1] == "second" or mesh.read_inbox(reader)[-1].event.is_late
+    assert sorted(entry for entry in entries if entry != "reset") == ["first", "second"]
+    assert mesh.read_inbox(reader)[-1].event.is_late == (entries[-1] == "first")
     assert mesh.finish().violations == []
 
 
@@ -80,7 +81,7 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=1500)
     open_stream(mesh)
     mesh.apply_action("partition", ["dee"])
-    send_through_lost_holder(mesh, "earlier")
+    earlier_id = send_through_lost_holder(mesh, "earlier")
     mesh.apply_action("partition", ["cho", "dee"])
     mesh.advance(120)  # Until "ana" has stopped repeating "earlier".
     for node in ("ridge", "ben"):  # So "ana" does not learn that they lack "earlier".
@@ -97,8 +98,10 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     assert describe_inbox(mesh, "ben") == ["gap", "later"]
     mesh.apply_action("start", ["cho"])
     mesh.apply_action("heal")
-    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later", "earlier"], 120)
-    assert mesh.read_inbox("ben")[-1].event.is_late
+    mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["gap", "later", "earlier"], 120)
+    gap, later, earlier = (entry.event for entry in mesh.read_inbox("ben"))
+    assert gap == GapNoticed(1, "ana", earlier_id.session_id, 1, earlier_id.number)
+    assert (later.is_late, earlier.is_late) == (False, True)
     assert mesh.finish().violations == []
 
 
@@ -111,7 +114,8 @@ def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
     restart_node(mesh, "ana")
     send_until_acknowledged(mesh, "ana", "cho", "early")
     mesh.advance(10)
-    assert read_texts(mesh, "cho") == ["early"]
+    assert describe_inbox(mesh, "cho") == ["early"]
+    assert mesh.finish().violations == []
 
 
 def test_message_waits_for_its_predecessor_from_a_restarted_holder(start_mesh):
@@ -121,7 +125,9 @@ def test_message_waits_for_its_predecessor_from_a_restarted_holder(start_mesh):
     send_until_acknowledged(mesh, "ana", "ben", "later")
     mesh.apply_action("crash", ["ana"])
     mesh.apply_action("start", ["cho"])
-    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["first", "later"], 60)
+    mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["first", "later"], 60)
+    assert not any(entry.event.is_late for entry in mesh.read_inbox("ben"))
+    assert mesh.finish().violations == []
 
 
 def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
@@ -139,6 +145,7 @@ def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
     mesh.apply_action("start", ["cho"])
     assert mesh.finish().violations == []
     assert describe_inbox(mesh, "ben") == ["gap", "gap", "last", "through cho"]
+    assert [entry.event.is_late for entry in mesh.read_inbox("ben")[2:]] == [False, True]
 
 
 def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):

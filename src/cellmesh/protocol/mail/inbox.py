@@ -204,8 +204,11 @@ class Inbox:
     def _notice_reset(self, state: SenderState, message: Message) -> None:
         """Report a lost disk, unless `message` provably follows the last delivered message."""
         session, last = message.session, state.last_session
-        noticed_ids = (*state.cursors, *(() if state.is_reset_due else state.unordered_ids))
-        if session == last or (state.has_reset and session.session_id in noticed_ids):
+        session_id = session.session_id
+        has_delivery = state.cursors.get(session_id, 0) > state.last_gap_numbers.get(session_id, 0)
+        # A notice for another session does not stand for this one, which may be the later.
+        needs_no_notice = has_delivery or session_id in state.earlier_ids
+        if session == last or (state.has_reset and needs_no_notice):
             return
         is_successor = last is None or (
             session.history_id == last.history_id
@@ -216,9 +219,9 @@ class Inbox:
                 for link in message.links
             )
         )
-        if state.is_reset_due or session.session_id in state.unordered_ids or not is_successor:
+        if state.is_reset_due or session_id in state.unordered_ids or not is_successor:
             state.is_reset_due, state.has_reset = False, True
-            state.unordered_ids = sorted({*state.unordered_ids, session.session_id})
+            state.unordered_ids = sorted({*state.unordered_ids, session_id})
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
 
