@@ -67,7 +67,7 @@ def test_linked_messages_of_unknown_age_are_not_late_after_a_reset(ana, ben, is_
     assert deliver_messages(ben, first, created_us=ben.now_us) == ["reset", "c"]
     third = ana.boot_successor().send_message("#all", "e")
     ben = ben.boot_successor() if is_restarted else ben
-    assert deliver_messages(ben, third, overtaken, second) == ["b (late)", "d", "e"]
+    assert deliver_messages(ben, overtaken, third, second) == ["b (late)", "d", "e"]
 
 
 def test_message_that_a_reset_overtook_is_late_at_a_restarted_reader(ana, ben):
