@@ -110,7 +110,7 @@ class Inbox:
         )
 
     def has_left_ring(self, sender: int, link: Link) -> bool:
-        """Return whether a blocked message is at least a ring ahead of the one that `link` names."""
+        """Return whether a blocked message is at least a ring ahead of `link`."""
         return any(
             message.session.session_id == link.session_id
             and message.number >= link.number + RING_SIZE
@@ -158,9 +158,9 @@ class Inbox:
             is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk had it.
-        if not is_late and self._is_overtaken(state, message.session):
-            if any(state.last_gap_numbers.values()):  # A gap hid the link to its session.
-                state.cursors[session_id], is_late = number, True
+        has_gap = any(state.last_gap_numbers.values())
+        if not is_late and has_gap and self._is_overtaken(state, message.session):
+            state.cursors[session_id], is_late = number, True  # A gap hid the link to its session.
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session

@@ -30,7 +30,7 @@ class Outbox:
             (sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)),
             key=lambda sent: sent.index,
         )
-        # Both are in send order. A recipient's newest message stays on disk after it leaves the ring.
+        # Both are in send order. A recipient's newest message stays on disk beyond the ring.
         self._ring = {self._get_id(sent): sent for sent in stored[-RING_SIZE:]}
         self._newest_by_recipient: dict[int, SentMessage] = {}
         for sent in stored:
