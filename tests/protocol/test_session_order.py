@@ -106,3 +106,14 @@ def test_reset_notice_for_the_lost_session_does_not_stand_for_the_new_one(ana, b
     if has_gap:
         ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
     assert entries + describe_events(ben.take_events()) == ["gap"] * has_gap + ["reset", "b"]
+
+
+def test_restored_sender_starts_one_new_history_when_it_recovers_messages(ana):
+    snapshot = dict(ana.records)
+    first, second = (ana.send_message("#all", text) for text in "ab")
+    ana = ana.boot_successor(snapshot)
+    ana.merge_entries(first)
+    session = ana.session
+    assert session.history_id != first.session.history_id
+    ana.merge_entries(second)
+    assert ana.session == session

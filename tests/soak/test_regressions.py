@@ -372,9 +372,13 @@ def test_no_gap_notice_while_the_sender_is_in_contact(start_mesh):
 
 
 @pytest.mark.parametrize("recipient", ["ben", "#all"])
-@pytest.mark.parametrize("reader_actions", [None, (), ("wipe",)], ids=str)
+@pytest.mark.parametrize(
+    ("reader_actions", "is_sender_restarted"),
+    [(None, False), (None, True), ((), False), (("wipe",), False)],
+    ids=str,
+)
 def test_reader_waits_an_hour_for_a_sender_that_holds_the_message(
-    start_mesh, recipient, reader_actions
+    start_mesh, recipient, reader_actions, is_sender_restarted
 ):
     mesh = start_mesh(duration_s=5000)
     if reader_actions is not None:
@@ -384,6 +388,8 @@ def test_reader_waits_an_hour_for_a_sender_that_holds_the_message(
     mesh.advance(60)
     mesh.apply_action("partition", ["ana", "cho"])
     send_until_acknowledged(mesh, "ana", recipient, "first")
+    if is_sender_restarted:
+        restart_node(mesh, "ana")
     mesh.advance(120)  # Until "ana" has stopped repeating "first".
     mesh.apply_action("crash", ["cho"])
     links = [("ridge", "ana"), ("ben", "ana")]

@@ -98,6 +98,7 @@ class ReplicatedState:
             self._publish_receipts(now_us)
             if isinstance(entry, Message) and entry.owner == self._context.address:
                 self.outbox.note_recovered_message(entry)
+                self.owner.note_lost_message(entry.session, now_us)
         if isinstance(entry, Session):
             if self.sessions.get_session(entry.owner) == entry:
                 self._fresh_addresses.add(entry.owner)

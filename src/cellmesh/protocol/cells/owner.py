@@ -124,10 +124,12 @@ class Owner:
     def note_other_session(self, other: Session, now_us: int) -> None:
         """Raise the epoch above that of a session which this disk does not know of."""
         if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
-            self.has_lost_disk = True
-            self._context.store_record(LOST_DISK_KEY, True)
-            is_fork = other.history_id == self.session.history_id
-            self._open_session(other.epoch + 1, 0 if is_fork else self.session.history_id, now_us)
+            self._supersede_lost_session(other, now_us)
+
+    def note_lost_message(self, session: Session, now_us: int) -> None:
+        """Leave the history of `session`, because this disk lacked one of its messages."""
+        if session.history_id == self.session.history_id and not self.is_ended:
+            self._supersede_lost_session(session, now_us)
 
     def note_other_write(self, other: CellWrite, now_us: int) -> None:
         """Take a write from a lost disk: adopt it, or stamp the present value above it."""
@@ -147,6 +149,12 @@ class Owner:
             self._acknowledged_sequences[kind] = cell.sequence
             copy = create_copy(self._context.network, self.session, kind, cell)
             self._context.emit_event(CellAcknowledged(copy))
+
+    def _supersede_lost_session(self, lost: Session, now_us: int) -> None:
+        self.has_lost_disk = True
+        self._context.store_record(LOST_DISK_KEY, True)
+        history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
+        self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
 
     def _is_own_write_later(self, own: CellWrite, other: CellWrite) -> bool:
         """`other` has the higher stamp, which proves nothing if `own` had no wall clock."""

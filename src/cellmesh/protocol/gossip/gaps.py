@@ -53,9 +53,13 @@ class GapTimer:
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
 
     def _must_sender_supply(self, message: Message, link: Link) -> bool:
-        """A session holds its own ring, and spreads each direct message until it has a receipt."""
-        is_current = link.session_id == self._state.sessions.get_session_id(message.owner)
-        return is_current and not self._may_have_confirmed(message.owner, link)
+        """A session holds its own messages, and those of its history that it links to."""
+        current_id = self._state.sessions.get_session_id(message.owner)
+        is_held = link.session_id == current_id or (
+            message.session.session_id == current_id
+            and self._state.inbox.is_in_history(message.session, link)
+        )
+        return is_held and not self._may_have_confirmed(message.owner, link)
 
     def _may_have_confirmed(self, sender: int, link: Link) -> bool:
         """Return whether an earlier session of this node may have sent a receipt for `link`."""
@@ -73,4 +77,5 @@ class GapTimer:
         if state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == state.sessions.get_session_id(message.owner)
-        return is_current or not state.inbox.has_reset(message.owner)
+        has_same_disk = is_current or not state.inbox.has_reset(message.owner)
+        return has_same_disk or self._must_sender_supply(message, link)

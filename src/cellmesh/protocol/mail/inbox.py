@@ -6,7 +6,7 @@ import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
-from cellmesh.protocol.entries import Link, Message, Receipt, Session
+from cellmesh.protocol.entries import Link, Message, Receipt, Session, get_short_id
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.text import decompress_text
@@ -90,6 +90,13 @@ class Inbox:
     def is_sent_since_boot(self, sender: int, link: Link) -> bool:
         """Return whether a missing message provably follows the boot, so no lost disk had it."""
         return (sender, link.session_id) in self._fresh_sessions
+
+    def is_in_history(self, session: Session, link: Link) -> bool:
+        """Return whether `link` is known to name a message of the history of `session`."""
+        last = self._get_state(session.owner).last_session
+        if last is not None and last.session_id == link.session_id:
+            return last.history_id == session.history_id
+        return get_short_id(link.session_id) == session.history_id
 
     def has_reset(self, sender: int) -> bool:
         """Return whether `sender` is known to have lost a disk."""
