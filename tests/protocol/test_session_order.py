@@ -1,10 +1,11 @@
-"""The order of one sender's sessions in an inbox: links, late marks and gaps between sessions."""
+"""The order of one sender's sessions at a reader: links, late marks and gaps between sessions."""
 
 import itertools
 import random
 
 import pytest
 
+from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.protocol.entries import Receipt
@@ -117,3 +118,13 @@ def test_restored_sender_starts_one_new_history_when_it_recovers_messages(ana):
     assert session.history_id != first.session.history_id
     ana.merge_entries(second)
     assert ana.session == session
+
+
+def test_session_is_on_the_disk_before_its_row_is_shown(ana, ben):
+    ana = ana.boot_successor()
+    address = ana.session.owner
+    ana.state.owner.write_position(0, 45, -120)
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    assert ben.state.replica.get_cells(address, ben.now_us)
+    assert ben.boot_successor().state.sessions.get_session(address) == ana.session

@@ -33,6 +33,7 @@ from cellmesh.protocol.effects import OwnerGone
 from cellmesh.protocol.entries import CellWrite, Session, SessionEnd, create_copy
 from cellmesh.protocol.interface import CellView, OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.store import get_record_key
 from cellmesh.protocol.values import CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
@@ -63,6 +64,7 @@ class OwnerRecord:
     # What a client last saw, perhaps of an earlier session. It stays while the owner is gone.
     shown_cells: dict[int, ShownCell] = field(default_factory=dict)
     ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
+    is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
 
 
 class Replica:
@@ -283,6 +285,9 @@ class Replica:
             is_shown = shown is not None and shown.cell is cell and shown.session is record.session
             if cell is not None and not is_shown and self._may_show(record, kind):
                 changed_kinds.append(kind)
+                if not record.is_synced:
+                    record.is_synced = True
+                    self._context.store_record(get_record_key(record.session), record.session)
                 # A later session's first version may be a republished value of any age.
                 is_dated = record.session.epoch == 1 or (
                     shown is not None and shown.session is record.session
