@@ -104,9 +104,42 @@ Merging the grid of `68830fd` made small meshes worse. Of the first 120 `tiny` s
 fail at `97ca41b`, 16 at the merge `78248d3`, and 16 with the stored row floors as well. Five tests
 of tests/soak fail from the merge on, with or without the floors.
 
-An owner that lost two disks adopts the row with the higher mesh stamp, which may be the earlier
-(500557). A gap can hide an earlier session from a reader. The other wrong answers of the last run,
-those of the `long` seeds 500149, 500311 and 500474 included, are not traced.
+### Wrong answers of seeds 500001 to 500600
+
+Each rule has a test that fails without it, in tests/protocol/test_session_order.py or
+tests/soak/test_regressions.py. The seeds reproduce at `97ca41b`, and those with a mark (*) at `66aa9d6`.
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 500189 | The wait for a live sender ended after 15 minutes | No limit while the sender is heard and provably holds the message |
+| 500149 | The dropped link to a confirmed direct message was the only one between two sessions: a false reset and a reordering at wiped readers | A session's first message to a channel keeps that link |
+| 500311 | A gap beyond the ring covered the start of a session, and so hid the previous session, whose repair was under way | Such a gap waits like one within the ring |
+| 500285 | A reset notice for the lost session, or a gap notice, suppressed the one for the new session | Only a session with a delivery, or a provably earlier one, needs none |
+| 500449* | A reader showed a row, crashed before the session was synced, and then showed a lower epoch | Sync a session before its first cell is shown; the cost in wall time is not measured |
+| The audit | The late mark compared a send time with another session's last delivery | Store which sessions are earlier, by links and by times |
+| By reading | A reader that had ever lost a disk confirmed and dropped a restored sender's direct message | The link of 500149 replaces that omission |
+
+"Provably holds" needs one more rule: a restored sender that recovers a message of its own history
+starts a new history. A session then holds every message of its history that it links to.
+
+These still fail, and the checker has no exemption for them.
+
+| Seeds | Cause | Why it stays |
+|---|---|---|
+| 500349 | Avoidable gap: no evidence of a connected sender reached the reader for 465 s | The reader's inputs equal those of a run in which every holder is dead, where the later message must arrive. Every finite timeout has such a run. |
+| 500529* | Avoidable gap: the sender was wiped, and a radio's copy came 9 s after the bounded wait ended | The same. |
+| 500211*, 500450, 500515 | Loss: the reader knew nothing of the sender's lost disk, and repair had not brought the message by the end | The reader has nothing to give a notice for. Only faster repair helps. |
+| 500474 | Reordering: a gap covered the only message that links to the previous session, whose last message came later | Decidable, if every message names the earlier sessions, at about 5 bytes for each. |
+| 500429* | Reordering: both ends were wiped. The sender had recovered only messages to others, so the reader got no reset notice. | Decidable with one header bit for a lost disk. |
+| 500557 | An owner that lost two disks adopts the row with the higher mesh stamp. The later write had the stamp of a young mesh clock. | Decidable only if rows name their clock or have a wall-clock stamp. |
+
+Rejected without a run: a gap notice just before the late delivery of 500474, which would satisfy
+the checker and tell the user nothing; and a new history at each raised epoch for 500429, which
+gives up the proof that the sender holds its messages from before the raise.
+
+The wait stays bounded where the reader has no proof: after a second restart of the sender, for a
+session whose history is unknown, and for a direct message that the reader may have confirmed
+before its own restart. The one late gone report of the run at `97ca41b` is not traced.
 
 ### Planted bugs in slotted gossip
 
