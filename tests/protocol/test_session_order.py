@@ -1,10 +1,11 @@
-"""The order of one sender's sessions in an inbox: links, late marks and gaps between sessions."""
+"""The order of one sender's sessions at a reader: links, late marks and gaps between sessions."""
 
 import itertools
 import random
 
 import pytest
 
+from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.protocol.entries import Receipt
@@ -13,12 +14,16 @@ from cellmesh.protocol.values import RING_SIZE
 NOTICE_NAMES = {GapNoticed: "gap", HistoryReset: "reset"}
 
 
-def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+def describe_events(events):
     return [
         NOTICE_NAMES.get(type(event)) or event.text + " (late)" * event.is_late
-        for event in reader.merge_entries(*messages, created_us=created_us)
+        for event in events
         if isinstance(event, GapNoticed | HistoryReset | MessageDelivered)
     ]
+
+
+def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+    return describe_events(reader.merge_entries(*messages, created_us=created_us))
 
 
 def send_confirmed_message(sender, recipient, text):
@@ -58,11 +63,12 @@ def test_linked_messages_of_unknown_age_are_not_late_after_a_reset(ana, ben, is_
     assert deliver_messages(ben, ana.send_message("#all", "a")) == ["a"]
     overtaken = ana.send_message("#all", "b")
     ana = ana.boot_successor({})
+    ana.merge_entries(overtaken.session)
     first, second = (ana.send_message("#all", text) for text in "cd")
     assert deliver_messages(ben, first, created_us=ben.now_us) == ["reset", "c"]
     third = ana.boot_successor().send_message("#all", "e")
     ben = ben.boot_successor() if is_restarted else ben
-    assert deliver_messages(ben, third, overtaken, second) == ["b (late)", "d", "e"]
+    assert deliver_messages(ben, overtaken, third, second) == ["b (late)", "d", "e"]
 
 
 def test_message_that_a_reset_overtook_is_late_at_a_restarted_reader(ana, ben):
@@ -87,3 +93,38 @@ def test_gap_at_the_start_of_a_later_session_is_not_known_to_be_beyond_the_ring(
     messages = [send_confirmed_message(ana, "#all", "text") for _ in range(RING_SIZE + 1)]
     assert deliver_messages(ben, *messages[1:]) == []
     assert not ben.state.inbox.is_beyond_ring(ana.session.owner)
+
+
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_reset_notice_for_the_lost_session_does_not_stand_for_the_new_one(ana, ben, has_gap):
+    first = ana.send_message("#all", "a")
+    ana = ana.boot_successor({})
+    if has_gap:
+        ana.send_message("#all", "missing")
+    ben.merge_entries(ana.session)
+    assert deliver_messages(ben, first) == ["reset", "a"]
+    entries = deliver_messages(ben, ana.send_message("#all", "b"), created_us=ben.now_us)
+    if has_gap:
+        ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
+    assert entries + describe_events(ben.take_events()) == ["gap"] * has_gap + ["reset", "b"]
+
+
+def test_restored_sender_starts_one_new_history_when_it_recovers_messages(ana):
+    snapshot = dict(ana.records)
+    first, second = (ana.send_message("#all", text) for text in "ab")
+    ana = ana.boot_successor(snapshot)
+    ana.merge_entries(first)
+    session = ana.session
+    assert session.history_id != first.session.history_id
+    ana.merge_entries(second)
+    assert ana.session == session
+
+
+def test_session_is_on_the_disk_before_its_row_is_shown(ana, ben):
+    ana = ana.boot_successor()
+    address = ana.session.owner
+    ana.state.owner.write_position(0, 45, -120)
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    assert ben.state.replica.get_cells(address, ben.now_us)
+    assert ben.boot_successor().state.sessions.get_session(address) == ana.session

@@ -248,8 +248,7 @@ class ItemGenerator:
 
     def _draw_turn_usage(self):
         claims = tuple(
-            frames.Claim(address, self._draw_integer(), self._draw_integer())
+            frames.Claim(address, self._draw_integer())
             for address in (self._origin.sender, *self._draw_tuple(self._draw_address))
         )
-        mask = self._draw_integer()
-        return frames.TurnUsage(claims, mask, mask & self._draw_integer(), bool(self._rng.getrandbits(1)))
+        return frames.TurnUsage(claims, self._draw_integer(), bool(self._rng.getrandbits(1)))

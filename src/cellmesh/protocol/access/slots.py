@@ -32,9 +32,7 @@ LANE_FACTOR = 0.92
 LANE_OFFSET = 0.32
 OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
 RELAYS_PER_TURN = 2
-MIN_COLOUR_COUNT = (
-    8  # A chain of relays that each hear two on either side needs 5; radios add some.
-)
+MIN_COLOUR_COUNT = 8  # A line of relays that hear two on either side needs 5; radios add some.
 MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 
@@ -63,7 +61,9 @@ class SlotGrid:
         row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / TURN_COUNT
         size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
         usual_turns = (TURN_COUNT, min(size_bytes, MAX_TURN_SIZE_BYTES))
-        for turns in (usual_turns, *SHORT_TURNS, usual_turns):
+        # With more repeaters than colours, rows cross too many hops for short turns to carry them.
+        short_turns = SHORT_TURNS if len(self.repeaters) <= self.colour_count else ()
+        for turns in (usual_turns, *short_turns, usual_turns):
             self._lay_out_round(radio, *turns)
             if self.cycle_us <= MAX_FRESH_CYCLE_US:
                 break

@@ -89,12 +89,11 @@ class TurnScheduler:
             for key, each in relays.items()
             if each.usage and (key in self.peers or each.margin_db > GOOD_MARGIN_DB)
         ]
-        claims = [Claim(self._context.address, self._colour, 0)]
+        claims = [Claim(self._context.address, self._colour)]
         if usages:
             self._mention_count += 1
             claims.append(usages[self._mention_count % len(usages)].claims[0])
-        peer_mask = self._get_mask(self._peer_turns, slot)
-        return TurnUsage(tuple(claims), peer_mask, peer_mask, is_resigning)
+        return TurnUsage(tuple(claims), self._get_mask(self._peer_turns, slot), is_resigning)
 
     def find_turn(self, first_slot: int, now_us: int) -> int:
         grid = self._grid

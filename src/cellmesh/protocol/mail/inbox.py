@@ -6,7 +6,7 @@ import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
-from cellmesh.protocol.entries import Link, Message, Receipt, Session
+from cellmesh.protocol.entries import Link, Message, Receipt, Session, get_short_id
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.text import decompress_text
@@ -91,6 +91,13 @@ class Inbox:
         """Return whether a missing message provably follows the boot, so no lost disk had it."""
         return (sender, link.session_id) in self._fresh_sessions
 
+    def is_in_history(self, session: Session, link: Link) -> bool:
+        """Return whether `link` is known to name a message of the history of `session`."""
+        last = self._get_state(session.owner).last_session
+        if last is not None and last.session_id == link.session_id:
+            return last.history_id == session.history_id
+        return get_short_id(link.session_id) == session.history_id
+
     def has_reset(self, sender: int) -> bool:
         """Return whether `sender` is known to have lost a disk."""
         state = self._get_state(sender)
@@ -110,7 +117,7 @@ class Inbox:
         )
 
     def has_left_ring(self, sender: int, link: Link) -> bool:
-        """Return whether a blocked message is at least a ring ahead of the one that `link` names."""
+        """Return whether a blocked message is at least a ring ahead of `link`."""
         return any(
             message.session.session_id == link.session_id
             and message.number >= link.number + RING_SIZE
@@ -158,9 +165,9 @@ class Inbox:
             is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk had it.
-        if not is_late and self._is_overtaken(state, message.session):
-            if any(state.last_gap_numbers.values()):  # A gap hid the link to its session.
-                state.cursors[session_id], is_late = number, True
+        has_gap = any(state.last_gap_numbers.values())
+        if not is_late and has_gap and self._is_overtaken(state, message.session):
+            state.cursors[session_id], is_late = number, True  # A gap hid the link to its session.
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
@@ -204,8 +211,11 @@ class Inbox:
     def _notice_reset(self, state: SenderState, message: Message) -> None:
         """Report a lost disk, unless `message` provably follows the last delivered message."""
         session, last = message.session, state.last_session
-        noticed_ids = (*state.cursors, *(() if state.is_reset_due else state.unordered_ids))
-        if session == last or (state.has_reset and session.session_id in noticed_ids):
+        session_id = session.session_id
+        has_delivery = state.cursors.get(session_id, 0) > state.last_gap_numbers.get(session_id, 0)
+        # A notice for another session does not stand for this one, which may be the later.
+        needs_no_notice = has_delivery or session_id in state.earlier_ids
+        if session == last or (state.has_reset and needs_no_notice):
             return
         is_successor = last is None or (
             session.history_id == last.history_id
@@ -216,9 +226,9 @@ class Inbox:
                 for link in message.links
             )
         )
-        if state.is_reset_due or session.session_id in state.unordered_ids or not is_successor:
+        if state.is_reset_due or session_id in state.unordered_ids or not is_successor:
             state.is_reset_due, state.has_reset = False, True
-            state.unordered_ids = sorted({*state.unordered_ids, session.session_id})
+            state.unordered_ids = sorted({*state.unordered_ids, session_id})
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
 

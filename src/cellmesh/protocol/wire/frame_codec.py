@@ -249,13 +249,11 @@ def _read_route(reader: BitReader, origin: FrameOrigin) -> Route:
 
 def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
     writer.write_unsigned(len(usage.claims) - 1, 2)
-    for index, (address, colour, lap) in enumerate(usage.claims):
+    for index, (address, colour) in enumerate(usage.claims):
         if index:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
-        writer.write_unsigned(lap, 4)
-    writer.write_unsigned(width := (usage.heard_mask | usage.peer_mask).bit_length(), 3)
-    writer.write_bits(usage.heard_mask, width)
+    writer.write_unsigned(width := usage.peer_mask.bit_length(), 3)
     writer.write_bits(usage.peer_mask, width)
     writer.write_flag(usage.is_resigning)
 
@@ -265,12 +263,11 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         Claim(
             reader.read_unsigned(5, MAX_NODE_COUNT - 1) if index else origin.sender,
             reader.read_unsigned(3),
-            reader.read_unsigned(4),
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
     width = reader.read_unsigned(3)
-    return TurnUsage(claims, reader.read_bits(width), reader.read_bits(width), reader.read_flag())
+    return TurnUsage(claims, reader.read_bits(width), reader.read_flag())
 
 
 @lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.

@@ -115,15 +115,13 @@ class Route(NamedTuple):
 class Claim(NamedTuple):
     address: int
     colour: int
-    lap: int  # In which the relay chose the colour.
 
 
 class TurnUsage(NamedTuple):
     """What a relay's neighbours need to choose their turns."""
 
     claims: tuple[Claim, ...]  # The sender's own, then those of some relays that it hears.
-    heard_mask: int  # The colours of the turns that the sender received in the last lap.
-    peer_mask: int  # Those of them that came from its parent or its children.
+    peer_mask: int  # The colours in which it received its parent or a child in the last lap.
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
