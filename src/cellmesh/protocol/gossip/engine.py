@@ -249,7 +249,7 @@ class Gossip:
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         # Only a radio that has just won a window has a backlog. They share the free colours.
-        if self._window.has_backlog(now_us) and (
+        if self._window.has_backlog(now_us) and len(self._neighbours.list_relays(now_us)) < LEASEMAX and (
             context.rng.random() * SETTLE_ROUNDS * grid.lane_count < len(self._turns.list_free_colours(now_us))
         ):
             self._backbone.renew_lease(now_us)
@@ -409,3 +409,4 @@ class Gossip:
                 exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
 PERLAP = FEEDBACK = HBACK = ROWHOLD = 1
+LEASEMAX = 5

@@ -70,6 +70,7 @@ class Repair:
         self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
+        self._unconfirmed_topics: set[int] = set()  # Requested, and not matched by a relay since.
         self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
         self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (time, digest).
         self._change_count = 0
@@ -110,6 +111,12 @@ class Repair:
             self._state.inbox.recipient_names, key=lambda each: (not is_direct(each), -each)
         ):
             self.request_scope(Scope(topic))
+
+    def request_unconfirmed_channels(self) -> None:
+        """Renew, once in a cycle, the requests whose answers may have been lost or partial."""
+        for topic in sorted(self._unconfirmed_topics & self._state.inbox.recipient_names.keys()):
+            if not is_direct(topic) and all(each.topic != topic for each in self._requests):
+                self.request_scope(Scope(topic))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
@@ -202,6 +209,7 @@ class Repair:
             )
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
+            self._unconfirmed_topics.add(scope.topic)
 
     def add_replies(self, body: FrameBody, reserved_bits: int) -> None:
         for scope, demand in list(self._inventories.items()):
@@ -316,6 +324,7 @@ class Repair:
             self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
+                self._unconfirmed_topics.discard(scope.topic)
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
 
     def _get_answer_demand(self, scope: Scope) -> float:

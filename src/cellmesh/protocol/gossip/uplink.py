@@ -105,7 +105,7 @@ class Uplink:
     def review_parent(self, now_us: int) -> None:
         """While an entry waits, give up a silent parent before its neighbour timeout."""
         parent = self._backbone.get_parent()
-        if parent is None or not self._state.unacknowledged_entries:
+        if parent is None or not self.window.has_due_entries(False, now_us):
             return
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.lap_us
         if 0 <= parent.turn_us < since_us:
@@ -206,6 +206,7 @@ class Uplink:
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
+            if FOLLOW: self._repair.request_unconfirmed_channels()
         self._repair.add_requests(body)
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
@@ -280,3 +281,4 @@ class Uplink:
     def _add_row(self, body: FrameBody, now_us: int) -> bool:
         row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
         return row is None or body.add_item(Rows((row,)))
+FOLLOW = 1
