@@ -32,10 +32,12 @@ def list_acknowledged_entries(
 class PendingAcknowledgements:
     def __init__(self, store: EntryStore) -> None:
         self._store = store
-        self._keys: dict[Key, None] = {}
+        self.demands: dict[Key, float] = {}  # The overheard exposure that would make one needless.
 
-    def add_entry(self, entry: Entry) -> None:
-        self._keys[entry.key] = None
+    def add_exposure(self, key: Key, exposure: float) -> None:
+        """Take another relay's echo or acknowledgement, which the sender may have heard too."""
+        if (demand := self.demands.pop(key, 0) - exposure) > 0:
+            self.demands[key] = demand
 
     def count_bits(self, body: FrameBody) -> int:
         return sum(map(body.count_bits, self._list_items(body)))
@@ -44,11 +46,11 @@ class PendingAcknowledgements:
         """Add the items that fit. The sender of any other entry repeats it."""
         for item in self._list_items(body):
             body.add_item(item)
-        self._keys.clear()
+        self.demands.clear()
 
     def _list_items(self, body: FrameBody) -> list[Acknowledgement]:
         """Return items for the pending entries that `body` does not echo."""
-        keys = self._keys.keys() - {each.content.key for each in body.items if type(each) is Update}
+        keys = self.demands.keys() - {each.content.key for each in body.items if type(each) is Update}
         items = []
         for key in sorted(keys, reverse=True):
             if key in keys and (run := list(_iterate_run(self._store, self._store.get_entry(key)))):

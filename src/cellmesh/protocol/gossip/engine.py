@@ -149,7 +149,7 @@ class Gossip:
             elif isinstance(item, Update):
                 self._entries.receive_update(item, reception, now_us)
             elif isinstance(item, Acknowledgement):
-                self._entries.receive_acknowledgement(item, sender, now_us)
+                self._entries.receive_acknowledgement(item, reception, now_us)
             elif isinstance(item, Reservation):
                 self._receive_reservation(item.address, frame, now_us)
             elif isinstance(item, Digest):

@@ -62,17 +62,18 @@ class EntryReceiver:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
 
-    def receive_acknowledgement(self, item: Acknowledgement, sender: int, now_us: int) -> None:
+    def receive_acknowledgement(self, item: Acknowledgement, reception: Reception, now_us: int) -> None:
         awaited_keys = chain(
             self._state.unacknowledged_entries,
             self._uplink.window.offered_entries,
             self._overheard_messages,
-            self.relay.queue.list_keys() if self.relay else (),
+            [*self.relay.queue.list_keys(), *self.relay.acknowledgements.demands] if self.relay else (),
         )
         for entry in list_acknowledged_entries(self._state.store, item, awaited_keys):
             self._note_echo(entry, now_us)
             if self.relay is not None:
-                self.relay.queue.add_exposure(entry.key, 0, sender)
+                self.relay.queue.add_exposure(entry.key, 0, reception.origin.sender)
+                self.relay.acknowledgements.add_exposure(entry.key, reception.exposure)
 
     def spread_new_entries(self, now_us: int) -> None:
         state = self._state
@@ -110,7 +111,8 @@ class EntryReceiver:
             self._note_echo(entry, now_us)
         is_new = state.merge_entry(entry, created_us, now_us)
         if relay is not None and ACK:
-            relay.note_received_entry(entry, origin, is_new)
+            relay.acknowledgements.add_exposure(entry.key, reception.exposure)
+            relay.note_received_entry(entry, origin, demand, is_new)
         if demand and not is_new and isinstance(entry, Message):
             if receipt := state.store.get_receipt(entry.id):
                 self.offer_entry(state.store.entries[receipt.key], demand, now_us)

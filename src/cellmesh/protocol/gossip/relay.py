@@ -1,5 +1,7 @@
 """What a relay sends in its turn, which is gathering, distribution, acknowledgement and repair."""
 
+import math
+
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form
@@ -66,7 +68,7 @@ class Relay:
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
-        self._acknowledgements = PendingAcknowledgements(state.store)
+        self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
@@ -78,20 +80,16 @@ class Relay:
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
-    def note_received_entry(self, entry: Entry, origin: FrameOrigin, is_new: bool) -> None:
+    def note_received_entry(self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool) -> None:
         """Acknowledge `entry` if its sender repeats it until then."""
+        is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
             is_awaited = not (is_new or origin.is_turn)
-        elif origin.sender == entry.owner or not origin.is_turn:
-            is_awaited = True
-        else:
-            is_awaited = (
-                origin.sender in self.queue.peers
-                and not self.queue.has_parallel_paths()
-                and (is_new or self._context.rng.random() < RETRY_SHARE)
-            )
+        elif origin.sender in self.queue.peers and not self.queue.has_parallel_paths():
+            is_awaited = is_awaited or is_new or self._context.rng.random() < RETRY_SHARE
+            demand = math.inf  # A peer waits for this very relay.
         if is_awaited:
-            self._acknowledgements.add_entry(entry)
+            self.acknowledgements.demands[entry.key] = demand
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         if isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US:
@@ -132,9 +130,9 @@ class Relay:
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
         )
-        acknowledgement_bits = self._acknowledgements.count_bits(body)
+        acknowledgement_bits = self.acknowledgements.count_bits(body)
         self._add_updates(body, recent_items, overdue_bits + acknowledgement_bits)
-        self._acknowledgements.flush_items(body)
+        self.acknowledgements.flush_items(body)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT
