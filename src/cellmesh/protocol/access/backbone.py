@@ -4,7 +4,7 @@ No data follows the tree. It only makes sure that the relays form a connected se
 hears. A repeater always relays, and a radio relays while a neighbour names it as its parent.
 """
 
-from cellmesh.protocol.access.neighbours import Neighbour, Neighbours
+from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbour, Neighbours
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.clock import MeshClock
@@ -12,16 +12,15 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import Route
 
-HOP_COST = 1
-RADIO_COST = 8  # Added for a parent that is not a repeater.
-RECRUIT_COST = 20  # Counts against a parent that does not relay yet.
-BYPASS_COST = 30  # Counts against a radio as the parent of a repeater.
-HYSTERESIS_COST = 3
-GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
-MAX_COST = 1000  # Ends a count to infinity.
-ROOT_TIMEOUT_LAPS = 12  # Added to the tick by which a root's advertisements are dated.
-LEASE_LAPS = 12  # A recruited radio announces its resignation after this long,
-RESIGNATION_LAPS = 6  # and stops after this much longer.
+HOP_COST = 1  # The unit. A link costs 11 at a margin of 4 dB, 37 at 2 dB and 61 at 1 dB.
+RADIO_COST = 8  # For a parent that is a radio: a repeater at 5 dB is better.
+RECRUIT_COST = 20  # For a parent that does not relay yet: a repeater at 3 dB is better.
+BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB is worse.
+HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
+MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
+ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
+LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
+RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
 
 
 class Backbone:
@@ -108,6 +107,7 @@ class Backbone:
 
     def choose_route(self, now_us: int) -> None:
         context, grid = self._context, self._grid
+        self._neighbours.update_delivery_ratios(now_us)
         since_us = now_us - self._neighbours.timeout_us
         neighbours = {
             key: each for key, each in self._neighbours.items() if each.heard_us > since_us

@@ -9,8 +9,9 @@ from cellmesh.protocol.wire.frames import Route, TurnUsage
 
 MARGIN_SMOOTHING = 0.25  # Averages 7 frames, which reduces fading of 3 dB to about 1 dB.
 PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by distance.
-NEARNESS_SCALE = 1.7  # Times the median distance of the relays that this node hears.
-MIN_NEARNESS = 0.1
+NEARNESS_SCALE = 1.7  # The range of a relay, as a multiple of the median distance of those heard.
+MIN_NEARNESS = 0.1  # Two relays at the limit of their range still share some readers.
+GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
 NEIGHBOUR_TIMEOUT_LAPS = 8  # A link that loses half of its frames times out once in 256 laps.
 
 
@@ -22,10 +23,16 @@ class Neighbour:
     route: Route | None = None
     usage: TurnUsage | None = None
     failure_count: float = 0  # This node's reports that had no echo while it was the parent.
+    delivery_ratio: float = 0.5  # The share of laps in which this node receives one of its turns.
+
+    def compute_interference(self) -> float:
+        """Return how often this node's frames reach it. RSSI overrates a link that fades out."""
+        return 1.0 if self.margin_db > GOOD_MARGIN_DB else self.delivery_ratio
 
 
 class Neighbours(dict[int, Neighbour]):
     def __init__(self, lap_us: int) -> None:
+        self._lap_us = lap_us
         self.timeout_us = NEIGHBOUR_TIMEOUT_LAPS * lap_us
         self._median_margin_db = 0.0
 
@@ -40,6 +47,12 @@ class Neighbours(dict[int, Neighbour]):
     def list_relays(self, now_us: int) -> dict[int, Neighbour]:
         since_us = now_us - self.timeout_us
         return {address: each for address, each in self.items() if each.turn_us > since_us}
+
+    def update_delivery_ratios(self, now_us: int) -> None:
+        """Take one sample of each relay. Call this about once in a lap."""
+        for relay in self.list_relays(now_us).values():
+            is_received = relay.turn_us > now_us - 1.25 * self._lap_us  # Laps differ in length.
+            relay.delivery_ratio += (is_received - relay.delivery_ratio) / NEIGHBOUR_TIMEOUT_LAPS
 
     def update_median(self, now_us: int) -> None:
         if relays := self.list_relays(now_us).values():

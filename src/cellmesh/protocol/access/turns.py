@@ -1,12 +1,15 @@
-"""A relay's turn in the lap, its colour, chosen from what it and its neighbours hear."""
+"""A relay's turn in the lap, its colour, chosen from what it and its neighbours hear.
+
+A colour costs a relay what its frames would destroy: the turns of the relays that it hears, and
+their reception of their peers. journal/deep-meshes.md has the measurements.
+"""
 
 from collections import deque
-from dataclasses import dataclass
 
-from cellmesh.protocol.access.neighbours import Neighbours
+from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbours
 from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.entries import Site
 from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.wire.frames import Claim, TurnUsage
@@ -14,29 +17,19 @@ from cellmesh.protocol.wire.frames import Claim, TurnUsage
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
 # The probability starts at a half, and is a third after `PROBE_LAPS`.
 PROBE_LAPS = 2
-CLAIM_TIMEOUT_LAPS = 24  # For a radio, which may have resigned. A repeater's claim stays.
-TWO_HOP_COST = 1.5  # Divided among the relays heard here, since each is a parallel path.
-MOVE_RATE = 1.5
-MOVE_COST_RATIO = 0.8
-MENTION_COUNT = 3  # Other relays' claims in a beacon.
-COST_EXPONENT = 2
-LOSS_SMOOTHING = 0.15
-NORMAL_LOSS = 0.2
-LOSS_COST = 5
-PEER_COST = 1
-MAX_SPARSE_COUNT = 5
-MIN_REPEATER_PERIOD = 2
-MIN_RADIO_PERIOD = 6
-SITE_SETTLE_LAPS = 4
-BORROW_PROBABILITY = 0.5
-
-
-@dataclass(slots=True)
-class KnownClaim:
-    claim: Claim
-    confirmed_us: int
-    mentioned_us: int = DISTANT_PAST_US  # When a neighbour last said that it hears this relay.
-    send_count: int = 0
+LOSS_MEMORY_LAPS = 24  # Three neighbour timeouts, so that a relay tries other colours first.
+MOVE_RATE = 1.5  # Of the relays in range, about this many may take a given colour in one lap.
+MOVE_COST = 0.3  # Twice the standard deviation of an estimated delivery ratio.
+LOSS_SMOOTHING = 0.15  # Two lost turns in a row exceed NORMAL_LOSS, and one does not.
+NORMAL_LOSS = 0.2  # Of a link with a margin of 3 dB and no interference.
+LOSS_COST = 5  # Losing 60% of the turns costs as much as a neighbour's claim and its mention.
+MAX_SPARSE_COUNT = 5  # A repeater in a line receives two others on either side.
+SITE_SETTLE_LAPS = 4  # A site crosses a dense mesh in this time.
+BORROW_PROBABILITY = 0.5  # The best for two relays that want the same colour.
+MIN_RADIO_PERIOD = 6  # A turn in 6 is a radio's whole duty cycle of 10%.
+MAX_REUSE_COST = 0.5  # Less than the cost of one neighbour that is received in most laps.
+MIN_REPEATER_PERIOD = 2  # A turn in 2 is a repeater's whole duty cycle of 33%.
+MIN_SITE_PERIOD = 4  # The interferer is then 3 hops from a receiver: 19 dB below the sender.
 
 
 class TurnScheduler:
@@ -47,18 +40,19 @@ class TurnScheduler:
         self._context = context
         self._grid = grid
         self._neighbours = neighbours
-        self._claims: dict[int, KnownClaim] = {}
-        self._claim = Claim(context.address, grid.initial_colours.get(context.address, 0), 0)
+        self._colour = grid.initial_colours.get(context.address, 0)
         self.is_claim_confirmed = True  # A peer has received a turn of this colour.
         self._site_counts = deque([0], maxlen=SITE_SETTLE_LAPS + 1)
         self._lap_count = 0
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
-        self._heard_turns: deque[int] = deque(maxlen=grid.colour_count)
         self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
-        self._peer_usages = [0.0] * grid.colour_count  # How often peers receive other relays.
         self._peer_turns: deque[int] = deque(maxlen=grid.colour_count)
+        # By (neighbour, itself or its peer): the colour, and when the neighbour mentioned it.
+        self._mentions: dict[tuple[int, int], tuple[int, int]] = {}
+        self._mention_count = 0
         self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
+        self.peers: set[int] = set()
         self.needs_beacon = True
         self.has_backlog = False  # Then the relay also borrows colours that are free for two hops.
 
@@ -68,23 +62,16 @@ class TurnScheduler:
     def count_free_colours(self, now_us: int) -> int:
         return self._compute_costs(now_us).count(0)
 
-    def has_news(self) -> bool:
-        return any(known.claim.lap and not known.send_count for known in self._claims.values())
-
     def note_sent_turn(self, slot: int) -> None:
         self._sent_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
 
     def note_heard_turn(self, slot: int, is_peer: bool) -> None:
-        self._heard_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
         if is_peer:
-            self._peer_turns.append(self._heard_turns[-1])
+            self._peer_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
 
     def note_peer_usage(self, usage: TurnUsage, slot: int) -> int:
         """Return the colours of this relay's last turns that the peer missed."""
-        colour, sent_mask = self._claim.colour, self._get_mask(self._sent_turns, slot)
-        for other, share in enumerate(self._peer_usages):
-            is_used = (usage.heard_mask & ~sent_mask) >> other & 1
-            self._peer_usages[other] += LOSS_SMOOTHING * (is_used - share)
+        colour, sent_mask = self._colour, self._get_mask(self._sent_turns, slot)
         if sent_mask >> colour & 1:
             is_lost = not usage.peer_mask >> colour & 1
             self.is_claim_confirmed |= not is_lost
@@ -92,38 +79,24 @@ class TurnScheduler:
         return sent_mask & ~usage.peer_mask
 
     def note_usage(self, usage: TurnUsage, now_us: int) -> None:
-        for index, claim in enumerate(usage.claims):
-            if claim.address == self._context.address:
-                continue
-            known = self._claims.get(claim.address)
-            if known is None:
-                known = self._claims[claim.address] = KnownClaim(claim, now_us)
-            elif claim != known.claim and (index == 0 or claim.lap > known.claim.lap):
-                known.claim, known.send_count = claim, 0
-            known.confirmed_us = now_us
-            if index:
-                known.mentioned_us = now_us
-                known.send_count = max(known.send_count, 1)
+        for address, colour, _ in usage.claims:
+            if address != self._context.address:
+                self._mentions[usage.claims[0].address, address] = (colour, now_us)
 
     def build_usage(self, slot: int, is_resigning: bool, now_us: int) -> TurnUsage:
+        """Return this relay's claim, with that of one peer in rotation."""
         relays = self._neighbours.list_relays(now_us)
-        claims = [known for address, known in self._claims.items() if address in relays]
-        self._context.rng.shuffle(claims)
-        claims.sort(key=lambda known: min(known.send_count, 2))
-        claims = [
-            known
-            for index, known in enumerate(claims[:MENTION_COUNT])
-            if not index or known.send_count < 2
+        usages = [
+            each.usage
+            for key, each in relays.items()
+            if each.usage and (key in self.peers or each.margin_db > GOOD_MARGIN_DB)
         ]
-        for known in self._claims.values():
-            known.send_count += known in claims or known.claim.address not in relays
-        mentions = (known.claim for known in claims)
-        return TurnUsage(
-            (self._claim, *mentions),
-            self._get_mask(self._heard_turns, slot),
-            self._get_mask(self._peer_turns, slot),
-            is_resigning,
-        )
+        claims = [Claim(self._context.address, self._colour, 0)]
+        if usages:
+            self._mention_count += 1
+            claims.append(usages[self._mention_count % len(usages)].claims[0])
+        peer_mask = self._get_mask(self._peer_turns, slot)
+        return TurnUsage(tuple(claims), peer_mask, peer_mask, is_resigning)
 
     def find_turn(self, first_slot: int, now_us: int) -> int:
         grid = self._grid
@@ -142,24 +115,32 @@ class TurnScheduler:
         first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
         return sum({1 << turn % colour_count for turn in turns if turn >= first_turn})
 
-    def _plan_lap(self, now_us: int) -> list[int]:
+    def _plan_lap(self, now_us: int) -> set[int]:
         rng, costs = self._context.rng, self._compute_costs(now_us)
+        relays, repeaters = self._neighbours.list_relays(now_us), self._grid.initial_colours
         # Each colour is open to about one of the neighbours in a lap, or all would take it.
-        probability = MOVE_RATE / (2 + len(self._neighbours.list_relays(now_us)))
+        probability = MOVE_RATE / (2 + len(relays))
         open_colours = [each for each in range(len(costs)) if rng.random() < probability]
         self._lap_count += 1
-        relays, repeaters = self._neighbours.list_relays(now_us), self._grid.initial_colours
-        if self._context.address in repeaters and len(relays.keys() & repeaters) > MAX_SPARSE_COUNT:
-            self._claim, self.is_claim_confirmed = (
-                self._claim._replace(colour=self._get_site_colour()),
-                True,
-            )
+        entries = (self._store.get_entry(("site", each)) for each in self._grid.repeaters)
+        sites = tuple(entry for entry in entries if isinstance(entry, Site))
+        heard_count = sum(each.delivery_ratio for key, each in relays.items() if key in repeaters)
+        is_dense = heard_count > MAX_SPARSE_COUNT
+        has_site_colour = self._context.address in repeaters and (
+            is_dense or len(sites) == len(repeaters) > len(costs)
+        )
+        if has_site_colour:
+            self._colour, self.is_claim_confirmed = self._get_site_colour(sites), True
             # Repeaters that lack each other's sites may share turns, and so never exchange them.
-            probe_probability = (1 - self._site_counts[-1] / len(repeaters)) / 4
+            probe_probability = (1 - len(sites) / len(repeaters)) / 4
         else:
             self._move_claim(costs, open_colours)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
-        colours = self._list_reusable_colours(costs, now_us)
+        if has_site_colour and not is_dense:
+            colours = self._list_reusable_colours(costs, MIN_SITE_PERIOD, MAX_REUSE_COST)
+        else:
+            min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
+            colours = self._list_reusable_colours(costs, max(min_period, 1 + len(relays)), 0)
         if rng.random() < max(probe_probability, probability**2 / 2):
             colours.remove(rng.choice(sorted(colours)))
             colours.add(min(rng.sample(range(len(costs)), 2), key=costs.__getitem__))
@@ -170,65 +151,49 @@ class TurnScheduler:
                 for each in open_colours
                 if not costs[each] and rng.random() < BORROW_PROBABILITY
             )
-        return list(colours)
+        return colours
 
-    def _list_reusable_colours(self, costs: list[float], now_us: int) -> set[int]:
-        """Halve the interval between turns while no relay within two hops claims the new ones."""
-        colour, period = self._claim.colour, len(costs)
-        min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
-        min_period = max(min_period, 1 + len(self._neighbours.list_relays(now_us)))
+    def _list_reusable_colours(
+        self, costs: list[float], min_period: int, max_cost: float
+    ) -> set[int]:
+        """Halve the interval between turns while the new ones cost at most `max_cost`."""
+        colour, period = self._colour, len(costs)
         while period % 2 == 0 and (half := period // 2) >= min_period:
-            if any(costs[(colour + half) % period :: period]):
+            if sum(costs[(colour + half) % period :: period]) > max_cost:
                 break
             period = half
         return set(range(colour % period, len(costs), period))
 
-    def _get_site_colour(self) -> int:
-        """Return this repeater's colour. It is random until the set of sites has settled."""
-        grid, colour = self._grid, self._claim.colour
-        entries = (self._store.get_entry(("site", each)) for each in grid.repeaters)
-        sites = tuple(entry for entry in entries if isinstance(entry, Site))
+    def _get_site_colour(self, sites: tuple[Site, ...]) -> int:
+        """Return this repeater's colour. It is unchanged until the set of `sites` has settled."""
+        grid, colour = self._grid, self._colour
         self._site_counts.append(len(sites))
         if len(sites) in (len(grid.repeaters), self._site_counts[0]) and sites:
             return assign_colours(sites, grid.colour_count).get(self._context.address, colour)
         return colour
 
     def _move_claim(self, costs: list[float], open_colours: list[int]) -> None:
-        """Claim a quieter colour if one is open. Of equal ones, take the least often reused."""
+        """Claim a cheaper colour if one is open."""
         is_new = self._lap_count == 1 and self._context.address not in self._grid.initial_colours
         if not is_new and self._lap_count <= SITE_SETTLE_LAPS:
             return
+        self._losses = [loss * (1 - 1 / LOSS_MEMORY_LAPS) for loss in self._losses]
         costs = [
-            cost + PEER_COST * usage for cost, usage in zip(costs, self._peer_usages, strict=True)
+            costs[colour] + LOSS_COST * max(0, loss - NORMAL_LOSS)
+            for colour, loss in enumerate(self._losses)
         ]
-        colours = sorted(
-            self._context.rng.sample(range(len(costs)), len(costs)),
-            key=lambda colour: (costs[colour], costs[colour - len(costs) // 2]),
-        )
-        best = next((each for each in colours if is_new or each in open_colours), None)
-        if best is not None and (
-            is_new or costs[best] < MOVE_COST_RATIO * costs[self._claim.colour]
-        ):
-            self._claim = Claim(self._context.address, best, self._planned_lap)
-            self.needs_beacon, self.is_claim_confirmed = True, False
+        colours = list(range(len(costs))) if is_new else open_colours
+        self._context.rng.shuffle(colours)
+        best = min(colours, key=costs.__getitem__, default=self._colour)
+        if is_new or costs[best] + MOVE_COST < costs[self._colour]:
+            self._colour, self.needs_beacon, self.is_claim_confirmed = best, True, False
 
     def _compute_costs(self, now_us: int) -> list[float]:
-        grid, neighbours = self._grid, self._neighbours
+        neighbours, costs = self._neighbours, [0.0] * self._grid.colour_count
         neighbours.update_median(now_us)
-        two_hop_cost = TWO_HOP_COST / max(1, len(neighbours.list_relays(now_us)))
-        since_us = now_us - CLAIM_TIMEOUT_LAPS * grid.lap_us
-        colours = {
-            address: known.claim.colour % grid.colour_count
-            for address, known in self._claims.items()
-            if known.confirmed_us > since_us or address in grid.initial_colours
-        }
-        self._losses = [loss * (1 - 1 / CLAIM_TIMEOUT_LAPS) for loss in self._losses]
-        costs = [LOSS_COST * max(0, loss - NORMAL_LOSS) for loss in self._losses]
-        for address, colour in colours.items():
-            if address in neighbours:
-                costs[colour] += (
-                    min(4, neighbours.compute_distance(neighbours[address]) ** -COST_EXPONENT) / 2
-                )
-            if self._claims[address].mentioned_us > since_us:
-                costs[colour] += two_hop_cost
+        for key, (colour, mentioned_us) in list(self._mentions.items()):
+            if mentioned_us > now_us - neighbours.timeout_us:
+                costs[colour % len(costs)] += neighbours[key[0]].compute_interference()
+            else:
+                del self._mentions[key]
         return costs

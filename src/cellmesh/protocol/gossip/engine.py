@@ -42,7 +42,7 @@ from cellmesh.protocol.wire.frames import (
 # as long, so it never reuses a slot of its previous session.
 CLOCK_LEASE_ROUNDS = 2
 ABSENCE_LAPS = 3
-SINGLE_PATH_EXPOSURE = 0.25
+SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
@@ -101,6 +101,8 @@ class Gossip:
             slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
+        if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():
+            slots[Activity.WINDOW] = grid.find_slot(SlotKind.WINDOW, first_slot)
         if self.relay is not None and Activity.TURN not in slots:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
@@ -262,7 +264,7 @@ class Gossip:
         if self._budget.get_balance_us(now_us) < airtime_us[grid.get_size_bytes(slot)]:
             return
         if activity is Activity.WINDOW:
-            frame = uplink.build_window(slot, now_us)
+            frame = self._build_window(slot, now_us)
         elif activity is not Activity.TURN:
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif self.relay is not None:
@@ -291,12 +293,23 @@ class Gossip:
             elif has_partner:
                 relay.offer_entry(held, 1, now_us)
 
+    def _build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        uplink = self.uplink
+        if self.relay is None or not self.relay.queue.list_window_items():
+            return uplink.build_window(slot, now_us)
+        if uplink.find_window(slot, now_us) and (frame := uplink.build_window(slot, now_us)):
+            return frame
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        self.relay.fill_window(body)
+        return (HeaderForm.WITH_SESSION, body) if body.items else None
+
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
-        relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
+        turns.peers = backbone.list_peers(now_us)
+        relay.set_peers(turns.peers, relay_count, now_us)
         is_resigning = backbone.is_resigning(now_us)
         is_beacon = (
             turns.needs_beacon
@@ -310,12 +323,13 @@ class Gossip:
         form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
-        if is_beacon or turns.has_news() or not relay.queue.has_parallel_paths():
+        if is_beacon or not relay.queue.has_parallel_paths():
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if not turns.is_claim_confirmed and relay.queue.peers:
             self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
+        if is_beacon or not relay.queue.has_parallel_paths():
             if (route := backbone.get_advertisement(now_us)) is not None:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)

@@ -48,6 +48,7 @@ class QueuedItem:
     requested_us: int = 0
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
+    has_had_window: bool = False
 
 
 class GossipQueue:
@@ -98,6 +99,20 @@ class GossipQueue:
 
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2
+
+    def list_window_items(self) -> list[QueuedItem]:
+        """Return the new messages that a peer on a single path has not been heard with."""
+        if self.has_parallel_paths():
+            return []
+        return [
+            item
+            for item in self._items.values()
+            if item.is_urgent
+            and item.retry_count > 0
+            and not item.has_had_window
+            and isinstance(item.content, Message)
+            and self.peers - item.holders
+        ]
 
     def has_demand(self) -> bool:
         return any(item.demand > 0 for item in self._items.values())

@@ -55,6 +55,8 @@ class Relay:
         self._clock = clock
         self._state = state
         self._owner_count = grid.owner_count
+        self._repeaters = grid.repeaters
+        self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
         self._repair = repair
         self._liveness = liveness
         self._reader_timeout_us = READER_TIMEOUT_CYCLES * grid.cycle_us
@@ -70,11 +72,22 @@ class Relay:
     def are_sessions_missing(self) -> bool:
         return self._densities[False] > CRITICAL_DENSITY
 
+    def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
+        """On a single path, a repeater that is a peer for the first time may lack every site."""
+        self.queue.set_peers(peers, relay_count)
+        self.rows.is_single_path = not self.queue.has_parallel_paths()
+        if self.rows.is_single_path and peers & self._unmet_repeaters:
+            for address in self._repeaters:
+                if held := self._state.store.entries.get(("site", address)):
+                    self.spread_entry(held, now_us)
+        self._unmet_repeaters -= peers
+
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
-        if isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US:
+        is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
+        if is_solved and self.queue.has_parallel_paths():
             return  # It was solved for, and the readers that lack it can do the same.
         if isinstance(held.entry, Receipt):
             self.queue.remove_item(("message", *held.entry.id))
@@ -136,6 +149,8 @@ class Relay:
         repair.add_digests(body, digest_count, now_us)
         # The share varies, so that the largest entries fit at times.
         unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
+        if not self.queue.has_parallel_paths():
+            unsent_bits = 0  # No other relay carries an entry that does not fit here.
         reserved_bits = max(
             min(due_bits, rng.randint(0, body.free_bits // 3)),
             min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
@@ -152,6 +167,12 @@ class Relay:
         if has_sketch:
             add_sketch(body, self._state, self._densities[True], rng)
             repair.add_digests(body, SPARE_DIGEST_COUNT, now_us)
+
+    def fill_window(self, body: FrameBody) -> None:
+        """A window is contended, so a send in it counts as no exposure."""
+        for item in self.queue.list_window_items():
+            item.has_had_window = True
+            body.add_item(Update(item.content, item.created_us + self._clock.offset_us))
 
     def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
         """Take the result of comparing rows or sessions with those of another relay."""

@@ -7,14 +7,14 @@ room repeats the whole table without a request.
 """
 
 import bisect
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import numpy as np
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Form, Row
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -33,9 +33,13 @@ PRIORITY_STEP = 0.8  # In natural logarithms. Ties go by address, which keeps a 
 DUE_LAG = 0.03  # A row below this is a mere repeat.
 ECHO_LAG = 0.3
 UNSENT_LAG = 0.2
-ARQ = 1
 STILL_WEIGHT = 0.15
 MIN_LAG = 1e-200
+# For a relay on a single path; journal/deep-meshes.md has the measurements.
+PATH_HEARTBEAT_WEIGHT = 0.1  # A liveness set in every turn already crosses each hop.
+PATH_UNCHANGED_WEIGHT = 0.01  # Below DUE_LAG, so that a quiet mesh has room for sketches.
+PATH_TELEMETRY_WEIGHT = 0.2  # For each cycle: a change after five cycles counts as one fix.
+PATH_REFRESH_LAG = 0.002  # For each turn: every full row is due again after 30 turns.
 
 
 class RowSelector:
@@ -47,6 +51,7 @@ class RowSelector:
         self._growth = HEARTBEAT_GROWTH ** (grid.cycle_us / 180e6)
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
         self.unsent_count = 0
+        self.is_single_path = False
         self._sent_rows: dict[int, tuple[Row, ...]] = {}  # In the last turn of each colour.
         self._ticks = [-1] * MAX_NODE_COUNT
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
@@ -54,13 +59,17 @@ class RowSelector:
         self._reported_us = [0] * MAX_NODE_COUNT
 
     def note_rows(
-        self, rows: Iterable[Row], new_rows: Iterable[Row], exposure: float, now_us: int
+        self, rows: Sequence[Row], new_rows: Sequence[Row], exposure: float, now_us: int
     ) -> None:
         heartbeat_lags, fix_lags, full_lags = self._lags
+        heartbeat_weight, unchanged_weight = HEARTBEAT_WEIGHT, UNCHANGED_WEIGHT
+        if self.is_single_path:
+            heartbeat_weight, unchanged_weight = PATH_HEARTBEAT_WEIGHT, PATH_UNCHANGED_WEIGHT
+            self._add_skipped_lags(new_rows)
         for address, form, tick, position, telemetry, _ in new_rows:
             self._ticks[address], self._reported_us[address] = tick, now_us
             heartbeat_lags[address] = (
-                self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
+                self._growth * min(heartbeat_lags[address], 1e6) + heartbeat_weight
             )
             if position != self._positions[address]:
                 self._positions[address] = position
@@ -72,14 +81,14 @@ class RowSelector:
                     telemetry != self._telemetry[address],
                     telemetry,
                 )
-                full_lags[address] += TELEMETRY_WEIGHT if is_changed else UNCHANGED_WEIGHT
+                full_lags[address] += TELEMETRY_WEIGHT if is_changed else unchanged_weight
         factor = MISS_SHARE**exposure
         cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
         for address, form, tick, _, _, _ in rows:
             if form is Form.HEARTBEAT and tick > self._ticks[address]:
                 self._ticks[address], self._reported_us[address] = tick, now_us
                 heartbeat_lags[address] = (
-                    self._growth * min(heartbeat_lags[address], 1e6) + HEARTBEAT_WEIGHT
+                    self._growth * min(heartbeat_lags[address], 1e6) + heartbeat_weight
                 )
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.
                 lags = self._lags[min(form, Form.FIX)]
@@ -88,6 +97,8 @@ class RowSelector:
             heartbeat_lags[address] *= factor
             for lags in self._lags[1 : form + 1]:
                 lags[address] *= cell_factor
+        if self.is_single_path and exposure:
+            self._note_outdated_rows(rows)
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
@@ -126,13 +137,42 @@ class RowSelector:
             body.add_item(Rows(sent_rows, self._state.sessions.compute_check(slot, owners)))
             self.note_rows(sent_rows, (), 1, now_us)
         self._sent_rows[self._grid.get_colour(slot)] = sent_rows
+        if self.is_single_path:
+            for address, record in enumerate(self._state.replica.records):
+                # The lag of a form that is not held would never fall.
+                if record and record.ended_us is None and record.full_row_us > DISTANT_PAST_US:
+                    self._lags[Form.FULL][address] += PATH_REFRESH_LAG
 
     def note_lost_turns(self, colour_mask: int) -> None:
         """Undo the exposure of this relay's last turns of those colours, which a peer missed."""
         for colour in [each for each in self._sent_rows if colour_mask >> each & 1]:
             for row in self._sent_rows.pop(colour):
                 for lags in self._lags[: row.form + 1]:
-                    lags[row.address] /= MISS_SHARE**ARQ
+                    lags[row.address] /= MISS_SHARE
+
+    def _add_skipped_lags(self, new_rows: Sequence[Row]) -> None:
+        """Count the versions that earlier hops dropped, or each hop would drop the same share."""
+        for address, _, _, position, telemetry, _ in new_rows:
+            cycle_count = self._count_skipped_cycles(self._positions[address], position)
+            self._lags[Form.FIX][address] += cycle_count
+            cycle_count = self._count_skipped_cycles(self._telemetry[address], telemetry)
+            self._lags[Form.FULL][address] += PATH_TELEMETRY_WEIGHT * cycle_count
+
+    def _note_outdated_rows(self, rows: Sequence[Row]) -> None:
+        """A relay that sends an older cell than the held one has missed a report."""
+        _, fix_lags, full_lags = self._lags
+        for address, _, _, position, telemetry, _ in rows:
+            if position and position < (self._positions[address] or position):
+                fix_lags[address] = max(fix_lags[address], 1)
+            if telemetry and telemetry < (self._telemetry[address] or telemetry):
+                full_lags[address] = max(full_lags[address], 1)
+
+    def _count_skipped_cycles(self, previous: Cell | None, cell: Cell | None) -> float:
+        """Return by how many cycles, beyond one, `cell` is newer than `previous`."""
+        if previous is None or cell is None:
+            return (cell is not None) * GONE_TIMEOUT_US / self._grid.cycle_us
+        tick_count = (cell.sequence >> SUBTICK_BITS) - (previous.sequence >> SUBTICK_BITS)
+        return max(0, min(tick_count * TICK_US, GONE_TIMEOUT_US) / self._grid.cycle_us - 1)
 
 
 def _merge_rows(rows: list[Row]) -> tuple[Row, ...]:
