@@ -8,6 +8,7 @@ A node whose attempt has failed also reserves a window in its report slot, and a
 from collections import deque
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.context import DISTANT_PAST_US
 
 BACKOFF_FACTOR = 0.5
 ECHO_ROUNDS = 4  # Without a turn of the parent, an attempt counts as failed after this many.
@@ -25,9 +26,13 @@ class WindowGrants:
         self._grid = grid
         self._requests_us: dict[int, int] = {}  # By address, in order of first request.
         self._granted_round = -1
+        self._requested_us = DISTANT_PAST_US
+
+    def is_contended(self, now_us: int) -> bool:
+        return now_us < self._requested_us + self._grid.cycle_us + self._grid.round_us
 
     def note_request(self, address: int, now_us: int) -> None:
-        self._requests_us[address] = now_us
+        self._requests_us[address] = self._requested_us = now_us
 
     def cancel_request(self, address: int) -> None:
         self._requests_us.pop(address, None)

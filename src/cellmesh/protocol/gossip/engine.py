@@ -43,7 +43,7 @@ from cellmesh.protocol.wire.frames import (
 # as long, so it never reuses a slot of its previous session.
 CLOCK_LEASE_ROUNDS = 2
 ABSENCE_LAPS = 3
-SINGLE_PATH_EXPOSURE = 0.25
+SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
@@ -99,6 +99,8 @@ class Gossip:
             slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
+        if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():
+            slots[Activity.WINDOW] = grid.find_slot(SlotKind.WINDOW, first_slot)
         if self.relay is not None and Activity.TURN not in slots:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
@@ -296,8 +298,7 @@ class Gossip:
         if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.WINDOW:
-            if self._window.draw_access(slot, self.relay is not None, now_us):
-                frame = uplink.build_window(slot, now_us)
+            frame = self._build_window(slot, now_us)
             if frame is None:
                 self._sense_us = now_us + airtime_us[0] // 2
         elif self.relay is not None and (
@@ -337,12 +338,26 @@ class Gossip:
             elif has_partner:
                 relay.offer_entry(held, 1, now_us)
 
+    def _build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        uplink, window, relay = self.uplink, self._window, self.relay
+        if uplink.find_window(slot, now_us) and window.draw_access(slot, relay is not None, now_us):
+            if frame := uplink.build_window(slot, now_us):
+                return frame
+        if relay is None:
+            return None
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        relay.fill_window(body)
+        # A relay forgoes the window while radios wait for it: it could not receive them.
+        is_sent = body.items and not relay.grants.is_contended(now_us)
+        return (HeaderForm.WITH_SESSION, body) if is_sent else None
+
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
-        relay.queue.set_peers(backbone.list_peers(now_us), relay_count)
+        turns.peers = backbone.list_peers(now_us)
+        relay.set_peers(turns.peers, relay_count, now_us)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
         has_room = PERLAP == 0 or (PERLAP == 1 and not relay.queue.has_backlog()) or now_us > self._beacon_us + self.grid.lap_us - self.grid.round_us
@@ -357,13 +372,14 @@ class Gossip:
         form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
-        if is_beacon or turns.has_news() or (has_room and not relay.queue.has_parallel_paths()):
+        if has_usage := is_beacon or (has_room and not relay.queue.has_parallel_paths()):
             self._beacon_us = now_us
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if not turns.is_claim_confirmed and relay.queue.peers:
             self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
+        if has_usage:
             if (route := backbone.get_advertisement(now_us)) is not None:
                 body.add_item(route)
                 backbone.note_advertisement(now_us)
