@@ -227,6 +227,7 @@ class Gossip:
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
             lost_mask = self._turns.note_peer_usage(item, frame.slot)
             self._borrower.release_colours(lost_mask)
+            if ROWHOLD: relay.note_peer_usage(item, sender, frame.slot)
             if not relay.queue.has_parallel_paths():
                 relay.rows.note_lost_turns(lost_mask)
 
@@ -385,6 +386,7 @@ class Gossip:
                 backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
+        relay.note_sent_turn(body, slot)
         # Among many relays, a colour that seems free is one whose senders collide here.
         may_borrow = relay.queue.has_backlog() and not relay.queue.has_parallel_paths()
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
@@ -402,8 +404,6 @@ class Gossip:
                 unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
                 is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
                 self.relay.note_differences(False, max(unknown_count, is_stale), len(rows))
-                for owner in owners if is_bound and ROWHOLD else ():
-                    self.relay.queue.add_exposure(("session", owner), 0, origin.sender)
             if not is_bound:
                 state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
                 if session := sessions.infer_session(frame.slot, owners, item.session_check):

@@ -1,6 +1,6 @@
 """What a relay sends in its turn, which is gathering, distribution, acknowledgement and repair."""
 
-import math
+from collections import deque
 
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
@@ -8,7 +8,7 @@ from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Message, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -21,12 +21,11 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, TurnUsage, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48
 TRANSIT_EXPOSURE_LIMIT = 2
-RETRY_SHARE = 0.3  # A peer sends an entry about three times even if this relay is a known holder.
 READER_TIMEOUT_CYCLES = 8
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
@@ -57,6 +56,7 @@ class Relay:
         liveness: Liveness,
     ) -> None:
         self._context = context
+        self._grid = grid
         self._clock = clock
         self._state = state
         self._owner_count = grid.owner_count
@@ -71,6 +71,7 @@ class Relay:
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
         self.acknowledgements = PendingAcknowledgements(state.store)
+        self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
@@ -97,11 +98,21 @@ class Relay:
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
             is_awaited = not (is_new or origin.is_turn)
-        elif origin.sender in self.queue.peers and not self.queue.has_parallel_paths():
-            is_awaited = is_awaited or is_new or self._context.rng.random() < RETRY_SHARE
-            demand = math.inf  # A peer waits for this very relay.
         if is_awaited:
             self.acknowledgements.demands[entry.key] = demand
+
+    def note_sent_turn(self, body: FrameBody, slot: int) -> None:
+        keys = [item.content.key for item in body.items if isinstance(item, Update)]
+        self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
+
+    def note_peer_usage(self, usage: TurnUsage, sender: int, slot: int) -> None:
+        """A peer that received a turn holds its items. This only ends retries: it is no proof."""
+        colour_count = self._grid.colour_count
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        for turn, keys in self._sent_turns:
+            if turn >= first_turn and usage.peer_mask >> turn % colour_count & 1:
+                for key in keys:
+                    self.queue.add_exposure(key, 0, sender)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
