@@ -347,9 +347,10 @@ class Gossip:
         if relay is None:
             return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        item_count = len(relay.queue.list_window_items())
         relay.fill_window(body)
-        # A relay forgoes the window while radios wait for it: it could not receive them.
-        is_sent = body.items and not relay.grants.is_contended(now_us)
+        # Its frame would not shorten a backlog, and would keep it from receiving waiting radios.
+        is_sent = 0 < item_count == len(body.items) and not relay.grants.is_contended(now_us)
         return (HeaderForm.WITH_SESSION, body) if is_sent else None
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
