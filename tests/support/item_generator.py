@@ -252,4 +252,6 @@ class ItemGenerator:
             for address in (self._origin.sender, *self._draw_tuple(self._draw_address))
         )
         mask = self._draw_integer()
-        return frames.TurnUsage(claims, mask, mask & self._draw_integer(), bool(self._rng.getrandbits(1)))
+        return frames.TurnUsage(
+            claims, mask, mask & self._draw_integer(), bool(self._rng.getrandbits(1))
+        )

@@ -84,7 +84,7 @@ class EntryStore:
         self.entries: dict[Key, HeldEntry] = {}
         self.buckets: dict[Scope, Bucket] = {}
         self.change_count = 0
-        self._streams: dict[Key, dict[int, Entry]] = {}  # By `_get_stream_key`, then by number.
+        self._streams: dict[Key, list[int]] = {}  # The held numbers, by `_get_stream_key`.
         for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry):
             self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
 
@@ -146,7 +146,8 @@ class EntryStore:
         if isinstance(entry, Message | Receipt):
             stream = self._streams[_get_stream_key(entry)]
             for number in [number for number in stream if number <= entry.id.number - RING_SIZE]:
-                evicted = self.entries.pop(stream.pop(number).key)
+                stream.remove(number)
+                evicted = self.entries.pop((*entry.key[:-1], number))
                 self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
                 self._store_record(evicted.entry, None)
                 evicted_keys.append(evicted.entry.key)
@@ -175,7 +176,7 @@ class EntryStore:
             bucket.digest ^= entry.fingerprint
             bucket.changed_us = held.received_us
         if isinstance(entry, Message | Receipt):
-            self._streams.setdefault(_get_stream_key(entry), {})[entry.id.number] = entry
+            self._streams.setdefault(_get_stream_key(entry), []).append(entry.id.number)
         if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):
             self._remove_from_buckets(message, (UNDELIVERED_TOPIC,), held.received_us)
 

@@ -85,8 +85,7 @@ class WindowBackoff:
 
     def note_idle_window(self) -> None:
         self._probability = min(1.0, self._probability / BACKOFF_FACTOR)
-        if CLEAR:
-            self._busy_rounds.clear()
+        self._busy_rounds.clear()
 
     def note_attempt(self) -> None:
         self.attempt_count += 1
@@ -113,5 +112,3 @@ class WindowBackoff:
             max(UNHEARD_PROBABILITY, (ECHO_ROUNDS / self.attempt_count) ** 2),
         )
         return max(probability, self._min_probability)
-
-CLEAR = 1

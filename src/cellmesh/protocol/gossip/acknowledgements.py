@@ -50,7 +50,9 @@ class PendingAcknowledgements:
 
     def _list_items(self, body: FrameBody) -> list[Acknowledgement]:
         """Return items for the pending entries that `body` does not echo."""
-        keys = self.demands.keys() - {each.content.key for each in body.items if type(each) is Update}
+        keys = self.demands.keys() - {
+            each.content.key for each in body.items if type(each) is Update
+        }
         items = []
         for key in sorted(keys, reverse=True):
             if key in keys and (run := list(_iterate_run(self._store, self._store.get_entry(key)))):

@@ -7,7 +7,7 @@ from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
-from cellmesh.protocol.access.turns import TurnScheduler
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
@@ -42,7 +42,7 @@ from cellmesh.protocol.wire.frames import (
 # The stored clock is at most this far behind a sent frame. A node that boots listens for at least
 # as long, so it never reuses a slot of its previous session.
 CLOCK_LEASE_ROUNDS = 2
-ABSENCE_LAPS = 3
+ABSENCE_LAPS = 3  # A relay sends an entry in about this many turns, so all may have been missed.
 SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
@@ -74,14 +74,18 @@ class Gossip:
         self._repair = Repair(context, grid, state, self._offer_entry)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, clock, state, self._fragmenter)
-        self.uplink = Uplink(context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window)
-        self._entries = EntryReceiver(context, clock, state, self._repair, self._fragmenter, self.uplink)
+        self.uplink = Uplink(
+            context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window
+        )
+        self._entries = EntryReceiver(
+            context, clock, state, self._repair, self._fragmenter, self.uplink
+        )
         self.relay: Relay | None = None
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
         self._turn_us = 0  # When this node last heard a turn.
-        self._beacon_us = DISTANT_PAST_US
+        self._beacon_due_us = DISTANT_PAST_US
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
@@ -190,7 +194,7 @@ class Gossip:
                 self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if is_parent := neighbour is self._backbone.get_parent():
-                if FEEDBACK: self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
+                self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
             if self.relay is not None or is_parent:
                 demand = MIN_NEARNESS
         else:
@@ -227,7 +231,7 @@ class Gossip:
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
             lost_mask = self._turns.note_peer_usage(item, frame.slot)
             self._borrower.release_colours(lost_mask)
-            if ROWHOLD: relay.note_peer_usage(item, sender, frame.slot)
+            relay.note_peer_usage(item, sender, frame.slot)
             if not relay.queue.has_parallel_paths():
                 relay.rows.note_lost_turns(lost_mask)
 
@@ -251,10 +255,7 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        # Only a radio that has just won a window has a backlog. They share the free colours.
-        if self._window.has_backlog(now_us) and len(self._neighbours.list_relays(now_us)) < LEASEMAX and (
-            context.rng.random() * SETTLE_ROUNDS * grid.lane_count < len(self._turns.list_free_colours(now_us))
-        ):
+        if self._window.has_backlog(now_us) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
         self.uplink.review_parent(now_us)
         self._backbone.choose_route(now_us)
@@ -283,6 +284,15 @@ class Gossip:
             self._window.offered_entries.clear()
         self._entries.relay = self.relay
         self._repair.review_blocked_messages(now_us)
+
+    def _draw_lease(self, now_us: int) -> bool:
+        """Only the radios that have just won a window have a backlog. They share the free colours."""
+        if len(self._neighbours.list_relays(now_us)) >= MAX_SPARSE_COUNT:
+            return False
+        winner_count = SETTLE_ROUNDS * self.grid.lane_count
+        return self._context.rng.random() * winner_count < len(
+            self._turns.list_free_colours(now_us)
+        )
 
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
@@ -341,9 +351,12 @@ class Gossip:
 
     def _build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         uplink, window, relay = self.uplink, self._window, self.relay
-        if uplink.find_window(slot, now_us) and window.draw_access(slot, relay is not None, now_us):
-            if frame := uplink.build_window(slot, now_us):
-                return frame
+        if (
+            uplink.find_window(slot, now_us)
+            and window.draw_access(slot, relay is not None, now_us)
+            and (frame := uplink.build_window(slot, now_us))
+        ):
+            return frame
         if relay is None:
             return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
@@ -362,7 +375,7 @@ class Gossip:
         relay.set_peers(turns.peers, relay_count, now_us)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
-        has_room = PERLAP == 0 or (PERLAP == 1 and not relay.queue.has_backlog()) or now_us > self._beacon_us + self.grid.lap_us - self.grid.round_us
+        has_room = now_us > self._beacon_due_us or not relay.queue.has_backlog()
         is_beacon = (
             turns.needs_beacon
             or is_resigning
@@ -375,16 +388,15 @@ class Gossip:
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
         if has_usage := is_beacon or (has_room and not relay.queue.has_parallel_paths()):
-            self._beacon_us = now_us
+            self._beacon_due_us = now_us + self.grid.lap_us - self.grid.round_us
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if not turns.is_claim_confirmed and relay.queue.peers:
             self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
-        if has_usage:
-            if (route := backbone.get_advertisement(now_us)) is not None:
-                body.add_item(route)
-                backbone.note_advertisement(now_us)
+        if has_usage and (route := backbone.get_advertisement(now_us)) is not None:
+            body.add_item(route)
+            backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
@@ -412,7 +424,7 @@ class Gossip:
             for row in rows:
                 if row.address == self._context.address:
                     self.uplink.reporter.note_echo(row)
-                    if is_bound and (row.form or not HBACK):  # The check omits the sessions of heartbeats.
+                    if is_bound and row.form:  # The check omits the sessions of heartbeats.
                         state.acknowledge_row(row)
         else:
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
@@ -425,5 +437,3 @@ class Gossip:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
-PERLAP = FEEDBACK = HBACK = ROWHOLD = 1
-LEASEMAX = 5

@@ -132,11 +132,10 @@ class GossipQueue:
         ]
 
     def has_backlog(self) -> bool:
-        """Return whether an item is requested, or has yet to be sent for the first time."""
-        if BACKLOG == 0:
-            return any(item.demand > 0 for item in self._items.values())
+        """Return whether an item is requested, or is unsent although a peer may lack it."""
         return any(
-            item.demand > 0 or (item.deficit > 0 and (BACKLOG == 2 or (not item.is_sent and (BACKLOG == 3 or self.peers - item.holders)))) for item in self._items.values()
+            item.demand > 0 or (item.deficit > 0 and not item.is_sent and self.peers - item.holders)
+            for item in self._items.values()
         )
 
     def list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
@@ -159,12 +158,10 @@ class GossipQueue:
         def count_owner_items(pair: tuple[float, QueuedItem]) -> int:
             content = pair[1].content
             stream = content.key if isinstance(content, Fragment) else content.key[:2]
-            item_counts[stream] += FAIR
+            item_counts[stream] += 1
             return item_counts[stream]
 
         return sorted(due_items, key=count_owner_items)  # Round robin among the owners.
 
     def _is_recent(self, created_us: int, now_us: int) -> bool:
         return now_us - created_us < URGENT_ROUNDS * self._round_us
-FAIR = 1
-BACKLOG = 1

@@ -62,12 +62,16 @@ class EntryReceiver:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
 
-    def receive_acknowledgement(self, item: Acknowledgement, reception: Reception, now_us: int) -> None:
+    def receive_acknowledgement(
+        self, item: Acknowledgement, reception: Reception, now_us: int
+    ) -> None:
         awaited_keys = chain(
             self._state.unacknowledged_entries,
             self._uplink.window.offered_entries,
             self._overheard_messages,
-            [*self.relay.queue.list_keys(), *self.relay.acknowledgements.demands] if self.relay else (),
+            [*self.relay.queue.list_keys(), *self.relay.acknowledgements.demands]
+            if self.relay
+            else (),
         )
         for entry in list_acknowledged_entries(self._state.store, item, awaited_keys):
             self._note_echo(entry, now_us)
@@ -90,7 +94,7 @@ class EntryReceiver:
         entry = held.entry
         if self.relay is not None:
             self.relay.offer_entry(held, demand, now_us)
-        elif CUSTODY and isinstance(entry, Message) and self._has_few_holders(entry):
+        elif isinstance(entry, Message) and self._has_few_holders(entry):
             self._state.take_custody(entry)
         else:
             self._uplink.window.offer_entry(entry, now_us)
@@ -110,14 +114,12 @@ class EntryReceiver:
         if origin.is_turn:
             self._note_echo(entry, now_us)
         is_new = state.merge_entry(entry, created_us, now_us)
-        if relay is not None and ACK:
+        if relay is not None:
             relay.acknowledgements.add_exposure(entry.key, reception.exposure)
             relay.note_received_entry(entry, origin, demand, is_new)
-        if demand and not is_new and isinstance(entry, Message):
-            if receipt := state.store.get_receipt(entry.id):
-                self.offer_entry(state.store.entries[receipt.key], demand, now_us)
-        if not ACK and relay and not is_new and not isinstance(entry, Session) and (origin.sender == entry.owner or not origin.is_turn) and (held := state.store.entries.get(entry.key)):
-            self.offer_entry(held, demand + reception.exposure, now_us)
+        receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
+        if demand and receipt is not None and not is_new:
+            self.offer_entry(state.store.entries[receipt.key], demand, now_us)
         if origin.is_turn:
             return
         if isinstance(entry, Session):
@@ -162,4 +164,3 @@ class EntryReceiver:
         if isinstance(entry, Receipt):
             return store.get_message(entry.id) is not None
         return not isinstance(entry, Site)
-ACK = CUSTODY = 1

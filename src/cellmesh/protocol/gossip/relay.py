@@ -93,7 +93,9 @@ class Relay:
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
-    def note_received_entry(self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool) -> None:
+    def note_received_entry(
+        self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool
+    ) -> None:
         """Acknowledge `entry` if its sender repeats it until then."""
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.

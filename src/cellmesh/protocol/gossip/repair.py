@@ -233,7 +233,11 @@ class Repair:
                 not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
             )
             elapsed_us = now_us - self._advertised_us.get(scope, 0)
-            if is_needed and elapsed_us and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
+            if (
+                is_needed
+                and elapsed_us
+                and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us
+            ):
                 weight = self._compute_weight(scope)
                 priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
@@ -334,9 +338,11 @@ class Repair:
 
     def _compute_weight(self, scope: Scope) -> float:
         """Rates by the square root of the reader count minimize a broadcast's mean wait."""
-        if scope.topic < FIRST_CHANNEL_CODE or not WEIGHT:
+        if scope.topic < FIRST_CHANNEL_CODE:
             return 1
-        return math.sqrt(max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE))
+        return math.sqrt(
+            max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE)
+        )
 
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
@@ -353,4 +359,3 @@ class Repair:
         # A request that follows an inventory is meant for the sender of that inventory.
         elif now_us > self._listed_us.get(scope, DISTANT_PAST_US) + self.settle_us:
             self._inventories[scope] = demand
-WEIGHT = 1

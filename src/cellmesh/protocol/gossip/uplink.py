@@ -4,7 +4,6 @@ Beside its report slot and its entries, a radio sends only as many frames as it 
 one in each cycle and one for each answered request, so a failing channel carries no more traffic.
 """
 
-
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
@@ -20,7 +19,9 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
-MAIL_REQUEST_COUNT = 3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
+MAIL_REQUEST_COUNT = (
+    3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
+)
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
@@ -200,13 +201,11 @@ class Uplink:
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
-            if body.add_item(self.window.create_update(receipt)) and isinstance(
-                receipt, Session
-            ):
+            if body.add_item(self.window.create_update(receipt)) and isinstance(receipt, Session):
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
-            if FOLLOW: self._repair.request_unconfirmed_channels()
+            self._repair.request_unconfirmed_channels()
         self._repair.add_requests(body)
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
@@ -281,4 +280,3 @@ class Uplink:
     def _add_row(self, body: FrameBody, now_us: int) -> bool:
         row = self.reporter.unechoed_row = self.reporter.choose_row(now_us)
         return row is None or body.add_item(Rows((row,)))
-FOLLOW = 1

@@ -87,7 +87,7 @@ class Window:
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
         since_us = now_us - self._grid.round_us
-        if RESERVE and any(each < since_us for each in self._iterate_pending_times_us()):
+        if any(each < since_us for each in self._iterate_pending_times_us()):
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
@@ -98,7 +98,7 @@ class Window:
     def add_offers(self, body: FrameBody, now_us: int) -> None:
         """An offer may be needless, so it only follows an idle window."""
         grid = self._grid
-        if IDLEOFFER and now_us > self._idle_us + grid.round_us:
+        if now_us > self._idle_us + grid.round_us:
             return
         if self._context.rng.random() * grid.owner_count >= OFFER_LOAD:
             return
@@ -122,12 +122,17 @@ class Window:
         """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
         update, next_index = self.create_update(entry), None
         if body.count_bits(update) > body.free_bits + body.writer.size_bits:
-            fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
-            update, next_index = self.create_update(entry, fragments[index]), (index + 1) % len(fragments)
+            fragments, index = (
+                self._fragmenter.split_entry(entry),
+                self._next_fragments.get(entry, 0),
+            )
+            update, next_index = (
+                self.create_update(entry, fragments[index]),
+                (index + 1) % len(fragments),
+            )
         if not body.items:
             self._sent_keys.clear()
         if body.add_item(update, purpose):
             self._sent_keys.add(entry.key)
             if next_index is not None:
                 self._next_fragments[entry] = next_index
-RESERVE = IDLEOFFER = 1

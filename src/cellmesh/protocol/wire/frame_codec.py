@@ -283,7 +283,9 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         if item_type is Rows:
             items.append(read_rows(reader, origin))
         elif item_type is Acknowledgement:
-            items.append(Acknowledgement(reader.read_bits(FINGERPRINT_BITS), reader.read_unsigned()))
+            items.append(
+                Acknowledgement(reader.read_bits(FINGERPRINT_BITS), reader.read_unsigned())
+            )
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))

@@ -127,7 +127,19 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
-Item = Update | Acknowledgement | Reservation | Digest | Inventory | Rows | LivenessSet | Sketch | SessionParity | Route | TurnUsage
+Item = (
+    Update
+    | Acknowledgement
+    | Reservation
+    | Digest
+    | Inventory
+    | Rows
+    | LivenessSet
+    | Sketch
+    | SessionParity
+    | Route
+    | TurnUsage
+)
 
 
 class FrameOrigin(NamedTuple):
