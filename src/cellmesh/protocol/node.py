@@ -128,7 +128,7 @@ class CellNode:
         self._now_us = now_us
 
     def _get_shutdown_us(self) -> int:
-        """Stop as soon as a relay has the last writes and the notice, unless others need this one."""
+        """Stop once a relay has the last writes and the notice, unless others need this one."""
         is_done = not self._state.unacknowledged_entries and self._gossip.relay is None
         return (
             0 if is_done and self._shutdown_deadline_us != NEVER_US else self._shutdown_deadline_us

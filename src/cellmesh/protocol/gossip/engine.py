@@ -286,7 +286,7 @@ class Gossip:
         self._repair.review_blocked_messages(now_us)
 
     def _draw_lease(self, now_us: int) -> bool:
-        """Only the radios that have just won a window have a backlog. They share the free colours."""
+        """Only radios that have just won a window have a backlog. They share the free colours."""
         if len(self._neighbours.list_relays(now_us)) >= MAX_SPARSE_COUNT:
             return False
         winner_count = SETTLE_ROUNDS * self.grid.lane_count

@@ -199,7 +199,8 @@ class Repair:
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells; then the answer with the most readers; then the newest.
-        scopes = sorted(reversed(self._requests), key=lambda each: -self._compute_weight(each))
+        newest_first = list(reversed(self._requests))
+        scopes = sorted(newest_first, key=lambda each: -self._compute_weight(each))
         for scope in sorted(scopes, key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
@@ -233,11 +234,7 @@ class Repair:
                 not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
             )
             elapsed_us = now_us - self._advertised_us.get(scope, 0)
-            if (
-                is_needed
-                and elapsed_us
-                and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us
-            ):
+            if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
                 weight = self._compute_weight(scope)
                 priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)

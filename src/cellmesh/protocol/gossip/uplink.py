@@ -19,9 +19,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
-MAIL_REQUEST_COUNT = (
-    3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
-)
+MAIL_REQUEST_COUNT = 3  # For one token: one for each topic in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
