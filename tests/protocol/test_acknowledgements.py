@@ -49,6 +49,5 @@ def test_retry_defers_to_the_grant_of_another_node(network, is_own):
     grid = get_slot_grid(network)
     backoff = WindowBackoff(grid)
     backoff.note_attempt()
-    backoff.note_failure()
     backoff.note_grant(grid.get_slot(SlotKind.TURN, 0), is_own)
     assert backoff.get_probability(grid.get_slot(SlotKind.WINDOW, 1), is_fresh=False) == is_own

@@ -11,7 +11,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US
 
 BACKOFF_FACTOR = 0.5
-ECHO_ROUNDS = 4  # Without a turn of the parent, an attempt counts as failed after this many.
+ECHO_ROUNDS = 4  # Some relay that heard an attempt has had its turn by then.
 MAX_WINDOW_LOAD = 2.5  # Frames for each lane, if all owners send with the lowest probability.
 UNHEARD_PROBABILITY = 0.15  # A node that nobody answers spends 2% of its time on idle windows.
 BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
@@ -58,7 +58,6 @@ class WindowBackoff:
         self._min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
         self._probability = 1.0
         self.attempt_count = 0  # Since the last success.
-        self._is_outcome_unknown = False
         self._own_round = self._granted_round = -GRANT_ROUNDS
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
 
@@ -89,18 +88,11 @@ class WindowBackoff:
 
     def note_attempt(self) -> None:
         self.attempt_count += 1
-        self._is_outcome_unknown = True
         if self.attempt_count >= ECHO_ROUNDS:
-            self.note_failure()
-
-    def note_failure(self) -> None:
-        """Take evidence that the last attempt, if any, had no answer."""
-        if self._is_outcome_unknown:
-            self._is_outcome_unknown = False
             self._probability = max(self._min_probability, self._probability * BACKOFF_FACTOR)
 
     def reset_probability(self) -> None:
-        self._probability, self.attempt_count, self._is_outcome_unknown = 1.0, 0, False
+        self._probability, self.attempt_count = 1.0, 0
 
     def _compute_retry_probability(self, slot: int) -> float:
         if not self.attempt_count:

@@ -193,9 +193,7 @@ class Gossip:
                 self._borrower.note_heard_turn(frame.slot)
                 self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
-            if is_parent := neighbour is self._backbone.get_parent():
-                self._window.backoff.note_failure()  # An echo in this frame resets the backoff.
-            if self.relay is not None or is_parent:
+            if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
         else:
             self.uplink.note_report(sender, frame.slot)
