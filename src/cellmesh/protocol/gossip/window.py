@@ -7,7 +7,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Receipt, Session, Site
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS
 from cellmesh.protocol.state import ReplicatedState
@@ -91,7 +91,9 @@ class Window:
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
-        entries = self._state.unacknowledged_entries.values()
+        entries = list(self._state.unacknowledged_entries.values())
+        if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
+            entries.sort(key=lambda each: not isinstance(each, Message))
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
