@@ -221,7 +221,7 @@ class ReplicatedState:
                 or session.epoch == held.epoch
                 or (is_later and session.epoch < held.epoch)
             ):
-                self.inbox.note_unordered_sessions(held, session)
+                self.inbox.note_unordered_sessions(held, session, now_us)
 
     def _publish_entry(self, entry: Entry, now_us: int) -> None:
         if self.store.is_new(entry):

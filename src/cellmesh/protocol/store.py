@@ -84,7 +84,7 @@ class EntryStore:
         self.entries: dict[Key, HeldEntry] = {}
         self.buckets: dict[Scope, Bucket] = {}
         self.change_count = 0
-        self._streams: dict[Key, list[int]] = {}  # The held numbers, by `_get_stream_key`.
+        self._streams: dict[Key, tuple[int, ...]] = {}  # Numbers, by `_get_stream_key`.
         for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry):
             self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
 
@@ -144,9 +144,10 @@ class EntryStore:
         else:
             self._store_record(entry, entry)
         if isinstance(entry, Message | Receipt):
-            stream = self._streams[_get_stream_key(entry)]
-            for number in [number for number in stream if number <= entry.id.number - RING_SIZE]:
-                stream.remove(number)
+            stream_key, floor = _get_stream_key(entry), entry.id.number - RING_SIZE
+            stream = self._streams[stream_key]
+            self._streams[stream_key] = tuple(number for number in stream if number > floor)
+            for number in (number for number in stream if number <= floor):
                 evicted = self.entries.pop((*entry.key[:-1], number))
                 self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
                 self._store_record(evicted.entry, None)
@@ -176,7 +177,8 @@ class EntryStore:
             bucket.digest ^= entry.fingerprint
             bucket.changed_us = held.received_us
         if isinstance(entry, Message | Receipt):
-            self._streams.setdefault(_get_stream_key(entry), []).append(entry.id.number)
+            stream_key = _get_stream_key(entry)
+            self._streams[stream_key] = (*self._streams.get(stream_key, ()), entry.id.number)
         if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):
             self._remove_from_buckets(message, (UNDELIVERED_TOPIC,), held.received_us)
 

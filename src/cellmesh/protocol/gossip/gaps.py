@@ -13,7 +13,7 @@ from cellmesh.protocol.entries import Link, Message
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
 
-GAP_TIMEOUT_LAPS = 5  # One for each step of a repair: digest, request, inventory, request, entry.
+GAP_TIMEOUT_LAPS = 4  # One for each step from a holder: audit, inventory, entry, and its relaying.
 GAP_TIMEOUT_CYCLES = 4  # Added, so that a holder among the radios is heard despite lost reports.
 CONTACT_TICKS = 2  # Evidence is rounded down by up to a tick, and renewed at most once in a tick.
 

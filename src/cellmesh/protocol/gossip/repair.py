@@ -83,7 +83,8 @@ class Repair:
             return not is_direct(topic)
         if is_direct(topic) or (topic == UNDELIVERED_TOPIC and scope.depth <= ADDRESS_BITS):
             return False  # Audits cover these.
-        return bool(self._store.list_entries(scope))  # It may be the only holder.
+        # It may be the only holder. It stores no further sites, so it must not request them.
+        return topic != SITES_TOPIC and bool(self._store.list_entries(scope))
 
     def start_relaying(self) -> None:
         """A relay also advertises that it has nothing, so that a holder can supply it."""

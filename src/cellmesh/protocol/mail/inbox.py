@@ -67,9 +67,11 @@ class Inbox:
             if message.number > cursors.get(message.session.session_id, 0):
                 self.add_message(message, DISTANT_PAST_US, 0)
 
-    def note_unordered_sessions(self, first: Session, second: Session) -> None:
+    def note_unordered_sessions(self, first: Session, second: Session, now_us: int) -> None:
         state = self._get_state(first.owner)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
+            for session_id in new_ids.difference(state.cursors):
+                self._started_us.setdefault((first.owner, session_id), now_us)
             state.unordered_ids += sorted(new_ids)
             state.is_reset_due = True
             self._context.store_record(f"{SENDER_KEY_PREFIX}{first.owner}", state)
@@ -173,9 +175,10 @@ class Inbox:
             state.cursors[session_id], state.last_session = number, message.session
         self._record_earlier_sessions(state, message, sent_us)
         is_late |= state.has_reset and state.cursors.keys() - state.earlier_ids != {session_id}
-        self._delivered_us[sender, session_id] = now_us
+        session_key = (sender, session_id)
+        self._delivered_us[session_key] = now_us
         if sent_us >= 0:
-            self._fresh_sessions.add((sender, session_id))
+            self._fresh_sessions.add(session_key)
         context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
         context.emit_event(
             MessageDelivered(
@@ -192,7 +195,7 @@ class Inbox:
         """Sessions never overlap, so one that had started by `sent_us` precedes `message`."""
         earlier_ids = {link.session_id for link in message.links} | {
             session_id
-            for session_id in state.cursors
+            for session_id in (*state.cursors, *state.unordered_ids)
             if self._started_us.get((message.owner, session_id), 0) <= sent_us
         }
         state.earlier_ids += sorted(earlier_ids - {message.session.session_id, *state.earlier_ids})
