@@ -385,14 +385,16 @@ class Gossip:
         form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
         form = HeaderForm.WITH_CLOCK if is_beacon else form
         body = self._envelope.create_body(form, slot)
-        if has_usage := is_beacon or (has_room and not relay.queue.has_parallel_paths()):
+        # On a single path, the root's tick must cross every hop before the root times out.
+        needs_topology = is_beacon or (has_room and not relay.queue.has_parallel_paths())
+        if needs_topology:
             self._beacon_due_us = now_us + self.grid.lap_us - self.grid.round_us
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
         if not turns.is_claim_confirmed and relay.queue.peers:
             self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
         if is_beacon:
             turns.needs_beacon = is_resigning
-        if has_usage and (route := backbone.get_advertisement(now_us)) is not None:
+        if needs_topology and (route := backbone.get_advertisement(now_us)) is not None:
             body.add_item(route)
             backbone.note_advertisement(now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
