@@ -1,12 +1,14 @@
 """What a relay sends in its turn, which is gathering, distribution, acknowledgement and repair."""
 
+from collections import deque
+
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Message, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -19,26 +21,29 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, TurnUsage, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
-MIN_ENTRY_SIZE_BITS = 48
-TRANSIT_EXPOSURE_LIMIT = 2
-RETRY_SHARE = 0.3  # A peer sends an entry about three times even if this relay is a known holder.
-READER_TIMEOUT_CYCLES = 8
+MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
+READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
+REQUEST_SIZE_BITS = 60  # One digest with its scope.
+TYPICAL_ROW_COUNT = 40  # In a turn of a large mesh.
+# These are tuned, not derived: journal/exposure.md and journal/cold-start.md have the measurements.
+TRANSIT_EXPOSURE_LIMIT = 2  # For a message of which this relay hears no recipient.
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
-BACKLOG_FIRST_SHARE = 0.7
-SKETCH_SHARE = 0.7
-REQUEST_SIZE_BITS = 60
-TYPICAL_ROW_COUNT = 40
-ROW_SHARE_EXPONENT = 0.25
-HEARTBEAT_SHARE = 0.04
-OVERDUE_SHARE = 0.15
-SESSION_SKETCH_SHARE = 0.95
-CRITICAL_DENSITY = 0.025
-REQUEST_DENSITY = 0.002
-DENSITY_SAMPLE_COUNT = 200
+BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
+SKETCH_SHARE = 0.7  # Of the idle turns. The others repeat rows.
+ROW_SHARE_EXPONENT = 0.25  # Unsent rows reserve four fifths of the free bits on average.
+HEARTBEAT_SHARE = 0.04  # Of a turn that carries session parity.
+OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
+MAX_PARITY_SHARE = 0.95  # Of the turns.
+# A density is the share of sessions, or of rows, in which other relays differ from this one.
+CRITICAL_DENSITY = 1 / TYPICAL_ROW_COUNT  # Above it, the session check of most turns fails.
+INITIAL_SESSION_DENSITY = 0.3  # A new relay assumes a cold start.
+INITIAL_ROW_DENSITY = 0.1
+REQUEST_DENSITY = 0.002  # Added for a requested session: about one owner of a large mesh.
+DENSITY_SAMPLE_COUNT = 200  # Records in an estimate: five differences at the critical density.
 MAX_DENSITY_SMOOTHING = 0.2
 
 
@@ -55,6 +60,7 @@ class Relay:
         liveness: Liveness,
     ) -> None:
         self._context = context
+        self._grid = grid
         self._clock = clock
         self._state = state
         self._owner_count = grid.owner_count
@@ -68,14 +74,16 @@ class Relay:
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
-        self._acknowledgements = PendingAcknowledgements(state.store)
+        self.acknowledgements = PendingAcknowledgements(state.store)
+        self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
-        self._densities = [0.3, 0.1]  # Of differences from other relays: in sessions, and in rows.
+        self._session_density = INITIAL_SESSION_DENSITY
+        self._row_density = INITIAL_ROW_DENSITY
         repair.start_relaying()
 
     def are_sessions_missing(self) -> bool:
-        return self._densities[False] > CRITICAL_DENSITY
+        return self._session_density > CRITICAL_DENSITY
 
     def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
@@ -90,20 +98,28 @@ class Relay:
     def note_sender(self, sender: int, now_us: int) -> None:
         self._readers_us[sender] = now_us
 
-    def note_received_entry(self, entry: Entry, origin: FrameOrigin, is_new: bool) -> None:
+    def note_received_entry(
+        self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool
+    ) -> None:
         """Acknowledge `entry` if its sender repeats it until then."""
+        is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
             is_awaited = not (is_new or origin.is_turn)
-        elif origin.sender == entry.owner or not origin.is_turn:
-            is_awaited = True
-        else:
-            is_awaited = (
-                origin.sender in self.queue.peers
-                and not self.queue.has_parallel_paths()
-                and (is_new or self._context.rng.random() < RETRY_SHARE)
-            )
         if is_awaited:
-            self._acknowledgements.add_entry(entry)
+            self.acknowledgements.demands[entry.key] = demand
+
+    def note_sent_turn(self, body: FrameBody, slot: int) -> None:
+        keys = [item.content.key for item in body.items if isinstance(item, Update)]
+        self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
+
+    def note_peer_usage(self, usage: TurnUsage, sender: int, slot: int) -> None:
+        """A peer that received a turn holds its items. This only ends retries: it is no proof."""
+        colour_count = self._grid.colour_count
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        for turn, keys in self._sent_turns:
+            if turn >= first_turn and usage.peer_mask >> turn % colour_count & 1:
+                for key in keys:
+                    self.queue.add_exposure(key, 0, sender)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
@@ -123,7 +139,7 @@ class Relay:
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         if isinstance(held.entry, Session):
-            self._densities[False] += REQUEST_DENSITY
+            self._session_density += REQUEST_DENSITY
             if self._state.is_session_fresh(held.entry.owner) and self.are_sessions_missing():
                 return  # Parity serves all readers that lack sessions at once.
         for content in self._split_entry(held.entry):
@@ -145,15 +161,15 @@ class Relay:
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
         )
-        acknowledgement_bits = self._acknowledgements.count_bits(body)
+        acknowledgement_bits = self.acknowledgements.count_bits(body)
         self._add_updates(body, recent_items, overdue_bits + acknowledgement_bits)
-        self._acknowledgements.flush_items(body)
+        self.acknowledgements.flush_items(body)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
-        self.rows.bound_share = (1 - min(1, self._densities[False])) ** TYPICAL_ROW_COUNT
+        self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         if self._readers_us and rng.random() < min(
-            SESSION_SKETCH_SHARE, (self._densities[False] / CRITICAL_DENSITY) ** 2
+            MAX_PARITY_SHARE, (self._session_density / CRITICAL_DENSITY) ** 2
         ):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
             rows, due_count = self.rows.list_rows(
@@ -190,7 +206,7 @@ class Relay:
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:
-            add_sketch(body, self._state, self._densities[True], rng)
+            add_sketch(body, self._state, self._row_density, rng)
             repair.add_digests(body, SPARE_DIGEST_COUNT, now_us)
 
     def fill_window(self, body: FrameBody) -> None:
@@ -199,13 +215,18 @@ class Relay:
             item.has_had_window = True
             body.add_item(Update(item.content, item.created_us + self._clock.offset_us))
 
-    def note_differences(self, has_rows: bool, difference_count: int, record_count: int) -> None:
-        """Take the result of comparing rows or sessions with those of another relay."""
+    def note_row_differences(self, difference_count: int, row_count: int) -> None:
+        self._row_density = self._smooth_density(self._row_density, difference_count, row_count)
+
+    def note_session_differences(self, difference_count: int, session_count: int) -> None:
+        density = self._session_density
+        self._session_density = self._smooth_density(density, difference_count, session_count)
+
+    def _smooth_density(self, density: float, difference_count: int, record_count: int) -> float:
         weight = min(
             record_count / min(self._owner_count, DENSITY_SAMPLE_COUNT), MAX_DENSITY_SMOOTHING
         )
-        density = min(difference_count / record_count, 1)
-        self._densities[has_rows] += weight * (density - self._densities[has_rows])
+        return density + weight * (min(difference_count / record_count, 1) - density)
 
     def _hears_recipient(self, message: Message, now_us: int) -> bool:
         since_us = now_us - self._reader_timeout_us

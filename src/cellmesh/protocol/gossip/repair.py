@@ -70,6 +70,7 @@ class Repair:
         self._surpluses: dict[Scope, int] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
+        self._unconfirmed_topics: set[int] = set()  # Requested, and not matched by a relay since.
         self._root_rank, self._root_us = -1, 0  # It names this node's group, since that time.
         self._audits: dict[int, tuple[int, int]] = {}  # By sender: the last (time, digest).
         self._change_count = 0
@@ -82,7 +83,8 @@ class Repair:
             return not is_direct(topic)
         if is_direct(topic) or (topic == UNDELIVERED_TOPIC and scope.depth <= ADDRESS_BITS):
             return False  # Audits cover these.
-        return bool(self._store.list_entries(scope))  # It may be the only holder.
+        # It may be the only holder. It stores no further sites, so it must not request them.
+        return topic != SITES_TOPIC and bool(self._store.list_entries(scope))
 
     def start_relaying(self) -> None:
         """A relay also advertises that it has nothing, so that a holder can supply it."""
@@ -110,6 +112,12 @@ class Repair:
             self._state.inbox.recipient_names, key=lambda each: (not is_direct(each), -each)
         ):
             self.request_scope(Scope(topic))
+
+    def request_unconfirmed_channels(self) -> None:
+        """Renew, once in a cycle, the requests whose answers may have been lost or partial."""
+        for topic in sorted(self._unconfirmed_topics & self._state.inbox.recipient_names.keys()):
+            if not is_direct(topic) and all(each.topic != topic for each in self._requests):
+                self.request_scope(Scope(topic))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
@@ -192,7 +200,8 @@ class Repair:
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
         # Messages come before cells; then the answer with the most readers; then the newest.
-        scopes = sorted(reversed(self._requests), key=lambda each: -self._compute_weight(each))
+        newest_first = list(reversed(self._requests))
+        scopes = sorted(newest_first, key=lambda each: -self._compute_weight(each))
         for scope in sorted(scopes, key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
@@ -202,6 +211,7 @@ class Repair:
             )
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
+            self._unconfirmed_topics.add(scope.topic)
 
     def add_replies(self, body: FrameBody, reserved_bits: int) -> None:
         for scope, demand in list(self._inventories.items()):
@@ -225,7 +235,7 @@ class Repair:
                 not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
             )
             elapsed_us = now_us - self._advertised_us.get(scope, 0)
-            if is_needed and elapsed_us and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
+            if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
                 weight = self._compute_weight(scope)
                 priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
@@ -316,6 +326,7 @@ class Repair:
             self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
+                self._unconfirmed_topics.discard(scope.topic)
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
 
     def _get_answer_demand(self, scope: Scope) -> float:
@@ -325,9 +336,11 @@ class Repair:
 
     def _compute_weight(self, scope: Scope) -> float:
         """Rates by the square root of the reader count minimize a broadcast's mean wait."""
-        if scope.topic < FIRST_CHANNEL_CODE or not WEIGHT:
+        if scope.topic < FIRST_CHANNEL_CODE:
             return 1
-        return math.sqrt(max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE))
+        return math.sqrt(
+            max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE)
+        )
 
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
@@ -344,4 +357,3 @@ class Repair:
         # A request that follows an inventory is meant for the sender of that inventory.
         elif now_us > self._listed_us.get(scope, DISTANT_PAST_US) + self.settle_us:
             self._inventories[scope] = demand
-WEIGHT = 1

@@ -19,9 +19,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet, Rows, TurnUsage, Update
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
-MAIL_REQUEST_COUNT = (
-    3  # For one token, so each topic has one in a cycle. MAX_MAIL_SHARE bounds them.
-)
+MAIL_REQUEST_COUNT = 3  # For one token: one for each topic in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
 MAX_MAIL_SHARE = 0.3  # The same for receipts and requests for messages, which outrank rows.
 EXTRA_SHARE_SMOOTHING = 0.08  # One extra frame stays below MAX_EXTRA_SHARE, and two exceed it.
@@ -107,7 +105,7 @@ class Uplink:
     def review_parent(self, now_us: int) -> None:
         """While an entry waits, give up a silent parent before its neighbour timeout."""
         parent = self._backbone.get_parent()
-        if parent is None or not self._state.unacknowledged_entries:
+        if parent is None or not self.window.has_due_entries(False, now_us):
             return
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.lap_us
         if 0 <= parent.turn_us < since_us:
@@ -220,6 +218,7 @@ class Uplink:
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
+            self._repair.request_unconfirmed_channels()
         self._repair.add_requests(body)
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None

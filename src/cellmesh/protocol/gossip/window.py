@@ -7,7 +7,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Receipt, Session, Site
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS
 from cellmesh.protocol.state import ReplicatedState
@@ -87,18 +87,20 @@ class Window:
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
         since_us = now_us - self._grid.round_us
-        if RESERVE and any(each < since_us for each in self._iterate_pending_times_us()):
+        if any(each < since_us for each in self._iterate_pending_times_us()):
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
-        entries = self._state.unacknowledged_entries.values()
+        entries = list(self._state.unacknowledged_entries.values())
+        if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
+            entries.sort(key=lambda each: not isinstance(each, Message))
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
     def add_offers(self, body: FrameBody, now_us: int) -> None:
         """An offer may be needless, so it only follows an idle window."""
         grid = self._grid
-        if IDLEOFFER and now_us > self._idle_us + grid.round_us:
+        if now_us > self._idle_us + grid.round_us:
             return
         if self._context.rng.random() * grid.owner_count >= OFFER_LOAD:
             return
@@ -122,12 +124,17 @@ class Window:
         """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
         update, next_index = self.create_update(entry), None
         if body.count_bits(update) > body.free_bits + body.writer.size_bits:
-            fragments, index = self._fragmenter.split_entry(entry), self._next_fragments.get(entry, 0)
-            update, next_index = self.create_update(entry, fragments[index]), (index + 1) % len(fragments)
+            fragments, index = (
+                self._fragmenter.split_entry(entry),
+                self._next_fragments.get(entry, 0),
+            )
+            update, next_index = (
+                self.create_update(entry, fragments[index]),
+                (index + 1) % len(fragments),
+            )
         if not body.items:
             self._sent_keys.clear()
         if body.add_item(update, purpose):
             self._sent_keys.add(entry.key)
             if next_index is not None:
                 self._next_fragments[entry] = next_index
-RESERVE = IDLEOFFER = 1
