@@ -77,7 +77,7 @@ class TurnScheduler:
         return sent_mask & ~usage.peer_mask
 
     def note_usage(self, usage: TurnUsage, now_us: int) -> None:
-        for address, colour, _ in usage.claims:
+        for address, colour in usage.claims:
             if address != self._context.address:
                 self._mentions[usage.claims[0].address, address] = (colour, now_us)
 
