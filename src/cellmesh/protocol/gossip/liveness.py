@@ -13,7 +13,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
-# An older set is shorter, because it has fewer exceptions. After this many steps, evidence still has
+# An older set is shorter, as it has fewer exceptions. After this many steps, evidence still has
 # half of the timeout left in which to reach every reader.
 MAX_AGE_STEPS = 10
 SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.

@@ -1,7 +1,7 @@
 """Which rows a relay sends next.
 
 For each owner and form, a relay estimates how far its readers' copies lag behind its own. A report
-adds the time since the last one, and each exposure removes the share of readers that it reaches.
+adds the time since the last one, and each exposure removes the share of readers it reaches.
 The rows with the most lag for their size go first. So no owner starves under overload, and spare
 room repeats the whole table without a request.
 """
@@ -105,7 +105,7 @@ class RowSelector:
         return sum(lag > 2 * HEARTBEAT_WEIGHT for lag in self._lags[Form.HEARTBEAT])
 
     def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
-        """Return the rows by priority, and how many are due. An owner recurs for each form."""
+        """Return rows by priority, and how many are due. An owner recurs for each form."""
         heard_us = np.array(self._state.replica.heard_us)
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
