@@ -122,7 +122,10 @@ tests/soak/test_regressions.py. The seeds reproduce at `97ca41b`, and those with
 "Provably holds" needs one more rule: a restored sender that recovers a message of its own history
 starts a new history. A session then holds every message of its history that it links to.
 
-These still fail, and the checker has no exemption for them.
+At `56de098`, of the 568 cases that are not `large`, 103 fail and one of them, 500429, has a wrong
+answer. These seeds were tuned on. Of 164 fresh `tiny` cases from seed 600001, 4 fail, none with a
+wrong answer. The causes below are not fixed, even where their seeds now pass because the frames
+have moved. The checker has no exemption for them.
 
 | Seeds | Cause | Why it stays |
 |---|---|---|
