@@ -72,6 +72,6 @@ stuck copies. None of these replays has a false gone report.
 ## Still marginal
 
 `slow_modem` fails on its own seed. The wiped readers of 266 nodes need 0.8 of their timeout or more,
-and fail on some seeds, although digests and requests are weighted by reader count, requests for
+and fail on their own seed, although digests and requests are weighted by reader count, requests for
 mail cost a third of a token, and unconfirmed ones are renewed. That renewal and cost double the
 requests for channels under overload.
