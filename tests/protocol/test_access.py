@@ -32,8 +32,10 @@ def test_each_owner_has_one_report_slot_in_each_cycle_and_no_slots_overlap(netwo
     for address in (*roster, 1023):  # A walk-in's address may exceed those of the roster.
         slot = -1
         for cycle in range(4):
-            slot = grid.find_report_slot(address, slot + 1)
-            assert (grid.get_kind(slot), grid.get_cycle(slot)) == (SlotKind.REPORT, cycle)
+            previous_slot, slot = slot, grid.find_report_slot(address, slot + 1)
+            assert (grid.get_kind(slot), grid.get_cycle(address, slot)) == (SlotKind.REPORT, cycle)
+            interval_us = grid.get_start_us(slot) - grid.get_start_us(previous_slot)
+            assert interval_us <= 1.2 * grid.cycle_us + grid.round_us
     for slot, next_slot in pairwise(range(50)):
         end_us = grid.get_deadline_us(slot) + radio.airtime_us[grid.get_size_bytes(slot)]
         assert end_us + radio.turnaround_us <= grid.get_start_us(next_slot)

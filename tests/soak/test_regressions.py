@@ -233,6 +233,7 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_without_a_relay(star
     send_until_acknowledged(mesh, "ana", "cho", "first")
     mesh.advance(30)
     restart_node(mesh, "cho")
+    mesh.advance(10)  # An age is rounded, and must still show that "second" follows this boot.
     restart_node(mesh, "ana", "wipe")
     links = [("ana", "ridge"), ("ana", "ben"), ("cho", "ridge"), ("cho", "ben")]
     for link in links:

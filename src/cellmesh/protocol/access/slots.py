@@ -126,14 +126,17 @@ class SlotGrid:
     def get_colour(self, slot: int) -> int:
         return self.count_slots(SlotKind.TURN, slot) % self.colour_count
 
-    def get_cycle(self, slot: int) -> int:
-        return self.count_slots(SlotKind.REPORT, slot) // self._cycle_report_count
+    def get_cycle(self, address: int, slot: int) -> int:
+        """An owner's cycle starts at its report slot before the shift of its lane."""
+        count = self._cycle_report_count
+        return (self.count_slots(SlotKind.REPORT, slot) - address % count) // count
 
     def find_report_slot(self, address: int, first_slot: int) -> int:
         """Return the owner's next report slot. Successive addresses have successive slots."""
-        count, cycle = self._cycle_report_count, self.get_cycle(first_slot)
+        count, cycle = self._cycle_report_count, max(0, self.get_cycle(address, first_slot))
         while True:
-            index = (address + _get_lane_offset(cycle, address // count, count)) % count
+            # Wrapping the index would at times put two cycles between an owner's slots.
+            index = address % count + _get_lane_offset(cycle, address // count, count)
             if (slot := self.get_slot(SlotKind.REPORT, cycle * count + index)) >= first_slot:
                 return slot
             cycle += 1

@@ -36,7 +36,10 @@ class Reporter:
 
     def start_cycle(self, slot: int) -> None:
         # Staggered by address: by each owner's own timer, full rows would coincide.
-        phase = self._grid.get_cycle(slot) + get_bucket_scope(CELLS_TOPIC, self._address).prefix
+        phase = (
+            self._grid.get_cycle(self._address, slot)
+            + get_bucket_scope(CELLS_TOPIC, self._address).prefix
+        )
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0
 
     def choose_row(self, now_us: int) -> Row | None:
