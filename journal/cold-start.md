@@ -34,6 +34,23 @@ The last row also has sites and heartbeats to carry, and stops parity earlier, s
   there were eight reports in each window, and acknowledgements took 129 s at p99. Now one owner in each
   neighbourhood does so in 40 rounds.
 
+## Owners that no relay hears
+
+Two to four owners of `millbrook` went unheard for 900 s. Their reports collided with extra frames, or reached
+relays that lacked their sessions. False gone reports on seeds 1 to 3, in runs of 1,650 to 2,300 s:
+
+| Rule | Reports |
+|---|---|
+| None | 709, 2,221, 530 |
+| The session id in the header after any report without an echo. It displaced full rows in small meshes. | 1,716, 2,277, 3,342 |
+| An owner that a liveness set shows as stale uses a window: 0.15 owners for each set | 623, 1,117, 327 |
+| The same, 0.4 owners | 387, 1,415, 110 |
+| **The same, 1 owner** | 60, 831, 0 |
+| 0.5 owners, with newer sets of 170 bits | 628, 454, 0 |
+| 0.5 owners, with newer sets and 2.5 times the heartbeats | 12, 523, 2,596 |
+
+One unheard owner counts about 600 times, so these differences are a few owners each.
+
 ## Left open
 
 Position p95 reaches its steady level only after about 1,400 s, where the warm-up ends at 900 s, and a restart

@@ -75,3 +75,12 @@ stuck copies. None of these replays has a false gone report.
 and fail on their own seed, although digests and requests are weighted by reader count, requests for
 mail cost a third of a token, and unconfirmed ones are renewed. That renewal and cost double the
 requests for channels under overload.
+
+## Two limits that are still missed
+
+Both are strict expected failures in the tests. In `slow_modem`, some first rows take over 15 minutes on about a
+quarter of the seeds. Of 13 wiped readers among 250 radios, one has most of its requests unanswered. I tried
+borrowing turns while sessions are missing, a higher borrowing probability, more demand for a repeated request,
+and repeating a request in an idle window. Some combinations passed one of the two tests and failed others, and
+none gained more than the spread between seeds, so none is kept. About ten fault tests have so little margin that
+any change of timing fails two or three of them.

@@ -34,3 +34,10 @@ turns only if they are what lets it keep the 60 s promise.
 
 `district` does not reach its position mark of 45 s with any grid that I tried: 61 to 78 s with 4 to 8 report
 slots and 2 or 3 turns, and 51 s with 6 slots and one repeater in a turn, which doubled the 99.9th percentile.
+
+Canyons also qualified for short turns, by their many repeaters, and position p95 rose from under 120 s to between
+238 and 426 s. So a mesh with more repeaters than colours keeps the usual turns.
+
+**A defect in the shift of lanes.** The shifted index wrapped within its cycle, so an owner near the end of a
+lane at times waited two cycles. Letting it run into the next cycle took `millbrook`'s position p95, from 1,500
+to 2,700 s, from 197, 195 and 190 s to 183, 185 and 177 s.
