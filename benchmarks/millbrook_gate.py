@@ -1,7 +1,7 @@
 """Exit with status 1 if a headline figure of a shortened `millbrook` is a fifth above its baseline.
 
-The figures are in simulated time. Each is a mean over seeds, because one seed's message tail varies
-by more than a fifth. The period starts after the cold start, and includes the message burst.
+The figures are in simulated time. Each is a mean over seeds, because one seed's message tail is
+noisy. The period starts after the cold start, and includes the message burst.
 """
 
 import statistics

@@ -360,11 +360,7 @@ class Gossip:
         if relay is None:
             return None
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
-        item_count = len(relay.queue.list_window_items())
-        relay.fill_window(body)
-        # Its frame would not shorten a backlog, and would keep it from receiving waiting radios.
-        is_sent = 0 < item_count == len(body.items) and not relay.grants.is_contended(now_us)
-        return (HeaderForm.WITH_SESSION, body) if is_sent else None
+        return (HeaderForm.WITH_SESSION, body) if relay.fill_window(body, now_us) else None
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns

@@ -63,8 +63,6 @@ class Relay:
         self._grid = grid
         self._clock = clock
         self._state = state
-        self._owner_count = grid.owner_count
-        self._repeaters = grid.repeaters
         self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
         self._repair = repair
         self._liveness = liveness
@@ -90,7 +88,7 @@ class Relay:
         self.queue.set_peers(peers, relay_count)
         self.rows.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
-            for address in self._repeaters:
+            for address in self._grid.repeaters:
                 if held := self._state.store.entries.get(("site", address)):
                     self.spread_entry(held, now_us)
         self._unmet_repeaters -= peers
@@ -188,10 +186,10 @@ class Relay:
         has_sketch = is_idle and rng.random() < SKETCH_SHARE
         digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
         repair.add_digests(body, digest_count, now_us)
+        unsent_bits = 0  # On a single path, no other relay carries an entry that does not fit here.
+        if self.queue.has_parallel_paths():
+            unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
         # The share varies, so that the largest entries fit at times.
-        unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
-        if not self.queue.has_parallel_paths():
-            unsent_bits = 0  # No other relay carries an entry that does not fit here.
         reserved_bits = max(
             min(due_bits, rng.randint(0, body.free_bits // 3)),
             min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
@@ -209,11 +207,14 @@ class Relay:
             add_sketch(body, self._state, self._row_density, rng)
             repair.add_digests(body, SPARE_DIGEST_COUNT, now_us)
 
-    def fill_window(self, body: FrameBody) -> None:
-        """A window is contended, so a send in it counts as no exposure."""
-        for item in self.queue.list_window_items():
+    def fill_window(self, body: FrameBody, now_us: int) -> bool:
+        """Return whether to send `body`. A window is contended, so that counts as no exposure."""
+        items = self.queue.list_window_items()
+        for item in items:
             item.has_had_window = True
             body.add_item(Update(item.content, item.created_us + self._clock.offset_us))
+        # A frame would not shorten a backlog, and would keep this relay from receiving radios.
+        return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
     def note_row_differences(self, difference_count: int, row_count: int) -> None:
         self._row_density = self._smooth_density(self._row_density, difference_count, row_count)
@@ -223,9 +224,8 @@ class Relay:
         self._session_density = self._smooth_density(density, difference_count, session_count)
 
     def _smooth_density(self, density: float, difference_count: int, record_count: int) -> float:
-        weight = min(
-            record_count / min(self._owner_count, DENSITY_SAMPLE_COUNT), MAX_DENSITY_SMOOTHING
-        )
+        sample_count = min(self._grid.owner_count, DENSITY_SAMPLE_COUNT)
+        weight = min(record_count / sample_count, MAX_DENSITY_SMOOTHING)
         return density + weight * (min(difference_count / record_count, 1) - density)
 
     def _hears_recipient(self, message: Message, now_us: int) -> bool:
