@@ -251,4 +251,8 @@ class ItemGenerator:
             frames.Claim(address, self._draw_integer())
             for address in (self._origin.sender, *self._draw_tuple(self._draw_address))
         )
-        return frames.TurnUsage(claims, self._draw_integer(), bool(self._rng.getrandbits(1)))
+        checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 24)
+        return frames.TurnUsage(claims, checks, bool(self._rng.getrandbits(1)))
+
+    def _draw_shutdown(self):
+        return frames.Shutdown()

@@ -103,6 +103,7 @@ class CellNode:
         if not self._state.owner.is_ended:
             self._state.owner.end_session(now_us)
             self._shutdown_deadline_us = now_us + SHUTDOWN_TIMEOUT_US
+            self._gossip.uplink.note_shutdown(self._shutdown_deadline_us, now_us)
             self.next_deadline_us = self._plan_timer(now_us + 1)
 
     def list_owners(self, now_us: int) -> list[OwnerView]:

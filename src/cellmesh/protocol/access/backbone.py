@@ -6,6 +6,7 @@ hears. A repeater always relays, and a radio relays while a neighbour names it a
 
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbour, Neighbours
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -34,9 +35,11 @@ class Backbone:
         self._rank = context.address + MAX_NODE_COUNT * (not context.is_repeater)
         self._root_ticks: dict[int, tuple[int, int]] = {}  # By rank: the tick, and when it rose.
         self._recruited_us = DISTANT_PAST_US
+        self._named_us = DISTANT_PAST_US  # When a radio last named this node as its parent.
         self._is_root = False
         self._advertised_route: Route | None = None
         self._advertised_us = DISTANT_PAST_US
+        self._recruiting_us = DISTANT_PAST_US  # The last advertisement outside a turn.
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
         self.route: Route | None = None
         self.is_relay = context.is_repeater
@@ -50,19 +53,31 @@ class Backbone:
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
 
     def list_peers(self, now_us: int) -> set[int]:
-        """Return the relays among this node's parent and children."""
+        """Return the relays among this node's parent and children, and its few good links.
+
+        The tree omits a good link on which turns collide, and only a peer reports collisions.
+        """
         parent, address = self.get_parent(), self._context.address
+        relays = self._neighbours.list_relays(now_us)
+        is_sparse = len(relays) < MAX_SPARSE_COUNT
         return {
             key
-            for key, relay in self._neighbours.list_relays(now_us).items()
-            if relay is parent or (relay.route and relay.route.parent == address)
+            for key, relay in relays.items()
+            if relay is parent
+            or (relay.route and relay.route.parent == address)
+            or (is_sparse and relay.route and self._compute_link_cost(relay) == HOP_COST)
         }
+
+    def has_dependent_radio(self, now_us: int) -> bool:
+        """Return whether this radio relays for another, which the repeaters do not reach."""
+        lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * self._grid.turn_interval_us
+        return not self._context.is_repeater and now_us < self._named_us + lease_us
 
     def renew_lease(self, now_us: int) -> None:
         self._recruited_us = now_us
 
     def is_resigning(self, now_us: int) -> bool:
-        is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.lap_us
+        is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.turn_interval_us
         return is_expired and not (self._context.is_repeater or self._is_root)
 
     def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
@@ -72,6 +87,8 @@ class Backbone:
             self._root_ticks[route.root_rank] = (route.root_tick, now_us)
         if route.parent == self._context.address:
             self._recruited_us = now_us
+            if sender not in self._grid.repeaters:
+                self._named_us = now_us
             return not self.is_relay
         # A relay's route is often about to improve without help, so it must be seen twice.
         is_stable = neighbour.turn_us < now_us or (previous and previous[0] == route.root_rank)
@@ -89,19 +106,32 @@ class Backbone:
             return True
         if self.is_relay and (advertised is None or advertised.root_rank != route.root_rank):
             return True
-        if parent is None or now_us < self._advertised_us + 2 * self._grid.lap_us:
-            return False
-        if not self._is_relaying(parent, now_us) or (parent.usage and parent.usage.is_resigning):
-            return True
+        if parent is None or self.needs_recruitment(now_us):
+            return parent is not None
         is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
-        return is_weak and now_us > self._advertised_us + LEASE_LAPS * self._grid.lap_us
+        return is_weak and now_us > self._advertised_us + LEASE_LAPS * self._grid.turn_interval_us
+
+    def needs_recruitment(self, now_us: int) -> bool:
+        """Return whether to tell the parent, which does not relay or soon stops, that it must."""
+        parent = self.get_parent()
+        return (
+            parent is not None
+            and now_us >= self._recruiting_us + 2 * self._grid.turn_interval_us
+            and (
+                not self._is_relaying(parent, now_us)
+                or (parent.usage is not None and parent.usage.is_resigning)
+            )
+        )
 
     def get_advertisement(self, now_us: int) -> Route | None:
         if self.route is not None and self._is_root:
             return self.route._replace(root_tick=(now_us + self._clock.offset_us) // TICK_US)
         return self.route
 
-    def note_advertisement(self, now_us: int) -> None:
+    def note_advertisement(self, is_turn: bool, now_us: int) -> None:
+        """A radio's turn recruits nobody if it collides with that of a relay hidden from it."""
+        if not is_turn or self._context.is_repeater:
+            self._recruiting_us = now_us
         self._advertised_route, self._advertised_us = self.route, now_us
         self._offer_addresses.clear()
 
@@ -136,7 +166,8 @@ class Backbone:
             power_dbm = context.provisioning.max_tx_power_dbm
             route = Route(self._rank, 0, 0, next(iter(partners), None), power_dbm)
         self.route = route
-        is_recruited = now_us < self._recruited_us + (LEASE_LAPS + RESIGNATION_LAPS) * grid.lap_us
+        lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * grid.turn_interval_us
+        is_recruited = now_us < self._recruited_us + lease_us
         self.is_relay = context.is_repeater or self._is_root or is_recruited
         self._offer_addresses = {
             key for key in self._offer_addresses if self._can_improve_route(key)
@@ -163,7 +194,7 @@ class Backbone:
         if route.parent == context.address and route.cost:
             return None
         tick, tick_us = self._root_ticks[route.root_rank]
-        if now_us > tick_us + TICK_US + ROOT_TIMEOUT_LAPS * self._grid.lap_us:
+        if now_us > tick_us + TICK_US + ROOT_TIMEOUT_LAPS * self._grid.turn_interval_us:
             return None
         link_cost = self._compute_link_cost(neighbour)
         cost = score = route.cost + link_cost

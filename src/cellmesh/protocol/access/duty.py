@@ -1,21 +1,30 @@
 """A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
 
+from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.context import SECOND_US, NodeContext
 
 MAX_RADIO_DUTY_CYCLE = 0.10  # On a battery.
 MAX_REPEATER_DUTY_CYCLE = 0.33
 HOUR_US = 3600 * SECOND_US
 BURST_SHARE = 0.15  # Of an hour's allowance. The rest accrues evenly.
+BALANCE_KEY = "airtime"
 
 
 class AirtimeBudget:
     def __init__(self, context: NodeContext) -> None:
+        self._context, grid = context, get_slot_grid(context.network)
         own_limit = MAX_REPEATER_DUTY_CYCLE if context.is_repeater else MAX_RADIO_DUTY_CYCLE
         duty_cycle = min(own_limit, context.radio.max_duty_cycle)
-        self._rate = duty_cycle * (1 - BURST_SHARE)
-        self._capacity_us = duty_cycle * BURST_SHARE * HOUR_US
-        # A legal limit spans boots, and the previous boot may have emptied the bucket.
-        self._balance_us = self._capacity_us if context.radio.max_duty_cycle >= 1 else 0.0
+        allowance_us = duty_cycle * HOUR_US
+        # The bucket must hold the longest frame beside a report, or that frame is never sent.
+        min_capacity_us = min(2 * grid.airtimes_us[SlotKind.TURN], allowance_us / 2)
+        self._capacity_us = max(BURST_SHARE * allowance_us, min_capacity_us)
+        self._rate = (allowance_us - self._capacity_us) / HOUR_US
+        # The balance is synced with the clock, so it omits the frames of at most one clock lease.
+        self._unsynced_us = CLOCK_LEASE_ROUNDS * grid.round_us + grid.airtimes_us[SlotKind.TURN]
+        self._balance_us: float = context.load_record(BALANCE_KEY, self._capacity_us)
+        if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
+            self._balance_us = 0
         self._updated_us = 0
 
     def get_balance_us(self, now_us: int) -> float:
@@ -31,3 +40,4 @@ class AirtimeBudget:
 
     def spend_airtime(self, now_us: int, airtime_us: int) -> None:
         self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us
+        self._context.defer_record(BALANCE_KEY, max(0, int(self._balance_us) - self._unsynced_us))

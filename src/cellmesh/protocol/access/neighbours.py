@@ -22,6 +22,7 @@ class Neighbour:
     turn_us: int = DISTANT_PAST_US  # When this node last heard it in a turn.
     route: Route | None = None
     usage: TurnUsage | None = None
+    usage_us: int = DISTANT_PAST_US
     failure_count: float = 0  # This node's reports that had no echo while it was the parent.
     delivery_ratio: float = 0.5  # The share of laps in which this node receives one of its turns.
 
@@ -31,9 +32,9 @@ class Neighbour:
 
 
 class Neighbours(dict[int, Neighbour]):
-    def __init__(self, lap_us: int) -> None:
-        self._lap_us = lap_us
-        self.timeout_us = NEIGHBOUR_TIMEOUT_LAPS * lap_us
+    def __init__(self, turn_interval_us: int) -> None:
+        self._turn_interval_us = turn_interval_us
+        self.timeout_us = NEIGHBOUR_TIMEOUT_LAPS * turn_interval_us
         self._median_margin_db = 0.0
 
     def note_frame(self, sender: int, margin_db: float, now_us: int) -> Neighbour:
@@ -50,8 +51,9 @@ class Neighbours(dict[int, Neighbour]):
 
     def update_delivery_ratios(self, now_us: int) -> None:
         """Take one sample of each relay. Call this about once in a lap."""
+        since_us = now_us - 1.25 * self._turn_interval_us  # Laps differ in length.
         for relay in self.list_relays(now_us).values():
-            is_received = relay.turn_us > now_us - 1.25 * self._lap_us  # Laps differ in length.
+            is_received = relay.turn_us > since_us
             relay.delivery_ratio += (is_received - relay.delivery_ratio) / NEIGHBOUR_TIMEOUT_LAPS
 
     def update_median(self, now_us: int) -> None:

@@ -35,6 +35,9 @@ RELAYS_PER_TURN = 2
 MIN_COLOUR_COUNT = 8  # A line of relays that hear two on either side needs 5; radios add some.
 MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
+# The stored clock is at most this far behind a sent frame. A node that boots listens for at least
+# as long, so it never reuses a slot of its previous session.
+CLOCK_LEASE_ROUNDS = 2
 
 
 class SlotKind(Enum):
@@ -67,9 +70,12 @@ class SlotGrid:
             self._lay_out_round(radio, *turns)
             if self.cycle_us <= MAX_FRESH_CYCLE_US:
                 break
+        # The time between a relay's turns, which a legal duty cycle limit can extend beyond a lap.
+        limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
+        self.turn_interval_us = max(self.lap_us, limited_us)
 
     def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
-        airtimes_us = {
+        self.airtimes_us = airtimes_us = {
             SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
             SlotKind.WINDOW: radio.airtime_us[WINDOW_SIZE_BYTES],
             SlotKind.TURN: radio.airtime_us[turn_size_bytes],

@@ -4,6 +4,7 @@ A colour costs a relay what its frames would destroy: the turns of the relays th
 their reception of their peers. journal/deep-meshes.md has the measurements.
 """
 
+import hashlib
 from collections import deque
 
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbours
@@ -12,7 +13,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.entries import Site
 from cellmesh.protocol.store import EntryStore
-from cellmesh.protocol.wire.frames import Claim, TurnUsage
+from cellmesh.protocol.wire.frames import SENDER_CHECK_BITS, Claim, TurnUsage
 
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
 # The probability starts at a half, and is a third after `PROBE_LAPS`.
@@ -22,6 +23,8 @@ MOVE_RATE = 1.5  # Of the relays in range, about this many may take a given colo
 MOVE_COST = 0.3  # Twice the standard deviation of an estimated delivery ratio.
 LOSS_SMOOTHING = 0.15  # Two lost turns in a row exceed NORMAL_LOSS, and one does not.
 NORMAL_LOSS = 0.2  # Of a link with a margin of 3 dB and no interference.
+MAX_MISSED_COUNT = 2  # Successive turns that a peer misses before they are taken to collide.
+HEARD_COST = 0.1  # Of an unclaimed colour in use. Its sender gives it up only on hearing a claim.
 LOSS_COST = 5  # Losing 60% of the turns costs as much as a neighbour's claim and its mention.
 MAX_SPARSE_COUNT = 5  # A repeater in a line receives two others on either side.
 SITE_SETTLE_LAPS = 4  # A site crosses a dense mesh in this time.
@@ -29,6 +32,12 @@ MIN_RADIO_PERIOD = 6  # A turn in 6 is a radio's whole duty cycle of 10%.
 MAX_REUSE_COST = 0.5  # Less than the cost of one neighbour that is received in most laps.
 MIN_REPEATER_PERIOD = 2  # A turn in 2 is a repeater's whole duty cycle of 33%.
 MIN_SITE_PERIOD = 4  # The interferer is then 3 hops from a receiver: 19 dB below the sender.
+
+
+def compute_sender_check(sender: int, turn: int) -> int:
+    """Return a hash that is never 0. Two senders have equal ones in a third of the turns."""
+    data = hashlib.blake2s(f"{sender}/{turn}".encode(), digest_size=2).digest()
+    return 1 + int.from_bytes(data) % ((1 << SENDER_CHECK_BITS) - 1)
 
 
 class TurnScheduler:
@@ -40,13 +49,16 @@ class TurnScheduler:
         self._grid = grid
         self._neighbours = neighbours
         self._colour = grid.initial_colours.get(context.address, 0)
-        self.is_claim_confirmed = True  # A peer has received a turn of this colour.
+        self._is_claim_confirmed = True  # A peer has received a turn of this colour.
+        self._is_colour_fixed = False  # It is a site colour among many repeaters.
         self._site_counts = deque([0], maxlen=SITE_SETTLE_LAPS + 1)
         self._lap_count = 0
         self._planned_lap = -1
         self._slots: list[int] = []  # Of the planned lap.
         self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
-        self._peer_turns: deque[int] = deque(maxlen=grid.colour_count)
+        self._heard_turns: deque[tuple[int, int]] = deque(maxlen=grid.colour_count)  # With senders.
+        # By peer: the last turn that it reported on, and how many it has missed in a row.
+        self._peer_reports: dict[int, tuple[int, int]] = {}
         # By (neighbour, itself or its peer): the colour, and when the neighbour mentioned it.
         self._mentions: dict[tuple[int, int], tuple[int, int]] = {}
         self._mention_count = 0
@@ -63,18 +75,33 @@ class TurnScheduler:
     def note_sent_turn(self, slot: int) -> None:
         self._sent_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
 
-    def note_heard_turn(self, slot: int, is_peer: bool) -> None:
-        if is_peer:
-            self._peer_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
+    def note_heard_turn(self, slot: int, sender: int) -> None:
+        self._heard_turns.append((self._grid.count_slots(SlotKind.TURN, slot), sender))
 
-    def note_peer_usage(self, usage: TurnUsage, slot: int) -> int:
-        """Return the colours of this relay's last turns that the peer missed."""
-        colour, sent_mask = self._colour, self._get_mask(self._sent_turns, slot)
-        if sent_mask >> colour & 1:
-            is_lost = not usage.peer_mask >> colour & 1
-            self.is_claim_confirmed |= not is_lost
-            self._losses[colour] += LOSS_SMOOTHING * (is_lost - self._losses[colour])
-        return sent_mask & ~usage.peer_mask
+    def are_turns_lost(self) -> bool:
+        """Return whether a peer misses this relay's turns, or none has received one yet."""
+        missed_counts = (self._peer_reports.get(peer, (0, 0))[1] for peer in self.peers)
+        return (
+            bool(self.peers)
+            and not self._is_colour_fixed
+            and (not self._is_claim_confirmed or max(missed_counts) >= MAX_MISSED_COUNT)
+        )
+
+    def note_peer_usage(self, usage: TurnUsage, peer: int, slot: int) -> tuple[int, int]:
+        """Return the colours of this relay's last turns that `peer` received, and missed."""
+        colour_count, checks = self._grid.colour_count, dict(enumerate(usage.sender_checks))
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        masks = [0, 0]
+        for turn in (each for each in self._sent_turns if each >= first_turn):
+            colour = turn % colour_count
+            is_lost = checks.get(colour) != compute_sender_check(self._context.address, turn)
+            masks[is_lost] |= 1 << colour
+            reported_turn, missed_count = self._peer_reports.get(peer, (-1, 0))
+            if colour == self._colour and turn > reported_turn:  # Each usage covers a whole lap.
+                self._peer_reports[peer] = (turn, (missed_count + 1) * is_lost)
+                self._is_claim_confirmed |= not is_lost
+                self._losses[colour] += LOSS_SMOOTHING * (is_lost - self._losses[colour])
+        return masks[False], masks[True]
 
     def note_usage(self, usage: TurnUsage, now_us: int) -> None:
         for address, colour in usage.claims:
@@ -83,17 +110,22 @@ class TurnScheduler:
 
     def build_usage(self, slot: int, is_resigning: bool, now_us: int) -> TurnUsage:
         """Return this relay's claim, with that of one peer in rotation."""
-        relays = self._neighbours.list_relays(now_us)
-        usages = [
+        since_us = now_us - self._neighbours.timeout_us
+        usages = [  # A relay whose turns collide here is known only from its claim in a window.
             each.usage
-            for key, each in relays.items()
-            if each.usage and (key in self.peers or each.margin_db > GOOD_MARGIN_DB)
+            for key, each in self._neighbours.items()
+            if each.usage
+            and max(each.turn_us, each.usage_us) > since_us
+            and (key in self.peers or each.margin_db > GOOD_MARGIN_DB)
         ]
         claims = [Claim(self._context.address, self._colour)]
         if usages:
             self._mention_count += 1
             claims.append(usages[self._mention_count % len(usages)].claims[0])
-        return TurnUsage(tuple(claims), self._get_mask(self._peer_turns, slot), is_resigning)
+        checks = [0] * self._grid.colour_count
+        for turn, sender in self._list_heard_turns(slot):
+            checks[turn % len(checks)] = compute_sender_check(sender, turn)
+        return TurnUsage(tuple(claims), tuple(checks), is_resigning)
 
     def find_turn(self, first_slot: int, now_us: int) -> int:
         grid = self._grid
@@ -102,17 +134,16 @@ class TurnScheduler:
             self._planned_lap = max(current_lap, self._planned_lap + 1)
             self._slots = [
                 grid.get_slot(SlotKind.TURN, self._planned_lap * grid.colour_count + colour)
-                for colour in sorted(self._plan_lap(now_us))
+                for colour in sorted(self._plan_lap(first_slot, now_us))
             ]
         return next(slot for slot in self._slots if slot >= first_slot)
 
-    def _get_mask(self, turns: deque[int], slot: int) -> int:
-        """Return the colours of those `turns` that lie in the lap before `slot`."""
-        colour_count = self._grid.colour_count
-        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
-        return sum({1 << turn % colour_count for turn in turns if turn >= first_turn})
+    def _list_heard_turns(self, slot: int) -> list[tuple[int, int]]:
+        """Return (turn, sender) of the turns that were received in the lap before `slot`."""
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - self._grid.colour_count
+        return [each for each in self._heard_turns if each[0] >= first_turn]
 
-    def _plan_lap(self, now_us: int) -> set[int]:
+    def _plan_lap(self, slot: int, now_us: int) -> set[int]:
         rng, costs = self._context.rng, self._compute_costs(now_us)
         relays, repeaters = self._neighbours.list_relays(now_us), self._grid.initial_colours
         # Each colour is open to about one of the neighbours in a lap, or all would take it.
@@ -126,12 +157,19 @@ class TurnScheduler:
         has_site_colour = self._context.address in repeaters and (
             is_dense or len(sites) == len(repeaters) > MAX_SPARSE_COUNT
         )
+        self._is_colour_fixed = has_site_colour and is_dense
         if has_site_colour:
-            self._colour, self.is_claim_confirmed = self._get_site_colour(sites), True
+            colour = self._get_site_colour(sites)
+            # Sites follow one axis, so a winding chain can give one colour to a repeater's two
+            # neighbours. Both then hear of the other's claim, and one moves.
+            if is_dense or costs[colour] <= MAX_REUSE_COST:
+                self._colour, self._is_claim_confirmed = colour, True
+            else:
+                self._move_claim(costs, open_colours, slot)
             # Repeaters that lack each other's sites may share turns, and so never exchange them.
             probe_probability = (1 - len(sites) / len(repeaters)) / 4
         else:
-            self._move_claim(costs, open_colours)
+            self._move_claim(costs, open_colours, slot)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
         if has_site_colour and not is_dense and len(repeaters) > len(costs):
             colours = self._list_reusable_colours(costs, MIN_SITE_PERIOD, MAX_REUSE_COST)
@@ -163,21 +201,24 @@ class TurnScheduler:
             return assign_colours(sites, grid.colour_count).get(self._context.address, colour)
         return colour
 
-    def _move_claim(self, costs: list[float], open_colours: list[int]) -> None:
+    def _move_claim(self, costs: list[float], open_colours: list[int], slot: int) -> None:
         """Claim a cheaper colour if one is open."""
         is_new = self._lap_count == 1 and self._context.address not in self._grid.initial_colours
         if not is_new and self._lap_count <= SITE_SETTLE_LAPS:
             return
         self._losses = [loss * (1 - 1 / LOSS_MEMORY_LAPS) for loss in self._losses]
+        heard_colours = {turn % len(costs) for turn, _ in self._list_heard_turns(slot)}
         costs = [
-            costs[colour] + LOSS_COST * max(0, loss - NORMAL_LOSS)
+            costs[colour]
+            + LOSS_COST * max(0, loss - NORMAL_LOSS)
+            + HEARD_COST * (colour in heard_colours)
             for colour, loss in enumerate(self._losses)
         ]
         colours = list(range(len(costs))) if is_new else open_colours
         self._context.rng.shuffle(colours)
         best = min(colours, key=costs.__getitem__, default=self._colour)
         if is_new or costs[best] + MOVE_COST < costs[self._colour]:
-            self._colour, self.needs_beacon, self.is_claim_confirmed = best, True, False
+            self._colour, self.needs_beacon, self._is_claim_confirmed = best, True, False
 
     def _compute_costs(self, now_us: int) -> list[float]:
         neighbours, costs = self._neighbours, [0.0] * self._grid.colour_count

@@ -6,11 +6,12 @@ from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
-from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
+from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
+from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.reception import EntryReceiver, Reception
@@ -34,16 +35,15 @@ from cellmesh.protocol.wire.frames import (
     Route,
     Rows,
     SessionParity,
+    Shutdown,
     Sketch,
     TurnUsage,
     Update,
 )
 
-# The stored clock is at most this far behind a sent frame. A node that boots listens for at least
-# as long, so it never reuses a slot of its previous session.
-CLOCK_LEASE_ROUNDS = 2
 ABSENCE_LAPS = 3  # A relay sends an entry in about this many turns, so all may have been missed.
 SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
+DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
@@ -65,7 +65,7 @@ class Gossip:
         self.grid = grid = get_slot_grid(context.network)
         self._envelope = Envelope(context, grid, clock, state)
         self._budget = AirtimeBudget(context)
-        self._neighbours = Neighbours(grid.lap_us)
+        self._neighbours = Neighbours(grid.turn_interval_us)
         self._backbone = Backbone(context, grid, clock, self._neighbours)
         self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
@@ -110,7 +110,11 @@ class Gossip:
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
-        needs_reports = self.relay is None or self._envelope.has_lagging_neighbour
+        needs_reports = (
+            self.relay is None
+            or self._envelope.has_lagging_neighbour
+            or self._needs_recruiting_report(now_us)
+        )
         if (
             needs_reports
             and Activity.EXTRA_REPORT not in slots
@@ -158,6 +162,8 @@ class Gossip:
                 self._entries.receive_acknowledgement(item, reception, now_us)
             elif isinstance(item, Reservation):
                 self._receive_reservation(item.address, frame, now_us)
+            elif isinstance(item, Shutdown):
+                self._receive_shutdown(frame, reception, now_us)
             elif isinstance(item, Digest):
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
@@ -193,8 +199,10 @@ class Gossip:
             neighbour.turn_us = self._turn_us = now_us
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
-                self._turns.note_heard_turn(frame.slot, sender in self.relay.queue.peers)
+            self._turns.note_heard_turn(frame.slot, sender)
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
+            if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
+                exposure = DEPENDENT_EXPOSURE
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
         else:
@@ -208,6 +216,15 @@ class Gossip:
         if self.relay is not None:
             self.relay.note_sender(sender, now_us)
         return Reception(origin, exposure, demand)
+
+    def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:
+        origin, rows = frame.origin, frame.items[0]
+        session = self._state.sessions.get_session(origin.sender)
+        if session is None or session.session_id != origin.session_id or not isinstance(rows, Rows):
+            return
+        if (row := rows.rows[-1])[:2] == (origin.sender, Form.FULL):
+            end = SessionEnd(session, row.position, row.telemetry, row.text_sequences)
+            self._entries.receive_update(Update(end, row.tick * TICK_US), reception, now_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -226,12 +243,15 @@ class Gossip:
             if self._backbone.note_route(sender, neighbour, item, now_us):
                 self._review_us = now_us
             return
-        neighbour.usage = item
+        neighbour.usage, neighbour.usage_us = item, now_us
         self._turns.note_usage(item, now_us)
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
-            lost_mask = self._turns.note_peer_usage(item, frame.slot)
+            received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
+            self._window.are_turns_lost = self._turns.are_turns_lost()
+            if not self._window.are_turns_lost:
+                self.uplink.announce_usage(None, now_us)
             self._borrower.release_colours(lost_mask)
-            relay.note_peer_usage(item, sender, frame.slot)
+            relay.note_received_turns(received_mask, sender, frame.slot)
             if not relay.queue.has_parallel_paths():
                 relay.rows.note_lost_turns(lost_mask)
 
@@ -257,7 +277,7 @@ class Gossip:
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         if self._window.has_backlog(now_us) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
-        self.uplink.review_parent(now_us)
+        self.uplink.review_parent(self._turn_us, now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)
@@ -266,7 +286,7 @@ class Gossip:
             self._repair.note_root(route.root_rank, now_us)
         self._repair.is_relay = self._backbone.is_relay
         if not self._backbone.is_relay:
-            self.relay = None
+            self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
             self.relay = Relay(
                 context,
@@ -279,6 +299,7 @@ class Gossip:
                 self._liveness,
             )
             self._turns.start_relaying()
+            self._update_peers(self.relay, now_us)
             state.new_entries += state.unacknowledged_entries.values()
             state.new_entries += self._window.offered_entries.values()
             self._window.offered_entries.clear()
@@ -303,8 +324,9 @@ class Gossip:
             self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
                 self._queue_own_items(self.relay, row, now_us)
-                return
-        if self._budget.get_balance_us(now_us) < airtime_us[grid.get_size_bytes(slot)]:
+                if not self._needs_own_report(now_us):
+                    return
+        if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             return
         if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
@@ -327,6 +349,29 @@ class Gossip:
         if grid.get_start_us(slot) >= self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us:
             self._store_clock_us = now_us
 
+    def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
+        """Short reports must leave airtime for the longer frames that carry messages."""
+        airtimes_us, kind = self.grid.airtimes_us, self.grid.get_kind(slot)
+        if kind is SlotKind.REPORT and self.relay is not None:
+            return airtimes_us[kind] + airtimes_us[SlotKind.TURN]
+        if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
+            return airtimes_us[kind] + airtimes_us[SlotKind.WINDOW]
+        return airtimes_us[kind]
+
+    def _needs_recruiting_report(self, now_us: int) -> bool:
+        return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
+
+    def _needs_own_report(self, now_us: int) -> bool:
+        """A radio that relays also reports while no relay is known to receive its turns."""
+        return self._needs_recruiting_report(now_us) or (
+            not self._context.is_repeater
+            and (
+                self._window.are_turns_lost
+                or self.uplink.reporter.count_unheard_cycles(now_us) >= 1
+            )
+            and bool(self._neighbours.list_relays(now_us))
+        )
+
     def _may_borrow(self, now_us: int) -> bool:
         """A relay that hears no other may be cut off, so it saves its airtime."""
         return (
@@ -340,14 +385,25 @@ class Gossip:
     def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
         if row is not None:
             relay.rows.note_rows([row], [row], 0, now_us)
-        has_partner = bool(self._neighbours.list_relays(now_us))  # Only a relay can echo.
+        own_entries = []
         for key, entry in list(self._state.unacknowledged_entries.items()):
             held = self._state.store.entries[key]
-            if entry.owner != self._context.address:  # It has had a turn; digests do the rest.
-                if held.received_us + self._repair.settle_us < now_us:
-                    del self._state.unacknowledged_entries[key]
-            elif has_partner:
-                relay.offer_entry(held, 1, now_us)
+            if self._is_own_entry(entry):
+                own_entries.append(held)
+            elif (
+                held.received_us + self._repair.settle_us < now_us
+                and not self._window.are_turns_lost
+            ):
+                del self._state.unacknowledged_entries[key]  # It had a turn; digests do the rest.
+        if self._neighbours.list_relays(now_us):  # Only a relay can echo.
+            relay.repeat_entries(own_entries, now_us)
+
+    def _is_own_entry(self, entry: Entry) -> bool:
+        """The `owner` of a receipt is the message's sender, but its author is the recipient."""
+        if not isinstance(entry, Receipt):
+            return entry.owner == self._context.address
+        message = self._state.store.get_message(entry.id)
+        return message is None or message.recipient == self._context.address
 
     def _build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         uplink, window, relay = self.uplink, self._window, self.relay
@@ -362,13 +418,17 @@ class Gossip:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         return (HeaderForm.WITH_SESSION, body) if relay.fill_window(body, now_us) else None
 
+    def _update_peers(self, relay: Relay, now_us: int) -> None:
+        self._turns.peers = peers = self._backbone.list_peers(now_us)
+        relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
+        self._window.are_turns_lost = self._turns.are_turns_lost()
+
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
-        turns.peers = backbone.list_peers(now_us)
-        relay.set_peers(turns.peers, relay_count, now_us)
+        self._update_peers(relay, now_us)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
         has_room = now_us > self._beacon_due_us or not relay.queue.has_backlog()
@@ -388,16 +448,18 @@ class Gossip:
         if needs_topology:
             self._beacon_due_us = now_us + self.grid.lap_us - self.grid.round_us
             body.add_item(turns.build_usage(slot, is_resigning, now_us))
-        if not turns.is_claim_confirmed and relay.queue.peers:
-            self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us))
+        if self._window.are_turns_lost:
+            self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us), now_us)
         if is_beacon:
             turns.needs_beacon = is_resigning
         if needs_topology and (route := backbone.get_advertisement(now_us)) is not None:
             body.add_item(route)
-            backbone.note_advertisement(now_us)
+            backbone.note_advertisement(True, now_us)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
-        relay.note_sent_turn(body, slot)
+        relay.note_sent_turn(body, slot, now_us)
+        if Reservation in map(type, body.items):  # This relay must listen in that window.
+            self._window.backoff.note_grant(slot, False)
         # Among many relays, a colour that seems free is one whose senders collide here.
         may_borrow = relay.queue.has_backlog() and not relay.queue.has_parallel_paths()
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []

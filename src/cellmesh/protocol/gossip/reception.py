@@ -61,6 +61,8 @@ class EntryReceiver:
         if self.relay is not None:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
+            if entry is not None and entry is not content:  # A fragment's sender has all of them.
+                self.relay.note_holder(entry, reception.origin.sender)
 
     def receive_acknowledgement(
         self, item: Acknowledgement, reception: Reception, now_us: int
@@ -76,7 +78,7 @@ class EntryReceiver:
         for entry in list_acknowledged_entries(self._state.store, item, awaited_keys):
             self._note_echo(entry, now_us)
             if self.relay is not None:
-                self.relay.queue.add_exposure(entry.key, 0, reception.origin.sender)
+                self.relay.note_holder(entry, reception.origin.sender)
                 self.relay.acknowledgements.add_exposure(entry.key, reception.exposure)
 
     def spread_new_entries(self, now_us: int) -> None:
@@ -140,7 +142,7 @@ class EntryReceiver:
         if self._uplink.window.note_echo(entry, now_us):
             self._uplink.add_token()
             if self.relay is not None:
-                self.relay.queue.cancel_demand(entry.key)
+                self.relay.cancel_demand(entry)
         self._state.acknowledge_entry(entry)
 
     def _has_few_holders(self, message: Message) -> bool:

@@ -6,7 +6,7 @@ from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
@@ -21,7 +21,7 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, TurnUsage, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
@@ -74,6 +74,10 @@ class Relay:
         self.queue = GossipQueue(grid.round_us)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
+        self._lost_keys: set[Key] = set()  # Of the items in the turns that a peer has just missed.
+        self._lost_turn = -1  # Several usages report the same turn.
+        # By item of this node's unacknowledged entries: when it was sent, or NEVER_US.
+        self._pending_items_us: dict[Key, int] = {}
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._session_density = INITIAL_SESSION_DENSITY
@@ -103,28 +107,47 @@ class Relay:
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
             is_awaited = not (is_new or origin.is_turn)
+        elif isinstance(entry, Receipt) and not is_new:  # Its author is the message's recipient.
+            message = self._state.store.get_message(entry.id)
+            is_awaited |= message is None or message.recipient == origin.sender
         if is_awaited:
             self.acknowledgements.demands[entry.key] = demand
 
-    def note_sent_turn(self, body: FrameBody, slot: int) -> None:
+    def note_sent_turn(self, body: FrameBody, slot: int, now_us: int) -> None:
         keys = [item.content.key for item in body.items if isinstance(item, Update)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
+        self._lost_keys.difference_update(keys)
+        self._pending_items_us |= dict.fromkeys(self._pending_items_us.keys() & keys, now_us)
 
-    def note_peer_usage(self, usage: TurnUsage, sender: int, slot: int) -> None:
+    def note_received_turns(self, colour_mask: int, sender: int, slot: int) -> None:
         """A peer that received a turn holds its items. This only ends retries: it is no proof."""
         colour_count = self._grid.colour_count
         first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
         for turn, keys in self._sent_turns:
-            if turn >= first_turn and usage.peer_mask >> turn % colour_count & 1:
+            if turn >= first_turn and colour_mask >> turn % colour_count & 1:
                 for key in keys:
                     self.queue.add_exposure(key, 0, sender)
+            elif turn >= first_turn and turn > self._lost_turn:
+                self._lost_turn = turn
+                self._lost_keys.update(keys)
+
+    def note_holder(self, entry: Entry, holder: int) -> None:
+        for content in self._split_entry(entry):
+            self.queue.add_exposure(content.key, 0, holder)
+
+    def cancel_demand(self, entry: Entry) -> None:
+        for content in self._split_entry(entry):
+            self.queue.cancel_demand(content.key)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
         if is_solved and self.queue.has_parallel_paths():
             return  # It was solved for, and the readers that lack it can do the same.
-        if isinstance(held.entry, Receipt):
-            self.queue.remove_item(("message", *held.entry.id))
+        if isinstance(held.entry, Receipt) and (
+            message := self._state.store.get_message(held.entry.id)
+        ):
+            for content in self._split_entry(message):
+                self.queue.remove_item(content.key)
         limit = EXPOSURE_LIMITS[type(held.entry)]
         if (
             isinstance(held.entry, Message)
@@ -143,6 +166,23 @@ class Relay:
         for content in self._split_entry(held.entry):
             self.queue.request_item(content, held.created_us, demand, now_us)
 
+    def repeat_entries(self, entries: list[HeldEntry], now_us: int) -> None:
+        """Keep this node's unacknowledged `entries` queued. Each part is sent once in an attempt."""
+        sent_us, self._pending_items_us = self._pending_items_us, {}
+        for held in entries:
+            if isinstance(held.entry, Session):
+                self.offer_entry(held, 1, now_us)
+                continue
+            contents = self._split_entry(held.entry)
+            times_us = {each.key: sent_us.get(each.key, NEVER_US) for each in contents}
+            if max(times_us.values()) < now_us - self._grid.turn_interval_us:
+                times_us = dict.fromkeys(times_us, NEVER_US)
+                self._lost_keys.update(times_us)
+            self._pending_items_us |= times_us
+            for content in contents:
+                if times_us[content.key] == NEVER_US:
+                    self.queue.request_item(content, held.created_us, 1, now_us)
+
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
@@ -151,8 +191,11 @@ class Relay:
         self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
-        for deficit, item in self.queue.list_due_items(now_us):
-            is_pending = type(self._state.unacknowledged_entries.get(item.content.key)) is Message
+        for deficit, item in self._list_due_items(now_us):
+            key = item.content.key
+            is_pending = type(self._state.unacknowledged_entries.get(key)) is Message or (
+                isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
+            )
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
         overdue_bits = min(
@@ -222,6 +265,16 @@ class Relay:
     def note_session_differences(self, difference_count: int, session_count: int) -> None:
         density = self._session_density
         self._session_density = self._smooth_density(density, difference_count, session_count)
+
+    def _list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
+        """What a peer has missed goes first, because it blocks the messages that follow it."""
+        pairs = self.queue.list_due_items(now_us)
+        self._lost_keys &= {
+            item.content.key
+            for _, item in pairs
+            if item.demand > 0 or (item.retry_count > 0 and self.queue.peers - item.holders)
+        }
+        return sorted(pairs, key=lambda pair: pair[1].content.key not in self._lost_keys)
 
     def _smooth_density(self, density: float, difference_count: int, record_count: int) -> float:
         sample_count = min(self._grid.owner_count, DENSITY_SAMPLE_COUNT)

@@ -9,14 +9,21 @@ from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.entries import Receipt, Session
+from cellmesh.protocol.entries import Receipt, Session, SessionEnd
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
 from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet, Rows, TurnUsage, Update
+from cellmesh.protocol.wire.frames import (
+    LIVENESS_STEP_US,
+    LivenessSet,
+    Rows,
+    Shutdown,
+    TurnUsage,
+    Update,
+)
 
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
 MAIL_REQUEST_COUNT = 3  # For one token: one for each topic in a cycle. MAX_MAIL_SHARE bounds them.
@@ -31,6 +38,7 @@ STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeou
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
+SILENCE_FAILURE_COUNT = 3  # Added for such a silence. The link then costs more than a radio's.
 
 
 class Uplink:
@@ -67,7 +75,8 @@ class Uplink:
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
         if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
-            (self.window.offered_entries or self._needs_window) and self._has_token(now_us)
+            (self.window.offered_entries or self._needs_window or self._usage)
+            and self._has_token(now_us)
         ):
             return self._grid.find_slot(SlotKind.WINDOW, first_slot)
         return None
@@ -86,7 +95,8 @@ class Uplink:
                 or (now_us >= self._retry_us and self._is_unanswered())
                 or self._backbone.needs_advertisement(now_us)
             )
-        ):
+            and not self._is_end_pending()
+        ) or (now_us >= self._retry_us and self._is_end_pending()):
             skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
             return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
         return None
@@ -98,17 +108,19 @@ class Uplink:
         else:
             self.window.backoff.note_busy_window(slot)
 
-    def announce_usage(self, usage: TurnUsage) -> None:
+    def announce_usage(self, usage: TurnUsage | None, now_us: int) -> None:
         """Send a claim in a window, so that a relay which reuses the colour gives it up."""
-        self._usage, self._needs_window = usage, True
+        self._usage = usage if self._has_token(now_us) else None
 
-    def review_parent(self, now_us: int) -> None:
-        """While an entry waits, give up a silent parent before its neighbour timeout."""
+    def review_parent(self, turn_us: int, now_us: int) -> None:
+        """Give up a silent parent early if an entry waits, or no turn came since `turn_us`."""
         parent = self._backbone.get_parent()
-        if parent is None or not self.window.has_due_entries(False, now_us):
+        since_us = now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
+        is_cut_off = turn_us < since_us and not self._backbone.is_relay
+        if parent is None or not (is_cut_off or self.window.has_due_entries(False, now_us)):
             return
-        since_us = now_us - SILENT_PARENT_LAPS * self._grid.lap_us
         if 0 <= parent.turn_us < since_us:
+            parent.failure_count += SILENCE_FAILURE_COUNT
             parent.turn_us = DISTANT_PAST_US  # It has to be recruited again, if it still runs.
             if parent.heard_us < since_us:
                 parent.heard_us = DISTANT_PAST_US
@@ -145,6 +157,13 @@ class Uplink:
         self.add_token()
         self._retry_us = now_us
 
+    def note_shutdown(self, deadline_us: int, now_us: int) -> None:
+        """Use extra frames for the notice unless the own report slot precedes `deadline_us`."""
+        grid, offset_us = self._grid, self._clock.offset_us
+        slot = grid.find_report_slot(self._context.address, grid.find_next_slot(now_us + offset_us))
+        is_in_time = grid.get_start_us(slot) - offset_us < deadline_us
+        self._retry_us = NEVER_US if is_in_time else now_us + grid.round_us
+
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
         reporter, parent = self.reporter, self._backbone.get_parent()
@@ -173,7 +192,9 @@ class Uplink:
         self, slot: int, is_extra: bool, now_us: int
     ) -> tuple[HeaderForm, FrameBody] | None:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
-        if is_extra and not self._has_room():
+        if self._is_end_pending() and (frame := self._build_notice(slot, now_us)):
+            return frame
+        if is_extra and (self._is_end_pending() or not self._has_room()):
             return None
         # A report has room for one item, so mail gets a token before the retry of a row does.
         receipts = [
@@ -191,7 +212,9 @@ class Uplink:
             and (session.key in state.unacknowledged_entries or self._is_unheard)
             and (self._report_count % 2 or not self._displaces_full_row(announcement, slot))
         )
-        needs_route = is_extra and self._backbone.needs_advertisement(now_us)
+        needs_route = self._backbone.needs_recruitment(now_us) or (
+            is_extra and self._backbone.needs_advertisement(now_us)
+        )
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
@@ -214,7 +237,12 @@ class Uplink:
             self._needs_window |= form is HeaderForm.SHORT
             body.add_item(Rows((state.get_row(session.owner, Form.FIX, now_us),)))
         for receipt in receipts if is_due else ():
-            if body.add_item(self.window.create_update(receipt)) and isinstance(receipt, Session):
+            update = self.window.create_update(receipt)
+            # The age of an old receipt is too long for a report, and no reader needs it.
+            is_added = body.add_item(update) or (
+                not body.items and body.add_item(Update(receipt, DISTANT_PAST_US))
+            )
+            if is_added and isinstance(receipt, Session):
                 state.acknowledge_entry(receipt)  # A relay that has it already sends no echo.
         if not is_extra:
             self._repair.request_audit(now_us)
@@ -233,16 +261,16 @@ class Uplink:
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
-        if self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
+        usage, self._usage = self._usage, None
+        if usage is not None and body.add_item(usage):  # First, or a backlog leaves it no room.
+            self._add_route(body, now_us)
+        elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
             self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
         if has_due_entries or self._needs_window:
             self.window.add_unacknowledged_entries(body)
         if self._needs_window:
             self._needs_window = False
-            if self._usage is not None and body.add_item(self._usage):
-                self._usage = None
-                self._add_route(body, now_us)
-            elif self._backbone.needs_advertisement(now_us):
+            if self._backbone.needs_advertisement(now_us):
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
             self._repair.add_requests(body)
@@ -252,9 +280,26 @@ class Uplink:
             return None
         if has_due_entries:
             self.window.backoff.note_attempt()
-        else:
+        if usage is not None or not has_due_entries:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body
+
+    def _is_end_pending(self) -> bool:
+        state = self._state
+        return state.owner.is_ended and any(
+            isinstance(entry, SessionEnd) and entry.session == state.owner.session
+            for entry in state.unacknowledged_entries.values()
+        )
+
+    def _build_notice(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        """Return a report with the session's end. Radios that stop together need many windows."""
+        row = self._state.get_row(self._context.address, Form.FULL, now_us)
+        body = self._envelope.create_body(HeaderForm.SHORT, slot)
+        if row.form is Form.FULL and body.add_item(Rows((row,))) and body.add_item(Shutdown()):
+            self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us
+            return HeaderForm.SHORT, body
+        self._retry_us = NEVER_US
+        return None
 
     def _displaces_full_row(self, announcement: Update, slot: int) -> bool:
         row = self.reporter.unechoed_row
@@ -287,7 +332,7 @@ class Uplink:
     def _add_route(self, body: FrameBody, now_us: int) -> bool:
         route = self._backbone.get_advertisement(now_us)
         if is_added := route is not None and body.add_item(route):
-            self._backbone.note_advertisement(now_us)
+            self._backbone.note_advertisement(False, now_us)
         return is_added
 
     def _add_row(self, body: FrameBody, now_us: int) -> bool:

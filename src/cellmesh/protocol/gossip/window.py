@@ -15,6 +15,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
+BACKLOG_RECEIPT_COUNT = 4  # A report has room for one receipt, and a window for this many.
 OFFER_LOAD = 8  # Offers in a window, if all owners had one. Few hold the same entry.
 
 
@@ -40,10 +41,12 @@ class Window:
         self._offered_us = 0
         self._idle_us = DISTANT_PAST_US
         self._echoed_us = DISTANT_PAST_US
+        self.are_turns_lost = False  # Then a relay sends its entries as any radio does.
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
+        is_relay &= not self.are_turns_lost
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
@@ -116,8 +119,13 @@ class Window:
 
     def _iterate_pending_times_us(self) -> Iterator[int]:
         """Yield when each entry that needs a window was stored. The others fit into reports."""
+        receipt_count = 0
         for key, entry in self._state.unacknowledged_entries.items():
-            if not isinstance(entry, Session | Receipt | Site):
+            if isinstance(entry, Receipt):
+                receipt_count += 1
+                if receipt_count < BACKLOG_RECEIPT_COUNT:
+                    continue
+            if not isinstance(entry, Session | Site):
                 yield self._state.store.entries[key].received_us
 
     def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> None:

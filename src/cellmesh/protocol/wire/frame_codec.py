@@ -35,6 +35,7 @@ from cellmesh.protocol.wire.entry_codec import (
 from cellmesh.protocol.wire.frames import (
     CHECK_BITS,
     INVENTORY_HASH_BITS,
+    SENDER_CHECK_BITS,
     SKETCH_FIELD_COUNT,
     Acknowledgement,
     Claim,
@@ -48,6 +49,7 @@ from cellmesh.protocol.wire.frames import (
     Route,
     Rows,
     SessionParity,
+    Shutdown,
     Sketch,
     TurnUsage,
     Update,
@@ -82,6 +84,7 @@ PURPOSES: dict[type, Purpose] = {
     Site: Purpose.SCHEDULING,
     WalkIn: Purpose.LIVENESS,
     Reservation: Purpose.SCHEDULING,
+    Shutdown: Purpose.LIVENESS,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -253,8 +256,9 @@ def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
         if index:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
-    writer.write_unsigned(width := usage.peer_mask.bit_length(), 3)
-    writer.write_bits(usage.peer_mask, width)
+    writer.write_unsigned(len(usage.sender_checks), 3)
+    for check in usage.sender_checks:
+        writer.write_bits(check, SENDER_CHECK_BITS)
     writer.write_flag(usage.is_resigning)
 
 
@@ -266,8 +270,8 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
-    width = reader.read_unsigned(3)
-    return TurnUsage(claims, reader.read_bits(width), reader.read_flag())
+    checks = tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
+    return TurnUsage(claims, checks, reader.read_flag())
 
 
 @lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
@@ -286,6 +290,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
+        elif item_type is Shutdown:
+            items.append(Shutdown())
         elif item_type is Digest:
             items.append(_read_digest(reader))
         elif item_type is Inventory:

@@ -13,6 +13,7 @@ CHECK_BITS = 32
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
 LIVENESS_STEP_US = 2 * TICK_US
 SKETCH_FIELD_COUNT = 7
+SENDER_CHECK_BITS = 2
 INVENTORY_HASH_BITS = 10  # A full inventory hides a missing entry in 1 frame of 43.
 
 
@@ -45,6 +46,11 @@ class Reservation(NamedTuple):
     """In a turn, it grants the next window to `address`. Elsewhere, its sender requests a grant."""
 
     address: int
+
+
+@dataclass(frozen=True)
+class Shutdown:
+    """The sender's full row in this report is its last. It stands for the longer `SessionEnd`."""
 
 
 class Digest(NamedTuple):
@@ -121,7 +127,7 @@ class TurnUsage(NamedTuple):
     """What a relay's neighbours need to choose their turns."""
 
     claims: tuple[Claim, ...]  # The sender's own, then those of some relays that it hears.
-    peer_mask: int  # The colours in which it received its parent or a child in the last lap.
+    sender_checks: tuple[int, ...]  # By colour: whose turn it received in the last lap, or 0.
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
@@ -129,6 +135,7 @@ Item = (
     Update
     | Acknowledgement
     | Reservation
+    | Shutdown
     | Digest
     | Inventory
     | Rows
