@@ -52,6 +52,9 @@ class Backbone:
         route = self.route
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
 
+    def has_radio_parent(self) -> bool:
+        return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
+
     def list_peers(self, now_us: int) -> set[int]:
         """Return the relays among this node's parent and children, and its few good links.
 

@@ -25,6 +25,7 @@ LOSS_SMOOTHING = 0.15  # Two lost turns in a row exceed NORMAL_LOSS, and one doe
 NORMAL_LOSS = 0.2  # Of a link with a margin of 3 dB and no interference.
 MAX_MISSED_COUNT = 2  # Successive turns that a peer misses before they are taken to collide.
 HEARD_COST = 0.1  # Of an unclaimed colour in use. Its sender gives it up only on hearing a claim.
+BLOCKING_COST = MOVE_COST + 2 * HEARD_COST  # Enough for a move to any unclaimed colour.
 LOSS_COST = 5  # Losing 60% of the turns costs as much as a neighbour's claim and its mention.
 MAX_SPARSE_COUNT = 5  # A repeater in a line receives two others on either side.
 SITE_SETTLE_LAPS = 4  # A site crosses a dense mesh in this time.
@@ -162,20 +163,24 @@ class TurnScheduler:
             colour = self._get_site_colour(sites)
             # Sites follow one axis, so a winding chain can give one colour to a repeater's two
             # neighbours. Both then hear of the other's claim, and one moves.
-            if is_dense or costs[colour] <= MAX_REUSE_COST:
+            if is_dense or not self._is_site_colour_shared(colour, sites):
                 self._colour, self._is_claim_confirmed = colour, True
             else:
-                self._move_claim(costs, open_colours, slot)
+                self._move_claim(costs, open_colours, slot, now_us)
             # Repeaters that lack each other's sites may share turns, and so never exchange them.
             probe_probability = (1 - len(sites) / len(repeaters)) / 4
         else:
-            self._move_claim(costs, open_colours, slot)
+            self._move_claim(costs, open_colours, slot, now_us)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
         if has_site_colour and not is_dense and len(repeaters) > len(costs):
-            colours = self._list_reusable_colours(costs, MIN_SITE_PERIOD, MAX_REUSE_COST)
+            colours = self._list_reusable_colours(
+                self._colour, costs, MIN_SITE_PERIOD, MAX_REUSE_COST
+            )
         else:
             min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
-            colours = self._list_reusable_colours(costs, max(min_period, 1 + len(relays)), 0)
+            colours = self._list_reusable_colours(
+                self._colour, costs, max(min_period, 1 + len(relays)), 0
+            )
         if rng.random() < max(probe_probability, probability**2 / 2):
             colours.remove(rng.choice(sorted(colours)))
             colours.add(min(rng.sample(range(len(costs)), 2), key=costs.__getitem__))
@@ -183,10 +188,10 @@ class TurnScheduler:
         return colours
 
     def _list_reusable_colours(
-        self, costs: list[float], min_period: int, max_cost: float
+        self, colour: int, costs: list[float], min_period: int, max_cost: float
     ) -> set[int]:
         """Halve the interval between turns while the new ones cost at most `max_cost`."""
-        colour, period = self._colour, len(costs)
+        period = len(costs)
         while period % 2 == 0 and (half := period // 2) >= min_period:
             if sum(costs[(colour + half) % period :: period]) > max_cost:
                 break
@@ -201,17 +206,41 @@ class TurnScheduler:
             return assign_colours(sites, grid.colour_count).get(self._context.address, colour)
         return colour
 
-    def _move_claim(self, costs: list[float], open_colours: list[int], slot: int) -> None:
+    def _is_site_colour_shared(self, colour: int, sites: tuple[Site, ...]) -> bool:
+        """Return whether a repeater within two hops is assigned `colour` too, and claims it."""
+        colours = assign_colours(sites, self._grid.colour_count)
+        return any(
+            mentioned_colour == colour == colours.get(address)
+            for (_, address), (mentioned_colour, _) in self._mentions.items()
+        )
+
+    def _list_blocking_colours(self, now_us: int) -> set[int]:
+        """Return the colours whose claim would deny further turns to a repeater."""
+        relays, colour_count = self._neighbours.list_relays(now_us), self._grid.colour_count
+        return {
+            colour
+            for address, relay in relays.items()
+            if relay.usage and (self._context.is_repeater or address in self._grid.initial_colours)
+            for colour in self._list_reusable_colours(
+                relay.usage.claims[0].colour, [0] * colour_count, 1 + len(relays), 0
+            )
+        }
+
+    def _move_claim(
+        self, costs: list[float], open_colours: list[int], slot: int, now_us: int
+    ) -> None:
         """Claim a cheaper colour if one is open."""
         is_new = self._lap_count == 1 and self._context.address not in self._grid.initial_colours
         if not is_new and self._lap_count <= SITE_SETTLE_LAPS:
             return
         self._losses = [loss * (1 - 1 / LOSS_MEMORY_LAPS) for loss in self._losses]
         heard_colours = {turn % len(costs) for turn, _ in self._list_heard_turns(slot)}
+        blocking_colours = self._list_blocking_colours(now_us)
         costs = [
             costs[colour]
+            + BLOCKING_COST * (colour in blocking_colours)
             + LOSS_COST * max(0, loss - NORMAL_LOSS)
-            + HEARD_COST * (colour in heard_colours)
+            + HEARD_COST * (colour in heard_colours - blocking_colours)
             for colour, loss in enumerate(self._losses)
         ]
         colours = list(range(len(costs))) if is_new else open_colours

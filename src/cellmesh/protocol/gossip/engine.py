@@ -214,7 +214,7 @@ class Gossip:
                 if self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
                     self.relay.grants.cancel_request(sender)
         if self.relay is not None:
-            self.relay.note_sender(sender, now_us)
+            self.relay.note_sender(sender, demand, now_us)
         return Reception(origin, exposure, demand)
 
     def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:

@@ -48,9 +48,10 @@ class EntryReceiver:
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
         content, mesh_us = update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
-        if isinstance(content, Message | Fragment):
-            self._repair.gap_timer.note_message(created_us, now_us)
         entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
+        is_held = entry is not None and entry.key in self._state.store.entries
+        if isinstance(content, Message | Fragment) and not is_held:  # A repeat promises no others.
+            self._repair.gap_timer.note_message(created_us, now_us)
         if entry is not None and self._is_relevant(entry):
             self._receive_entry(entry, created_us, reception, now_us)
             held = self._state.store.entries.get(entry.key)

@@ -13,6 +13,7 @@ from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, GossipQueue, QueuedItem
+from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.gossip.row_sketch import add_sketch
@@ -78,6 +79,7 @@ class Relay:
         self._lost_turn = -1  # Several usages report the same turn.
         # By item of this node's unacknowledged entries: when it was sent, or NEVER_US.
         self._pending_items_us: dict[Key, int] = {}
+        self._redelivery = Redelivery(state.store, 2 * repair.settle_us)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._session_density = INITIAL_SESSION_DENSITY
@@ -97,8 +99,10 @@ class Relay:
                     self.spread_entry(held, now_us)
         self._unmet_repeaters -= peers
 
-    def note_sender(self, sender: int, now_us: int) -> None:
+    def note_sender(self, sender: int, demand: float, now_us: int) -> None:
         self._readers_us[sender] = now_us
+        if held := self._redelivery.choose_message(sender, now_us):
+            self.offer_entry(held, demand, now_us)
 
     def note_received_entry(
         self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool
@@ -197,6 +201,12 @@ class Relay:
                 isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
             )
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
+        if any(
+            item.demand > 0 and type(item.content) in (Message, Fragment) for _, item in backlog
+        ):
+            # A message that a reader is known to lack outranks the repeats of newer ones.
+            backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
+            recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
@@ -274,7 +284,14 @@ class Relay:
             for _, item in pairs
             if item.demand > 0 or (item.retry_count > 0 and self.queue.peers - item.holders)
         }
-        return sorted(pairs, key=lambda pair: pair[1].content.key not in self._lost_keys)
+        return sorted(
+            pairs,
+            key=lambda pair: (pair[1].content.key not in self._lost_keys, self._is_repeat(pair[1])),
+        )
+
+    def _is_repeat(self, item: QueuedItem) -> bool:
+        """Return whether this relay has sent `item`, and no node is known to have missed it."""
+        return item.is_sent and item.demand <= 0 and item.content.key not in self._lost_keys
 
     def _smooth_density(self, density: float, difference_count: int, record_count: int) -> float:
         sample_count = min(self._grid.owner_count, DENSITY_SAMPLE_COUNT)

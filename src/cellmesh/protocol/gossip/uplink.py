@@ -116,7 +116,8 @@ class Uplink:
         """Give up a silent parent early if an entry waits, or no turn came since `turn_us`."""
         parent = self._backbone.get_parent()
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
-        is_cut_off = turn_us < since_us and not self._backbone.is_relay
+        # All radios of a repeater would become roots at once, so they wait for its restart.
+        is_cut_off = turn_us < since_us and self._backbone.has_radio_parent()
         if parent is None or not (is_cut_off or self.window.has_due_entries(False, now_us)):
             return
         if 0 <= parent.turn_us < since_us:
@@ -181,7 +182,9 @@ class Uplink:
         self._report_count += 1
         reporter.start_cycle(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
-        self._retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        # The row leaves no room for a receipt, so the report must not postpone that one's frame.
+        self._retry_us = min(self._retry_us, retry_us) if self._has_receipts() else retry_us
         is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
         if is_overdue and is_window_free:
             self._needs_window, self._window_row_us = True, now_us
@@ -314,12 +317,14 @@ class Uplink:
             isinstance(entry, Session | Receipt) for entry in entries
         )
 
+    def _has_receipts(self) -> bool:
+        return Receipt in map(type, self._state.unacknowledged_entries.values())
+
     def _has_room(self) -> bool:
         """Return whether the neighbours' extra frames leave room. Mail may take more of it."""
-        entries = self._state.unacknowledged_entries.values()
         return self._extra_share < MAX_EXTRA_SHARE or (
             self._extra_share < MAX_MAIL_SHARE
-            and (Receipt in map(type, entries) or self._repair.has_message_requests())
+            and (self._has_receipts() or self._repair.has_message_requests())
         )
 
     def _has_token(self, now_us: int, is_mail: bool = False) -> bool:

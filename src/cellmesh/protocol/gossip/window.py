@@ -51,7 +51,7 @@ class Window:
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
         since_us = now_us - self._grid.lap_us if is_relay else 0
-        return any(each >= since_us for each in self._iterate_pending_times_us())
+        return any(each >= since_us for each in self._iterate_pending_times_us(now_us))
 
     def has_backlog(self, now_us: int) -> bool:
         """Return whether many entries wait although a relay hears this radio."""
@@ -90,7 +90,7 @@ class Window:
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
         since_us = now_us - self._grid.round_us
-        if any(each < since_us for each in self._iterate_pending_times_us()):
+        if any(each < since_us for each in self._iterate_pending_times_us(now_us)):
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
@@ -117,16 +117,19 @@ class Window:
         created_us = self._state.store.entries[entry.key].created_us
         return Update(fragment or entry, created_us + self._clock.offset_us)
 
-    def _iterate_pending_times_us(self) -> Iterator[int]:
+    def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
         """Yield when each entry that needs a window was stored. The others fit into reports."""
         receipt_count = 0
         for key, entry in self._state.unacknowledged_entries.items():
+            stored_us = self._state.store.entries[key].received_us
             if isinstance(entry, Receipt):
+                # An extra frame shares its slot with a report, so a receipt gets a lap for those.
                 receipt_count += 1
-                if receipt_count < BACKLOG_RECEIPT_COUNT:
-                    continue
-            if not isinstance(entry, Session | Site):
-                yield self._state.store.entries[key].received_us
+                is_overdue = now_us > stored_us + self._grid.lap_us + self._grid.round_us
+                if is_overdue or receipt_count >= BACKLOG_RECEIPT_COUNT:
+                    yield stored_us
+            elif not isinstance(entry, Session | Site):
+                yield stored_us
 
     def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> None:
         """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
