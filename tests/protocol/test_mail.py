@@ -185,3 +185,13 @@ def test_send_to_an_invalid_recipient_changes_nothing(ana, recipient):
         ana.send_message(recipient, "text")
     assert ana.context.take_effects() is None
     assert ana.send_message("ben", "text").number == 1
+
+
+def test_receipt_of_an_expired_message_is_reported_once(ana):
+    expired = ana.send_message("ben", "text")
+    ana.state.acknowledge_entry(expired)
+    for _ in range(RING_SIZE):
+        ana.send_message("#all", "text")
+    assert MessageExpired(expired.id) in ana.take_events()
+    assert ana.merge_entries(*[Receipt(expired.id)] * 2) == [ReceiptReceived(expired.id)]
+    assert ana.state.outbox.get_state(expired.id) is WriteState.DELIVERED

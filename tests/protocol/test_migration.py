@@ -1,15 +1,19 @@
-"""Node records of format 1. tests/compatibility has whole data directories of that format."""
+"""Node records of formats 1 and 2. tests/compatibility has whole data directories of them."""
 
 import msgspec
 import pytest
 
+from cellmesh.protocol.cells.owner import MIN_SET_WALL_CLOCK_S
+from cellmesh.protocol.cells.rows import ROW_KINDS, SUBTICK_BITS
 from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.entries import CellWrite, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.recipients import get_channel_code
-from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
+from cellmesh.protocol.migration import MIGRATED_HISTORY_ID, RECORD_FORMAT_VERSION
 from cellmesh.protocol.text import compress_text
-from cellmesh.protocol.values import CellKind, MessageId, pack_telemetry
+from cellmesh.protocol.values import RING_SIZE, CellKind, MessageId, pack_telemetry
 from cellmesh.protocol.wire.crypto import encrypt_data
+from tests.support.inbox_events import deliver_messages, skip_gap
 
 SESSION_ID = 0xCAFE
 EPOCH = 3
@@ -95,3 +99,107 @@ def test_reader_keeps_its_receipt_and_the_walk_in(reader, provisionings):
 def test_records_of_a_later_format_are_refused(ana):
     with pytest.raises(ValueError, match=f"record_format_version={RECORD_FORMAT_VERSION + 1}"):
         boot_from_values(ana, {"format": RECORD_FORMAT_VERSION + 1})
+
+
+def boot_with_stream(stack, entry_count, cursor, recipients):
+    """`recipients` has, by number, the channel of each message of "ana" that the disk holds."""
+    values = {"format": 1, "epoch": EPOCH}
+    values["streams/0"] = [(SESSION_ID, entry_count, cursor, 0, b"")]
+    for number, channel in recipients.items():
+        body = (get_channel_code(stack.context.network, channel), compress_text(str(number)))
+        values[f"entry/0/{SESSION_ID}/{number}"] = body
+    return boot_from_values(stack, values)
+
+
+def get_messages(stack, *numbers):
+    return [stack.state.store.get_message(MessageId(0, SESSION_ID, each)) for each in numbers]
+
+
+def boot_with_full_ring(stack, cursor, channel="#all"):
+    """Messages 1 and 2 have left the ring."""
+    last_number = RING_SIZE + 2
+    recipients = dict.fromkeys(range(3, last_number + 1), channel)
+    return boot_with_stream(stack, last_number, cursor, recipients)
+
+
+def downgrade_to_format_2(stack):
+    """Remove from a migrated disk what format 2 did not store."""
+    cursors, gap_numbers, *_ = msgspec.msgpack.decode(stack.records["inbox/0"])
+    values = {"format": 2, "inbox/0": (cursors, gap_numbers, None, [], False, False, [])}
+    encoded = {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+    return stack.boot_successor(stack.records | encoded)
+
+
+def test_reader_behind_the_migrated_ring_gets_a_gap_notice(ana, ben):
+    ana = boot_with_full_ring(ana, 0)
+    assert deliver_messages(ben, *get_messages(ana, 3, 4)) == []
+    assert skip_gap(ben, ana) == ["gap 1-2", "3", "4"]
+
+
+def test_first_new_message_to_a_reader_names_the_evicted_numbers(ana, cho):
+    ana = boot_with_full_ring(ana, 0, "#crew")
+    cho = boot_with_stream(cho, 1, 1, {1: "#all"})
+    assert deliver_messages(cho, ana.send_message("cho", "new")) == []
+    assert skip_gap(cho, ana) == ["gap 2-2", "new"]
+
+
+def test_held_message_waits_for_an_absent_predecessor(ana, ben):
+    ana = boot_with_stream(ana, 4, 0, {1: "#all", 2: "#crew", 3: "#all", 4: "#all"})
+    ben = boot_with_stream(ben, 4, 1, {1: "#all", 3: "#all", 4: "#all"})
+    assert not any(isinstance(event, MessageDelivered) for event in ben.boot_events)
+    assert deliver_messages(ben, *get_messages(ana, 2, 3, 4)) == ["2", "3", "4"]
+
+
+def test_exact_copy_ends_the_wait_for_a_message_to_others(ana, cho, ridge):
+    ana = boot_with_stream(ana, 3, 0, {1: "#all", 2: "#crew", 3: "#all"})
+    ridge = boot_with_stream(ridge, 3, 3, {1: "#all", 3: "#all"})
+    assert deliver_messages(cho, *get_messages(ridge, 1, 3)) == ["1"]
+    assert deliver_messages(cho, *get_messages(ana, 3), *get_messages(ridge, 3)) == ["3"]
+    assert get_messages(cho.boot_successor(), 3) == get_messages(ana, 3)
+
+
+@pytest.mark.parametrize("is_format_2", [False, True])
+def test_evicted_message_is_no_duplicate_and_no_sign_of_a_lost_disk(ana, ben, cho, is_format_2):
+    evicted = get_messages(boot_with_stream(cho, 2, 2, {1: "#all", 2: "#all"}), 1, 2)
+    ana, ben = boot_with_full_ring(ana, 0, "#crew"), boot_with_full_ring(ben, 130, "#crew")
+    if is_format_2:
+        ana, ben = map(downgrade_to_format_2, (ana, ben))
+    assert deliver_messages(ben, *evicted) == []
+    ana.merge_entries(*evicted)
+    assert not ana.state.owner.has_lost_disk
+    assert deliver_messages(ben, ana.send_message("ben", "new")) == ["new"]
+
+
+def test_sender_restored_from_format_1_notices_a_later_message(ana):
+    ana = boot_with_stream(ana, 1, 0, {1: "#all"})
+    (first,) = get_messages(ana, 1)
+    ana.merge_entries(Message(first.session, 2, first.recipient, (), first.body))
+    assert ana.state.owner.has_lost_disk
+
+
+@pytest.mark.parametrize("is_format_2", [False, True])
+def test_sender_wiped_at_the_upgrade_gives_a_reset_notice(ana, ben, is_format_2):
+    ben = boot_with_stream(ben, 1, 1, {1: "#all"})
+    ben = downgrade_to_format_2(ben) if is_format_2 else ben
+    message = ana.send_message("#all", "new")
+    assert deliver_messages(ben, message, created_us=0) == ["reset", "new"]
+
+
+def get_migrated_stamp(stack, values, kind):
+    records = boot_from_values(stack, values).records
+    return msgspec.msgpack.decode(records[f"write/{kind}"], type=CellWrite).stamp
+
+
+@pytest.mark.parametrize("kind", list(CellKind))
+def test_migrated_stamps_keep_the_order_of_the_writes(ana, kind):
+    versions = [(1, 0, 0), (1, 0, 1), (1, 2, 0), (1, 3, 0), (1, 2880, 0), (2, 0, 0), (150, 7, 0)]
+    stamps = []
+    for epoch, tick, counter in versions:
+        cell = ((epoch, SESSION_ID, tick << SUBTICK_BITS | counter), VALUES[kind])
+        values = {"format": 1, "epoch": epoch, f"cell/{kind}": cell}
+        stamps.append(get_migrated_stamp(ana, values, kind))
+    session = Session(0, 151, SESSION_ID, MIGRATED_HISTORY_ID)
+    values = {"format": 2, f"write/{kind}": CellWrite(session, kind, 0, VALUES[kind], 0)}
+    stamps.append(get_migrated_stamp(ana, values, kind))
+    assert stamps == sorted(set(stamps))
+    assert stamps[-1] < (1 << SUBTICK_BITS if kind in ROW_KINDS else MIN_SET_WALL_CLOCK_S)

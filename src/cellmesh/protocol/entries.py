@@ -112,7 +112,10 @@ class SessionEnd(SessionEntry, frozen=True, tag=2):
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):
-    """An earlier message of the same sender, which the readers in `recipient` must get first."""
+    """An earlier message of the same sender, which the readers in `recipient` must get first.
+
+    If `recipient` is the sender, the real recipient is unknown, and every reader waits.
+    """
 
     recipient: int
     session_id: int
@@ -132,6 +135,15 @@ class Message(SessionEntry, frozen=True, tag=3):
     @cached_property
     def key(self) -> Key:
         return ("message", *self.id)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        """Each holder links a migrated message itself. The most exact links supersede others."""
+        if self.session.epoch:
+            return ()
+        unknown_links = [link for link in self.links if link.recipient == self.owner]
+        numbers = (link.number for link in unknown_links if link.session_id == self.id.session_id)
+        return (-max(numbers, default=0), -len(unknown_links))
 
 
 class Receipt(BaseEntry, frozen=True, tag=4):

@@ -102,7 +102,10 @@ class MeshNode(Protocol):
     def get_owner(self, now_us: int, address: int) -> OwnerView | None: ...
 
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
-        """Return the state of a message of this node, or None if it has left the ring."""
+        """Return the state of a message of this node.
+
+        For one that has left the ring, return None, or DELIVERED while its receipt is held.
+        """
 
 
 NodeFactory = Callable[[BootContext], MeshNode]

@@ -56,7 +56,7 @@ class ReplicatedState:
         self.sessions = SessionTable()
         self.replica = Replica(context, clock)
         self.inbox = Inbox(context, self.directory)
-        self.outbox = Outbox(context, self.directory)
+        self.outbox = Outbox(context, self.directory, self.store)
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
         self.unacknowledged_entries: dict[Key, Entry] = {}  # No other relay is known to hold them.
@@ -93,12 +93,12 @@ class ReplicatedState:
             self._compare_sessions(entry, created_us, now_us)
         elif isinstance(entry, CellWrite) and entry.owner == self._context.address:
             self.owner.note_other_write(entry, now_us)
+        is_replacement = entry.key in self.store.entries
         if is_new := self.store.is_new(entry):
             self._add_entry(entry, created_us, now_us)
             self._publish_receipts(now_us)
-            if isinstance(entry, Message) and entry.owner == self._context.address:
-                self.outbox.note_recovered_message(entry)
-                self.owner.note_lost_message(entry.session, now_us)
+            if entry.owner == self._context.address:
+                self._note_own_entry(entry, is_replacement, now_us)
         if isinstance(entry, Session):
             if self.sessions.get_session(entry.owner) == entry:
                 self._fresh_addresses.add(entry.owner)
@@ -209,6 +209,16 @@ class ReplicatedState:
             self.unacknowledged_entries[message.key] = message
         self._publish_receipts(0)
 
+    def _note_own_entry(self, entry: Entry, is_replacement: bool, now_us: int) -> None:
+        """Take a new entry that another node has sent, and whose owner is this node."""
+        if isinstance(entry, Receipt):
+            self.outbox.report_late_receipt(entry.id)
+        elif isinstance(entry, Message) and is_replacement:
+            self.outbox.acknowledge_message(entry.id)
+        elif isinstance(entry, Message) and not self.inbox.was_evicted(entry):
+            self.outbox.note_recovered_message(entry)
+            self.owner.note_lost_message(entry.session, now_us)
+
     def _compare_sessions(self, session: Session, evidence_us: int, now_us: int) -> None:
         """Detect a lost disk: two sessions of one owner of which neither follows the other."""
         if session.owner == self._context.address:
@@ -233,10 +243,14 @@ class ReplicatedState:
             self._publish_entry(self.inbox.receipts.pop(0), now_us)
 
     def _add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
+        is_replacement = entry.key in self.store.entries
         for key in (entry.key, *self.store.add_entry(entry, created_us, now_us)):
             self.unacknowledged_entries.pop(key, None)
         self.new_entries.append(entry)
-        self._apply_entry(entry, created_us, now_us)
+        if is_replacement and isinstance(entry, Message):
+            self.inbox.replace_message(entry, now_us)
+        else:
+            self._apply_entry(entry, created_us, now_us)
 
     def _apply_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
         is_own = entry.owner == self._context.address

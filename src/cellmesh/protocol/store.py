@@ -169,6 +169,7 @@ class EntryStore:
 
     def _index_entry(self, held: HeldEntry) -> None:
         entry = held.entry
+        is_replacement = entry.key in self.entries
         self.entries[entry.key] = held
         self.change_count += 1
         for topic in self._list_topics(entry):
@@ -176,7 +177,7 @@ class EntryStore:
             bucket.entries[entry.key] = held
             bucket.digest ^= entry.fingerprint
             bucket.changed_us = held.received_us
-        if isinstance(entry, Message | Receipt):
+        if isinstance(entry, Message | Receipt) and not is_replacement:
             stream_key = _get_stream_key(entry)
             self._streams[stream_key] = (*self._streams.get(stream_key, ()), entry.id.number)
         if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):

@@ -291,6 +291,8 @@ class Repair:
         inbox = self._state.inbox
         message, _, since_us = inbox.blocked_messages[sender][0]
         topics = {link.recipient for link in inbox.list_missing_links(message)}
+        if sender in topics:  # The recipient of a missing message is unknown.
+            topics = set(inbox.recipient_names)
         if self._state.directory.get_member(sender) is None:
             self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
             if is_direct(message.recipient):

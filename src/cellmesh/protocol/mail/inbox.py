@@ -24,6 +24,8 @@ class SenderState(msgspec.Struct, array_like=True):
     is_reset_due: bool = False
     has_reset: bool = False
     earlier_ids: list[int] = []  # Sessions that provably precede a delivered message.
+    # By session id: the last number that left the ring of record format 1 on this disk.
+    evicted_numbers: dict[int, int] = {}
 
 
 class ReceivedMessage(NamedTuple):
@@ -60,6 +62,20 @@ class Inbox:
             messages.sort(key=lambda each: (each.message.session.epoch, each.message.number))
             self.deliver_messages(message.owner, now_us)
 
+    def replace_message(self, message: Message, now_us: int) -> None:
+        """Take a copy with more exact links than the stored one had."""
+        messages = self.blocked_messages.get(message.owner, [])
+        messages[:] = (
+            each._replace(message=message) if each.message.id == message.id else each
+            for each in messages
+        )
+        self.deliver_messages(message.owner, now_us)
+
+    def was_evicted(self, message: Message) -> bool:
+        """Return whether `message` had left this disk's ring of record format 1."""
+        numbers = self._get_state(message.owner).evicted_numbers
+        return not message.session.epoch and message.number <= numbers.get(message.id.session_id, 0)
+
     def restore_message(self, message: Message) -> None:
         """Take a message that was found on the disk."""
         if self._is_addressed(message):
@@ -81,7 +97,7 @@ class Inbox:
         return [
             link
             for link in message.links
-            if link.recipient in self.recipient_names
+            if (link.recipient in self.recipient_names or link.recipient == message.owner)
             and link.number > cursors.get(link.session_id, 0)
         ]
 
@@ -156,6 +172,11 @@ class Inbox:
         context, (sender, session_id, number) = self._context, message.id
         state = self._get_state(sender)
         is_late = number <= state.cursors.get(session_id, 0)
+        if is_late and self.was_evicted(message):  # The inbox has it, or its gap notice.
+            has_delivery = number > state.last_gap_numbers.get(session_id, 0)
+            if has_delivery and message.recipient == context.address:
+                self.receipts.append(Receipt(message.id))
+            return
         try:
             text = self._read_text(message)
         except ValueError:
@@ -167,9 +188,9 @@ class Inbox:
             is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk had it.
-        has_gap = any(state.last_gap_numbers.values())
-        if not is_late and has_gap and self._is_overtaken(state, message.session):
-            state.cursors[session_id], is_late = number, True  # A gap hid the link to its session.
+        may_lack_link = any(state.last_gap_numbers.values()) or not message.session.epoch
+        if not is_late and may_lack_link and self._is_overtaken(state, message.session):
+            state.cursors[session_id], is_late = number, True
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
@@ -220,20 +241,25 @@ class Inbox:
         needs_no_notice = has_delivery or session_id in state.earlier_ids
         if session == last or (state.has_reset and needs_no_notice):
             return
-        is_successor = last is None or (
-            session.history_id == last.history_id
-            and any(
-                link.number <= state.last_gap_numbers.get(link.session_id, 0)
-                or (link.session_id, link.number)
-                == (last.session_id, state.cursors[last.session_id])
-                for link in message.links
-            )
-        )
+        is_successor = self._is_successor(state, message)
         if state.is_reset_due or session_id in state.unordered_ids or not is_successor:
             state.is_reset_due, state.has_reset = False, True
             state.unordered_ids = sorted({*state.unordered_ids, session_id})
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
+
+    @staticmethod
+    def _is_successor(state: SenderState, message: Message) -> bool:
+        if (last := state.last_session) is None:
+            return True
+        if message.session.history_id != last.history_id:
+            return False
+        # A migrated cursor also counts the messages to others, so no link has to name it.
+        return not last.epoch or any(
+            link.number <= state.last_gap_numbers.get(link.session_id, 0)
+            or (link.session_id, link.number) == (last.session_id, state.cursors[last.session_id])
+            for link in message.links
+        )
 
     def _read_text(self, message: Message) -> str:
         body: bytes | None = message.body

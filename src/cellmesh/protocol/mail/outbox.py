@@ -8,6 +8,7 @@ from cellmesh.protocol.entries import Link, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 from cellmesh.protocol.wire.crypto import encrypt_data
@@ -23,15 +24,18 @@ class SentMessage(msgspec.Struct, array_like=True):
 
 
 class Outbox:
-    def __init__(self, context: NodeContext, directory: Directory) -> None:
+    def __init__(self, context: NodeContext, directory: Directory, store: EntryStore) -> None:
         self._context = context
+        self._store = store
         self._directory = directory
         stored = sorted(
             (sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)),
             key=lambda sent: sent.index,
         )
         # Both are in send order. A recipient's newest message stays on disk beyond the ring.
-        self._ring = {self._get_id(sent): sent for sent in stored[-RING_SIZE:]}
+        self._ring: dict[MessageId, SentMessage] = {
+            self._get_id(sent): sent for sent in stored[-RING_SIZE:]
+        }
         self._newest_by_recipient: dict[int, SentMessage] = {}
         for sent in stored:
             self._set_newest(sent)
@@ -41,8 +45,10 @@ class Outbox:
         )
 
     def get_state(self, message_id: MessageId) -> WriteState | None:
-        sent = self._ring.get(message_id)
-        return None if sent is None else sent.state
+        if (sent := self._ring.get(message_id)) is not None:
+            return sent.state
+        is_own = message_id.sender == self._context.address
+        return WriteState.DELIVERED if is_own and self._store.get_receipt(message_id) else None
 
     def list_pending_ids(self) -> list[MessageId]:
         return [key for key, sent in self._ring.items() if sent.state is WriteState.PENDING]
@@ -70,7 +76,8 @@ class Outbox:
     def note_recovered_message(self, message: Message) -> None:
         """Order further sends after an own message that this disk lacked, and those it names."""
         links, newest = self._recovered_links, next(reversed(self._ring.values()), None)
-        other_links = (link for link in message.links if link.recipient != message.recipient)
+        omitted_recipients = (message.recipient, message.owner)
+        other_links = (link for link in message.links if link.recipient not in omitted_recipients)
         for new in (*other_links, Link(message.recipient, *message.id[1:])):
             stream = (new.recipient, new.session_id)
             old = next((link for link in links if (link.recipient, link.session_id) == stream), new)
@@ -88,6 +95,11 @@ class Outbox:
         self.acknowledge_message(message_id)
         if self.get_state(message_id) is WriteState.ACKNOWLEDGED:
             self._set_state(self._ring[message_id], WriteState.DELIVERED)
+            self._context.emit_event(ReceiptReceived(message_id))
+
+    def report_late_receipt(self, message_id: MessageId) -> None:
+        """Take a receipt that has just been stored. Its message may have expired."""
+        if message_id not in self._ring:
             self._context.emit_event(ReceiptReceived(message_id))
 
     def _list_all_links(self, new: Link) -> tuple[Link, ...]:
@@ -111,6 +123,8 @@ class Outbox:
         return [sent.link for sent in reversed(heads) if sent.state is not WriteState.DELIVERED]
 
     def _may_share_reader(self, *recipients: int) -> bool:
+        if self._context.address in recipients:
+            return True  # It stands for an unknown recipient; see `Link`.
         address = min(recipients)
         return not is_direct(address) or self._directory.is_addressed_to(max(recipients), address)
 

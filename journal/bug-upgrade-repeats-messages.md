@@ -1,0 +1,17 @@
+# After the upgrade from `dd29bf4`, old messages came again, with a false reset notice
+
+**Found by** independent testers (models), operations and backup.
+
+**Symptom.** A node that had been off brought messages that all others had evicted. Readers showed them a second time,
+and their sender took them as proof of a lost disk.
+
+**Cause.** The ring of format 1 spans sessions and recipients, and the present one does not, so the store accepts them.
+
+**Fix.** The migration stores, for each session, the last number that had left the ring. A reader drops such a message
+if its cursor is past it, and a sender draws no conclusion from it. For a directory that `5bce3e4` has migrated, the
+numbers are derived from the cursors and the held messages.
+
+**Rejected.** Dropping every migrated message within the cursor: that loses those which had a gap notice, or which
+`5bce3e4` skipped.
+
+**Test.** `test_evicted_message_is_no_duplicate_and_no_sign_of_a_lost_disk` in tests/protocol/test_migration.py.

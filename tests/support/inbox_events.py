@@ -1,0 +1,26 @@
+"""The inbox entries of a `ProtocolStack`, as short strings."""
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
+
+
+def describe_events(events):
+    descriptions = []
+    for event in events:
+        match event:
+            case MessageDelivered():
+                descriptions.append(event.text + " (late)" * event.is_late)
+            case GapNoticed():
+                descriptions.append(f"gap {event.first_number}-{event.last_number}")
+            case HistoryReset():
+                descriptions.append("reset")
+    return descriptions
+
+
+def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
+    return describe_events(reader.merge_entries(*messages, created_us=created_us))
+
+
+def skip_gap(reader, sender):
+    reader.state.inbox.skip_gap(sender.session.owner, reader.now_us)
+    return describe_events(reader.take_events())
