@@ -63,6 +63,12 @@ class NodeContext:
         """Store `value` with the next sync. It is for data that can be fetched again."""
         self._deferred_records[key] = value
 
+    def require_record(self, key: str, value: Any) -> None:
+        """Like `store_record`, but `value` may change until the sync, and is encoded only once."""
+        if not self.effects.records:
+            self.store_record(key, None)  # Only a record in the effects starts a sync.
+        self.defer_record(key, value)
+
     def flush_deferred_records(self) -> None:
         for key, value in list(self._deferred_records.items()):
             self.store_record(key, value)

@@ -17,7 +17,7 @@ from cellmesh.protocol.cells.rows import (
     Cell,
 )
 from cellmesh.protocol.clock import MeshClock
-from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
 from cellmesh.protocol.entries import (
     SESSION_ID_MODULUS,
@@ -36,6 +36,8 @@ WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
 MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+# Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
+MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
 
 class RowOrigin(NamedTuple):
@@ -47,7 +49,10 @@ class RowOrigin(NamedTuple):
 
 class Owner:
     def __init__(
-        self, context: NodeContext, clock: MeshClock, publish_entry: Callable[[Entry, int], None]
+        self,
+        context: NodeContext,
+        clock: MeshClock,
+        publish_entry: Callable[[Entry, int, int], None],  # (entry, now_us, created_us)
     ) -> None:
         self._context = context
         self._clock = clock
@@ -78,7 +83,7 @@ class Owner:
     def end_session(self, now_us: int) -> None:
         self.is_ended = True
         cells = self.cells[POSITION], self.cells[TELEMETRY]
-        self._publish_entry(SessionEnd(self.session, *cells, self.text_sequences), now_us)
+        self._publish_entry(SessionEnd(self.session, *cells, self.text_sequences), now_us, now_us)
 
     def write_position(self, now_us: int, latitude: float, longitude: float) -> CellCopy:
         network, cell = self._context.network, self.cells[POSITION]
@@ -87,12 +92,14 @@ class Owner:
         return self.write_cell(now_us, POSITION, quantize_position(network, latitude, longitude))
 
     def write_cell(self, now_us: int, kind: int, value: int | str | GridPoint) -> CellCopy:
-        """Keep the version if the value is equal, unless a later write could displace it."""
+        """Keep an equal value's version, unless it is old or a later write could displace it."""
         previous = self._writes.get(kind)
         # A fix that is newer than a reader's boot needs no full row to vouch for it.
         is_settled = kind in self.written_us and (
             kind != POSITION or kind in self._acknowledged_sequences
         )
+        if kind in ROW_KINDS and is_settled:
+            is_settled = now_us < self.written_us[kind] + MAX_ROW_CELL_AGE_US
         if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
@@ -123,11 +130,14 @@ class Owner:
 
     def note_other_session(self, other: Session, now_us: int) -> None:
         """Raise the epoch above that of a session which this disk does not know of."""
+        if other.history_id != self.session.history_id and not self.has_lost_disk:
+            self._record_lost_disk()
         if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
             self._supersede_lost_session(other, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
+        self._record_lost_disk()
         if session.history_id == self.session.history_id and not self.is_ended:
             self._supersede_lost_session(session, now_us)
 
@@ -150,9 +160,12 @@ class Owner:
             copy = create_copy(self._context.network, self.session, kind, cell)
             self._context.emit_event(CellAcknowledged(copy))
 
-    def _supersede_lost_session(self, lost: Session, now_us: int) -> None:
+    def _record_lost_disk(self) -> None:
         self.has_lost_disk = True
         self._context.store_record(LOST_DISK_KEY, True)
+
+    def _supersede_lost_session(self, lost: Session, now_us: int) -> None:
+        self._record_lost_disk()
         history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
         self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
 
@@ -161,11 +174,13 @@ class Owner:
         if own.kind in self.written_us:
             return True
         if (origin := self._origins.get(own.kind)) and origin.session != other.session:
+            is_other_history = origin.session.history_id != other.session.history_id
+            if not is_other_history and other.session.epoch > origin.session.epoch:
+                return False  # `other` may descend from `own`, which no clock can rule out.
             tick_count, offset_s = 0, self._get_clock_offset_s()
             if origin.clock_offset_s is not None and offset_s is not None:
                 tick_count = round((origin.clock_offset_s - offset_s) * SECOND_US / TICK_US)
                 tick_count += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
-            is_other_history = origin.session.history_id != other.session.history_id
             return tick_count > 0 if tick_count else is_other_history
         if not own.clockless_ids or len(other.clockless_ids) == MAX_CLOCKLESS_ID_COUNT:
             return False
@@ -192,7 +207,7 @@ class Owner:
         self.cells = [None] * len(CELL_KINDS)
         context.store_record(SESSION_KEY, self.session)
         context.emit_event(SessionStarted(epoch, session_id))
-        self._publish_entry(self.session, now_us)
+        self._publish_entry(self.session, now_us, now_us)
         for write in list(self._writes.values()):
             self._republish_write(write, now_us)
 
@@ -214,7 +229,9 @@ class Owner:
         self._context.store_record(f"{WRITE_KEY_PREFIX}{kind}", write, copy)
         self._context.emit_event(CellStored(copy, origin))
         if kind in TEXT_KINDS:
-            self._publish_entry(write, now_us)
+            # Readers date a value by every version of a session but the first.
+            written_us = now_us if previous is None else self.written_us.get(kind, DISTANT_PAST_US)
+            self._publish_entry(write, now_us, written_us)
         return copy
 
     def _create_copy(self, write: CellWrite) -> CellCopy:

@@ -13,7 +13,6 @@ The node holds the session with the highest epoch, but shows a cell of it only i
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
@@ -27,6 +26,8 @@ from cellmesh.protocol.cells.rows import (
     Form,
     Row,
 )
+from cellmesh.protocol.cells.shown_rows import ShownCell, ShownRowLog
+from cellmesh.protocol.cells.silences import SilenceLog
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import OwnerGone
@@ -40,15 +41,11 @@ GONE_TIMEOUT_US = 900 * SECOND_US
 MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a report may be late.
 # How long after a shutdown a reader waits for the last text cells; it must report within 120 s.
 LAST_WRITES_TIMEOUT_US = 100 * SECOND_US
+MAX_SHUTDOWN_US = 35 * SECOND_US  # An owner stops 30 s after its notice, whose time is rounded.
+MIN_CATCH_UP_US = 120 * SECOND_US  # The time in which a mesh must converge.
 GONE_KEY_PREFIX = "gone/"
-ROW_FLOORS_KEY = "row-floors"
+ROW_FLOORS_KEY = "row-floors"  # Record format 2 has the ticks of the shown row cells here.
 ROW_FLOOR_FORMAT = struct.Struct("<I")  # A tick, for each owner and each of `ROW_KINDS`.
-
-
-class ShownCell(NamedTuple):
-    session: Session
-    cell: Cell
-    written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
 
 
 @dataclass(slots=True)
@@ -73,16 +70,18 @@ class Replica:
         self._clock = clock
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT  # The evidence of any session.
-        self.next_expiry_us = GONE_TIMEOUT_US
+        self.next_expiry_us = MIN_CATCH_UP_US
+        self.catch_up_us = MIN_CATCH_UP_US  # The time that evidence needs to reach this node.
         self.lost_writes: list[CellWrite] = []  # To be returned to their owners.
         self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
         self._member_addresses = set(context.network.roster) - {context.address}
         self._alive_addresses: set[int] = set()
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
-        # The ticks of the shown row cells. One record holds all, and joins whichever sync is next.
-        self._row_floors = bytearray(context.load_record(ROW_FLOORS_KEY, b""))
-        for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(self._row_floors)):
+        self._shown_rows = ShownRowLog(context)
+        self._silences = SilenceLog(context)
+        row_floors = context.load_record(ROW_FLOORS_KEY, b"")
+        for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(row_floors)):
             owner, kind_index = divmod(index, len(ROW_KINDS))
             self._lost_stamps[owner, ROW_KINDS[kind_index]] = tick << SUBTICK_BITS
         for address in sorted(self._gone_addresses):
@@ -107,9 +106,7 @@ class Replica:
         """Take proof that the owners were running, in whichever session."""
         heard_us = self.heard_us
         for address in [address for address in addresses if heard_us[address] < evidence_us]:
-            heard_us[address] = evidence_us
-            if address in self._gone_addresses:
-                self._update_view(address, now_us)
+            self._renew_evidence(address, evidence_us, now_us)
 
     def note_session_evidence(self, session: Session, evidence_us: int, now_us: int) -> None:
         self.note_evidence((session.owner,), evidence_us, now_us)
@@ -128,9 +125,7 @@ class Replica:
             address, form, tick, position, _, _ = row
             evidence_us, record = tick * TICK_US - offset_us, records[address]
             if evidence_us > heard_us[address]:
-                heard_us[address] = evidence_us
-                if address in self._gone_addresses:
-                    self._update_view(address, now_us)
+                self._renew_evidence(address, evidence_us, now_us)
             if record is None:
                 continue
             if form is Form.FULL:
@@ -177,13 +172,17 @@ class Replica:
             self._update_view(end.owner, now_us)
 
     def expire_owners(self, now_us: int) -> None:
-        self.next_expiry_us = NEVER_US
+        next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
                 self._report_gone(address)
-            else:
-                self.next_expiry_us = min(self.next_expiry_us, expiry_us)
-        self.next_expiry_us = max(self.next_expiry_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
+                continue
+            last_evidence_us = self._get_last_evidence_us(address)
+            if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
+                silences_us[address], overdue_us = now_us - last_evidence_us, now_us + TICK_US
+            next_scan_us = min(next_scan_us, expiry_us, overdue_us)
+        self._silences.store_silences(silences_us)
+        self.next_expiry_us = max(next_scan_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
     def get_state(self, address: int) -> OwnerState:
         if address in self._alive_addresses:
@@ -201,6 +200,13 @@ class Replica:
             )
             for kind, (session, cell, written_us) in sorted(record.shown_cells.items())
         }
+
+    def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
+        self.heard_us[address] = evidence_us
+        if address in self._silences.stored_us:
+            self._silences.remove_silence(address)
+        if address in self._gone_addresses:
+            self._update_view(address, now_us)
 
     def _merge_cell(self, record: OwnerRecord, kind: int, cell: Cell, written_us: int) -> bool:
         held = record.cells[kind]
@@ -237,8 +243,10 @@ class Replica:
 
     def _find_lost_writes(self, record: OwnerRecord) -> None:
         for kind in ROW_KINDS:
-            shown, cell = record.shown_cells.get(kind), record.cells[kind]
-            if shown is not None and (cell is None or cell.sequence < shown.cell.sequence):
+            shown, cell = self._shown_rows.get_cell(record.session.owner, kind), record.cells[kind]
+            if shown is None or shown.session == record.session:
+                continue
+            if cell is None or cell.sequence < shown.cell.sequence:
                 self.lost_writes.append(
                     CellWrite(shown.session, kind, *shown.cell, shown.cell.sequence)
                 )
@@ -259,21 +267,27 @@ class Replica:
             return True
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
+            shown = self._shown_rows.get_cell(record.session.owner, kind)
             if cell.sequence < max(lost_stamp, 0 if shown is None else shown.cell.sequence):
                 return False
         return record.written_us[kind] >= 0 or (
             record.full_row_us >= 0 and self._has_text_cells(record, (kind,))
         )
 
+    def _get_last_evidence_us(self, address: int) -> int:
+        """Return the latest evidence that this node may have had, also before its boot."""
+        return max(self.heard_us[address], self._silences.get_evidence_limit_us(address))
+
     def _get_expiry_us(self, address: int) -> int:
-        record, heard_us = self.records[address], self.heard_us[address]
+        record = self.records[address]
         if record and record.ended_us is not None:
-            is_proven = record.evidence_us >= record.required_evidence_us
-            if is_proven and self._has_text_cells(record):
-                return record.ended_us
-            if is_proven:
-                return record.ended_us + LAST_WRITES_TIMEOUT_US
-        return max(heard_us, 0) + GONE_TIMEOUT_US
+            has_restarted = self.heard_us[address] > record.ended_us + MAX_SHUTDOWN_US
+            if record.evidence_us < record.required_evidence_us:
+                if not has_restarted:  # Evidence of a later session may still be on its way.
+                    return max(self.catch_up_us, record.learned_us + MIN_CATCH_UP_US)
+            elif not has_restarted or record.ended_us == DISTANT_PAST_US:
+                return record.ended_us + LAST_WRITES_TIMEOUT_US * (not self._has_text_cells(record))
+        return max(self._get_last_evidence_us(address) + GONE_TIMEOUT_US, self.catch_up_us)
 
     def _update_view(self, address: int, now_us: int, kinds: Sequence[int] = CELL_KINDS) -> None:
         record = self.records[address]
@@ -295,28 +309,19 @@ class Replica:
                 written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
                 record.shown_cells[kind] = ShownCell(record.session, cell, written_us)
                 if kind in ROW_KINDS:
-                    self._store_row_floor(address, kind, cell)
+                    self._shown_rows.store_cell(kind, record.shown_cells[kind])
         if address not in self._alive_addresses:
-            if not self._report_alive(record, now_us):
-                return
-            changed_kinds = sorted(record.shown_cells)
+            changed_kinds = sorted(record.shown_cells) if self._report_alive(record, now_us) else []
         context = self._context
         for kind in changed_kinds:
             session, cell, _ = record.shown_cells[kind]
             context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
-        if record.ended_us is not None:
+        is_member = address in self._member_addresses
+        if record.ended_us is not None and is_member and address not in self._gone_addresses:
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
                 self._report_gone(address)
             else:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
-
-    def _store_row_floor(self, address: int, kind: int, cell: Cell) -> None:
-        floors, size_bytes = self._row_floors, ROW_FLOOR_FORMAT.size
-        offset = (address * len(ROW_KINDS) + ROW_KINDS.index(kind)) * size_bytes
-        if offset >= len(floors):
-            floors += bytes(offset + size_bytes - len(floors))
-        ROW_FLOOR_FORMAT.pack_into(floors, offset, cell.sequence >> SUBTICK_BITS)
-        self._context.defer_record(ROW_FLOORS_KEY, floors)
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
@@ -331,7 +336,8 @@ class Replica:
         ):
             return False
         self._alive_addresses.add(address)
-        self.next_expiry_us = min(self.next_expiry_us, self.heard_us[address] + GONE_TIMEOUT_US)
+        expiry_us = self.heard_us[address] + GONE_TIMEOUT_US
+        self.next_expiry_us = min(self.next_expiry_us, expiry_us, now_us + self.catch_up_us)
         if is_gone:
             self._gone_addresses.remove(address)
             context.store_record(f"{GONE_KEY_PREFIX}{address}", None)

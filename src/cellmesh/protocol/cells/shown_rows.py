@@ -1,0 +1,50 @@
+"""The row cells that this reader has shown, synced before a client sees them.
+
+A sync stores its cells as one record of a circular log. Record 0 holds every cell, so the others
+can then be overwritten.
+"""
+
+from typing import NamedTuple
+
+from cellmesh.protocol.cells.rows import CELL_KINDS, Cell
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.effects import Effects
+from cellmesh.protocol.entries import Session
+
+SHOWN_ROWS_KEY_PREFIX = "shown-rows/"
+LOG_RECORD_COUNT = 32  # So many turns hold as many cells as record 0 does in a large mesh.
+
+
+class ShownCell(NamedTuple):
+    session: Session
+    cell: Cell
+    written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
+
+
+class ShownRowLog:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        records = context.load_records(SHOWN_ROWS_KEY_PREFIX, dict[int, ShownCell])
+        items = (item for _, record in records for item in record.items())
+        self._cells: dict[int, ShownCell] = {}
+        for index, (session, (sequence, value), _) in sorted(
+            items, key=lambda item: (item[1].cell.sequence, item[1].session.order)
+        ):
+            cell = Cell(sequence, tuple(value) if isinstance(value, list) else value)
+            self._cells[index] = ShownCell(session, cell, DISTANT_PAST_US)
+        self._record_index = -1
+        self._record = self._cells
+        self._effects: Effects | None = None  # Those that sync `_record`.
+
+    def get_cell(self, owner: int, kind: int) -> ShownCell | None:
+        return self._cells.get(owner * len(CELL_KINDS) + kind)
+
+    def store_cell(self, kind: int, shown: ShownCell) -> None:
+        context = self._context
+        if self._effects is not context.effects:
+            self._effects = context.effects
+            self._record_index = (self._record_index + 1) % LOG_RECORD_COUNT
+            self._record = {} if self._record_index else self._cells
+            context.require_record(f"{SHOWN_ROWS_KEY_PREFIX}{self._record_index}", self._record)
+        index = shown.session.owner * len(CELL_KINDS) + kind
+        self._cells[index] = self._record[index] = shown

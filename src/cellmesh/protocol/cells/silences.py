@@ -1,0 +1,29 @@
+"""For how long overdue owners have been unheard, so that a restart does not renew their timeout.
+
+A node cannot tell how long it was off, or how old its disk is. So a stored silence counts as if the
+boot had followed the last sync at once, and it is removed in the sync that brings newer evidence.
+"""
+
+from cellmesh.protocol.context import NodeContext
+
+SILENCES_KEY = "silences"
+
+
+class SilenceLog:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.stored_us: dict[int, int] = context.load_record(SILENCES_KEY, {})  # By address.
+        self._boot_silences_us: dict[int, int] = dict(self.stored_us)
+
+    def get_evidence_limit_us(self, address: int) -> int:
+        """Return an upper bound on the evidence that this node had before its boot."""
+        return -self._boot_silences_us.get(address, 0)
+
+    def store_silences(self, silences_us: dict[int, int]) -> None:
+        if silences_us != self.stored_us:
+            self.stored_us = silences_us
+            self._context.require_record(SILENCES_KEY, silences_us)
+
+    def remove_silence(self, address: int) -> None:
+        del self.stored_us[address]
+        self._context.require_record(SILENCES_KEY, self.stored_us)

@@ -1,0 +1,124 @@
+"""Restarts and lost disks neither delay a gone report nor bring back an old value."""
+
+import pytest
+
+from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.cells.rows import POSITION, Form
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.values import CellKind
+
+
+def restart_node(mesh, node, *disk_actions):
+    for action in ("crash", *disk_actions, "start"):
+        mesh.apply_action(action, [node])
+
+
+def get_state(mesh, reader="ben"):
+    return mesh.get_owner(reader, "ana").state
+
+
+@pytest.mark.parametrize("restart_times_s", [(720,), (300, 500, 700)])
+def test_restart_does_not_renew_the_timeout_of_a_dead_radio(start_mesh, restart_times_s):
+    mesh = start_mesh(duration_s=1100)
+    mesh.apply_action("crash", ["ana"])
+    crash_us = mesh.now_us
+    for time_s in restart_times_s:
+        mesh.advance_to(crash_us + time_s * SECOND_US)
+        restart_node(mesh, "ben")
+    mesh.advance_to(crash_us + 860 * SECOND_US)
+    assert get_state(mesh) is OwnerState.CATCHING_UP
+    # Each crash loses the time since the last stored silence, which is at most 30 s.
+    mesh.advance_to(crash_us + (900 + 30 * len(restart_times_s)) * SECOND_US)
+    assert get_state(mesh) is OwnerState.GONE
+    assert mesh.finish().violations == []
+
+
+def test_evidence_just_before_a_crash_outranks_the_stored_silence(start_mesh):
+    mesh = start_mesh(duration_s=1700)
+    mesh.apply_action("partition", ["ana"])
+    mesh.advance(700)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ana").last_heard_age_us < 60 * SECOND_US, 120)
+    mesh.apply_action("partition", ["ben"])
+    restart_node(mesh, "ben")
+    mesh.advance(860)
+    assert get_state(mesh) is OwnerState.CATCHING_UP
+    assert mesh.finish().violations == []
+
+
+def test_reader_that_was_off_during_a_shutdown_reports_it(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("crash", ["ben"])
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(120)
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 300)
+    assert mesh.finish().violations == []
+
+
+def test_notice_of_an_earlier_session_does_not_mark_a_running_owner_as_gone(ana, ben):
+    address = ana.session.owner
+    ana.state.owner.write_position(0, 45, -120)
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
+    ana.state.owner.end_session(10 * SECOND_US)
+    ben.now_us = 100 * SECOND_US
+    ben.state.replica.note_evidence([address], 90 * SECOND_US, ben.now_us)
+    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=10 * SECOND_US)
+    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
+    assert POSITION in ben.state.replica.get_cells(address, ben.now_us)
+
+
+def test_restarted_readers_show_the_position_of_a_wiped_owner(start_mesh):
+    mesh, readers = start_mesh(), ["ridge", "ben", "cho"]
+    old_copy = mesh.write_cell("ana", PositionWrite(45.003, -120.002))
+    mesh.advance(90)
+    assert mesh.read_cell("ben", "ana", CellKind.POSITION) == old_copy
+    mesh.apply_action("crash", readers)
+    restart_node(mesh, "ana", "wipe")
+    expected = mesh.write_cell("ana", PositionWrite(45.001, -120.004)).value
+    mesh.advance(180)
+    mesh.apply_action("start", readers)
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.POSITION), 180)
+    assert mesh.read_cell("ben", "ana", CellKind.POSITION).value == expected
+    assert mesh.finish().violations == []
+
+
+def test_wall_clock_step_does_not_revive_the_position_of_a_restored_disk(start_mesh):
+    mesh = start_mesh()
+    mesh.write_cell("ana", PositionWrite(45.003, -120.002))
+    mesh.advance(60)
+    mesh.apply_action("snapshot", ["ana"])
+    restart_node(mesh, "ana")
+    expected = mesh.write_cell("ana", PositionWrite(45.001, -120.004)).value
+    mesh.advance(120)
+    mesh.apply_action("clock_step", ["ana"], -3600)
+    restart_node(mesh, "ana", "restore")
+    mesh.advance(240)
+    for reader in ("ana", "ben"):
+        assert mesh.read_cell(reader, "ana", CellKind.POSITION).value == expected
+    assert mesh.finish().violations == []
+
+
+def test_adopted_status_is_not_dated_to_its_adoption(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+
+    def shows_status(text):
+        copy = mesh.read_cell("ben", "ana", CellKind.STATUS)
+        return copy.value == text and copy.epoch > 1
+
+    mesh.write_cell("ana", StatusWrite("all fine"))
+    mesh.advance(60)
+    mesh.apply_action("snapshot", ["ana"])
+    mesh.apply_action("partition", ["ben"])
+    mesh.write_cell("ana", StatusWrite("need help"))
+    mesh.advance(400)
+    mesh.apply_action("partition", ["ana", "ben"])
+    restart_node(mesh, "ana", "restore")
+    mesh.wait_until(lambda: shows_status("all fine"), 180)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: shows_status("need help"), 180)
+    age_us = mesh.get_owner("ben", "ana").cells[CellKind.STATUS].value_age_us
+    assert age_us is None or age_us >= 400 * SECOND_US
