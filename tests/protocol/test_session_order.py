@@ -128,3 +128,61 @@ def test_session_is_on_the_disk_before_its_row_is_shown(ana, ben):
     ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
     assert ben.state.replica.get_cells(address, ben.now_us)
     assert ben.boot_successor().state.sessions.get_session(address) == ana.session
+
+
+@pytest.mark.parametrize("is_message_recovered", [False, True])
+def test_sender_that_knows_of_its_lost_disk_tells_a_new_reader(ana, ben, is_message_recovered):
+    overtaken, other = ana.send_message("ben", "a"), ana.send_message("cho", "b")
+    ana = ana.boot_successor({})
+    if is_message_recovered:
+        ana = ana.boot_successor()  # Its epoch is then above that of the lost session.
+    ana.merge_entries(other if is_message_recovered else other.session)
+    messages = [ana.send_message("#all", text) for text in "cd"]
+    assert deliver_messages(ben, *messages) == ["reset", "c", "d"]
+    assert deliver_messages(ben, overtaken)[-1] == "a (late)"
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_sender_that_learns_of_its_lost_disk_between_two_sends_tells_the_reader(
+    ana, ben, is_reversed
+):
+    other = ana.send_message("cho", "a")
+    ana = ana.boot_successor({}).boot_successor()
+    first = ana.send_message("#all", "b")
+    ana.merge_entries(other)
+    messages = [first, ana.send_message("#all", "c")]
+    expected = ["reset", "b", "c"] if is_reversed else ["b", "reset", "c"]
+    assert deliver_messages(ben, *messages[:: -1 if is_reversed else 1]) == expected
+
+
+def test_later_gap_does_not_readmit_a_message_that_a_lost_disk_confirmed(ana, ben):
+    confirmed, second = send_confirmed_message(ana, "ben", "a"), ana.send_message("#all", "b")
+    missing, fourth = (ana.send_message("ben", text) for text in "cd")
+    assert deliver_messages(ben, second, fourth) == ["b"]
+    ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
+    assert describe_events(ben.take_events()) == ["gap", "d"]
+    assert deliver_messages(ben.boot_successor(), confirmed, missing) == ["c (late)"]
+
+
+def test_message_is_not_late_if_the_lost_session_was_known_before_its_send(ana, ben):
+    first = ana.send_message("#all", "a")
+    ben.merge_entries(ana.session)
+    second, sent_us = ana.boot_successor({}).send_message("#all", "b"), ben.now_us
+    assert deliver_messages(ben, first) == ["a"]
+    assert deliver_messages(ben, second, created_us=sent_us) == ["reset", "b"]
+
+
+def test_reset_notice_follows_the_messages_that_provably_precede_the_loss(ana, ben):
+    first = ana.send_message("#all", "a")
+    ben.merge_entries(ana.session)
+    ana = ana.boot_successor({})
+    ben.merge_entries(ana.session, created_us=ben.now_us)
+    second = ana.send_message("#all", "b")
+    assert deliver_messages(ben, first) == ["a"]
+    assert deliver_messages(ben, second, created_us=ben.now_us) == ["reset", "b"]
+
+
+@pytest.mark.xfail(strict=True, reason="The late mark also stands for an unknown order.")
+def test_newest_message_of_unknown_age_is_not_late_after_a_wipe(ana, ben):
+    deliver_messages(ben, ana.send_message("#all", "a"))
+    assert deliver_messages(ben, ana.boot_successor({}).send_message("#all", "b")) == ["reset", "b"]

@@ -22,5 +22,5 @@ def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
 
 
 def skip_gap(reader, sender):
-    reader.state.inbox.skip_gap(sender.session.owner, reader.now_us)
+    reader.state.skip_gap(sender.session.owner, reader.now_us)
     return describe_events(reader.take_events())

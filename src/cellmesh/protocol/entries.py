@@ -127,6 +127,7 @@ class Message(SessionEntry, frozen=True, tag=3):
     recipient: int  # See `mail/recipients.py`.
     links: tuple[Link, ...]
     body: bytes
+    has_lost_disk: bool = False  # The sender knew so; its links may then omit earlier messages.
 
     @cached_property
     def id(self) -> MessageId:

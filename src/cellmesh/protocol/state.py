@@ -46,6 +46,12 @@ from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.values import CellKind, MessageId
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 
+PENDING_RECEIPT_KEY_PREFIX = "pending-receipts/"
+
+
+def _get_pending_receipt_key(receipt: Receipt) -> str:
+    return PENDING_RECEIPT_KEY_PREFIX + "/".join(map(str, receipt.id))
+
 
 class ReplicatedState:
     def __init__(self, context: NodeContext, clock: MeshClock) -> None:
@@ -64,9 +70,15 @@ class ReplicatedState:
         self._restore_entries()
 
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
-        message = self.outbox.create_message(self.owner.session, recipient, text)
+        owner = self.owner
+        message = self.outbox.create_message(owner.session, recipient, text, owner.has_lost_disk)
         self._publish_entry(message, now_us)
         return message.id
+
+    def skip_gap(self, sender: int, now_us: int) -> None:
+        """Give up what the first blocked message of `sender` waits for."""
+        self.inbox.skip_gap(sender, now_us)
+        self._publish_receipts(now_us)
 
     def publish_site(self, now_us: int) -> None:
         """Publish this repeater's position as its site, unless the held site is near it."""
@@ -99,6 +111,9 @@ class ReplicatedState:
             self._publish_receipts(now_us)
             if entry.owner == self._context.address:
                 self._note_own_entry(entry, is_replacement, now_us)
+        elif isinstance(entry, Message) and not is_replacement:
+            # It is a ring behind. Its holder repeats it until the newest message evicts it there.
+            self.new_entries.append(self.store.get_newest_message(entry))
         if isinstance(entry, Session):
             if self.sessions.get_session(entry.owner) == entry:
                 self._fresh_addresses.add(entry.owner)
@@ -117,7 +132,7 @@ class ReplicatedState:
         own = self.unacknowledged_entries.get(entry.key)
         if own is None or own.order != entry.order:
             return
-        del self.unacknowledged_entries[entry.key]
+        self._release_entry(entry.key)
         if isinstance(entry, Message):
             self.outbox.acknowledge_message(entry.id)
         elif isinstance(entry, CellWrite) and entry.session == self.owner.session:
@@ -207,15 +222,17 @@ class ReplicatedState:
             self.unacknowledged_entries[walk_in.key] = walk_in
         for message in filter(None, map(store.get_message, self.outbox.list_pending_ids())):
             self.unacknowledged_entries[message.key] = message
+        for _, receipt in context.load_records(PENDING_RECEIPT_KEY_PREFIX, Receipt):
+            self.unacknowledged_entries[receipt.key] = receipt
+            if receipt.key not in store.entries:
+                self._release_entry(receipt.key)
         self._publish_receipts(0)
 
     def _note_own_entry(self, entry: Entry, is_replacement: bool, now_us: int) -> None:
         """Take a new entry that another node has sent, and whose owner is this node."""
         if isinstance(entry, Receipt):
             self.outbox.report_late_receipt(entry.id)
-        elif isinstance(entry, Message) and is_replacement:
-            self.outbox.acknowledge_message(entry.id)
-        elif isinstance(entry, Message) and not self.inbox.was_evicted(entry):
+        elif isinstance(entry, Message) and not (is_replacement or self.inbox.was_evicted(entry)):
             self.outbox.note_recovered_message(entry)
             self.owner.note_lost_message(entry.session, now_us)
 
@@ -231,21 +248,34 @@ class ReplicatedState:
                 or session.epoch == held.epoch
                 or (is_later and session.epoch < held.epoch)
             ):
-                self.inbox.note_unordered_sessions(held, session, now_us)
+                self.inbox.note_session_start(held, record.learned_us)
+                self.inbox.note_unordered_sessions(held, session, is_later, now_us)
 
-    def _publish_entry(self, entry: Entry, now_us: int) -> None:
+    def _publish_entry(self, entry: Entry, now_us: int, created_us: int | None = None) -> None:
         if self.store.is_new(entry):
-            self._add_entry(entry, now_us, now_us)
+            self._add_entry(entry, now_us if created_us is None else created_us, now_us)
             self.unacknowledged_entries[entry.key] = entry
 
     def _publish_receipts(self, now_us: int) -> None:
         while self.inbox.receipts:
-            self._publish_entry(self.inbox.receipts.pop(0), now_us)
+            receipt = self.inbox.receipts.pop(0)
+            self._publish_entry(receipt, now_us)
+            if receipt.key in self.unacknowledged_entries:
+                self._context.store_record(_get_pending_receipt_key(receipt), receipt)
+
+    def _release_entry(self, key: Key) -> None:
+        """Stop repeating an entry."""
+        entry = self.unacknowledged_entries.pop(key, None)
+        if isinstance(entry, Receipt):
+            self._context.defer_record(_get_pending_receipt_key(entry), None)
 
     def _add_entry(self, entry: Entry, created_us: int, now_us: int) -> None:
         is_replacement = entry.key in self.store.entries
         for key in (entry.key, *self.store.add_entry(entry, created_us, now_us)):
-            self.unacknowledged_entries.pop(key, None)
+            own = self.unacknowledged_entries.get(key)
+            if isinstance(own, Message):  # A better copy, or a ring of successors, proves a holder.
+                self.outbox.acknowledge_message(own.id)
+            self._release_entry(key)
         self.new_entries.append(entry)
         if is_replacement and isinstance(entry, Message):
             self.inbox.replace_message(entry, now_us)

@@ -64,6 +64,10 @@ class HeldEntry(NamedTuple):
     scope_index: int
 
 
+def _get_number(entry: Entry) -> int:
+    return entry.id.number if isinstance(entry, Message | Receipt) else 0
+
+
 def _hold_entry(entry: Entry, created_us: int, received_us: int) -> HeldEntry:
     number = sum(entry.id) if isinstance(entry, Message | Receipt) else 0
     index = entry.owner << NUMBER_BITS | number % (1 << NUMBER_BITS)
@@ -85,7 +89,8 @@ class EntryStore:
         self.buckets: dict[Scope, Bucket] = {}
         self.change_count = 0
         self._streams: dict[Key, tuple[int, ...]] = {}  # Numbers, by `_get_stream_key`.
-        for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry):
+        entries = [entry for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry)]
+        for entry in sorted(entries, key=_get_number):  # Nearly the order of reception.
             self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
 
     def get_entry(self, key: Key) -> Entry | None:
@@ -98,6 +103,10 @@ class EntryStore:
 
     def get_receipt(self, message_id: MessageId) -> Entry | None:
         return self.get_entry(("receipt", *message_id))
+
+    def get_newest_message(self, message: Message) -> Entry:
+        """Return the newest message of the stream of `message`, which must not be empty."""
+        return self.entries[(*message.key[:-1], max(self._streams[_get_stream_key(message)]))].entry
 
     def get_bucket(self, scope: Scope) -> Bucket:
         if scope not in self.buckets:
@@ -112,6 +121,12 @@ class EntryStore:
     def list_undelivered_messages(self) -> list[HeldEntry]:
         buckets = (each for key, each in self.buckets.items() if key.topic == UNDELIVERED_TOPIC)
         return [held for bucket in buckets for held in bucket.entries.values()]
+
+    def has_undelivered_message(self, sender: int, recipient: int) -> bool:
+        entries = (
+            held.entry for held in self.list_entries(Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender))
+        )
+        return any(isinstance(entry, Message) and entry.recipient == recipient for entry in entries)
 
     def list_undelivered_recipients(self) -> set[int]:
         entries = (held.entry for held in self.list_undelivered_messages())
@@ -128,14 +143,11 @@ class EntryStore:
     def is_new(self, entry: Entry) -> bool:
         if (held := self.entries.get(entry.key)) is not None:
             return entry.order > held.entry.order
-        if isinstance(entry, Message | Receipt):
-            numbers = self._streams.get(_get_stream_key(entry), ())
-            return entry.id.number > max(numbers, default=0) - RING_SIZE
-        return True
+        return not (isinstance(entry, Message) and self._is_behind_ring(entry))
 
     def add_entry(self, entry: Entry, created_us: int, now_us: int) -> list[Key]:
-        """Store an entry that `is_new`; return the keys that are now a ring behind, and evicted."""
-        evicted_keys = []
+        """Store an entry that `is_new`; return the keys of the entries that it evicts."""
+        evicted = self._list_evicted_entries(entry)
         if (superseded := self.entries.get(entry.key)) is not None:
             self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
         self._index_entry(_hold_entry(entry, created_us, now_us))
@@ -143,16 +155,44 @@ class EntryStore:
             self._context.defer_record(get_record_key(entry), entry)
         else:
             self._store_record(entry, entry)
-        if isinstance(entry, Message | Receipt):
-            stream_key, floor = _get_stream_key(entry), entry.id.number - RING_SIZE
+        for each in evicted:
+            self._remove_from_buckets(self.entries.pop(each.key), self._list_topics(each), now_us)
+            self._store_record(each, None)
+            stream_key = _get_stream_key(each)
             stream = self._streams[stream_key]
-            self._streams[stream_key] = tuple(number for number in stream if number > floor)
-            for number in (number for number in stream if number <= floor):
-                evicted = self.entries.pop((*entry.key[:-1], number))
-                self._remove_from_buckets(evicted, self._list_topics(evicted.entry), now_us)
-                self._store_record(evicted.entry, None)
-                evicted_keys.append(evicted.entry.key)
-        return evicted_keys
+            self._streams[stream_key] = tuple(
+                number for number in stream if number != each.id.number
+            )
+        return [each.key for each in evicted]
+
+    def _is_behind_ring(self, entry: Message | Receipt) -> bool:
+        numbers = self._streams.get(_get_stream_key(entry), ())
+        return entry.id.number <= max(numbers, default=0) - RING_SIZE
+
+    def _list_evicted_entries(self, new: Entry) -> list[Message | Receipt]:
+        """Messages are kept by recipient and receipts are not, so a receipt outlives its ring.
+
+        It does while its message is held. One that arrives behind the ring without its message is
+        kept until a ring of such receipts has followed, so that it is acknowledged and forwarded.
+        """
+        if not isinstance(new, Message | Receipt):
+            return []
+        numbers = self._streams.get(_get_stream_key(new), ())
+        floor = max(numbers, default=0) - RING_SIZE
+        ids = [
+            new.id._replace(number=number)
+            for number in numbers
+            if number <= max(floor, new.id.number - RING_SIZE)
+        ]
+        if isinstance(new, Message):
+            receipts = (Receipt(each) for each in ids if self.get_receipt(each))
+            return [
+                *filter(None, map(self.get_message, ids)),
+                *filter(self._is_behind_ring, receipts),
+            ]
+        orphans = [Receipt(each) for each in ids if not self.get_message(each)]
+        late_orphans = [each for each in orphans if each.id.number <= floor]
+        return [*(each for each in orphans if each.id.number > floor), *late_orphans[:-RING_SIZE]]
 
     def _store_record(self, entry: Entry, value: Entry | None) -> None:
         subject = entry.id if isinstance(entry, Message) else None
@@ -172,7 +212,11 @@ class EntryStore:
         is_replacement = entry.key in self.entries
         self.entries[entry.key] = held
         self.change_count += 1
-        for topic in self._list_topics(entry):
+        # Nodes keep different receipts behind the ring, so no digest covers those.
+        is_listed = not (isinstance(entry, Receipt) and self._is_behind_ring(entry))
+        if isinstance(entry, Receipt) and entry.id.number > RING_SIZE:
+            self._unlist_receipts(entry, held.received_us)
+        for topic in self._list_topics(entry) if is_listed else ():
             bucket = self.get_bucket(get_bucket_scope(topic, entry.owner))
             bucket.entries[entry.key] = held
             bucket.digest ^= entry.fingerprint
@@ -182,6 +226,13 @@ class EntryStore:
             self._streams[stream_key] = (*self._streams.get(stream_key, ()), entry.id.number)
         if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):
             self._remove_from_buckets(message, (UNDELIVERED_TOPIC,), held.received_us)
+
+    def _unlist_receipts(self, new: Receipt, now_us: int) -> None:
+        for number in self._streams.get(_get_stream_key(new), ()):
+            if number <= new.id.number - RING_SIZE:
+                self._remove_from_buckets(
+                    self.entries[(*new.key[:-1], number)], (new.owner,), now_us
+                )
 
     def _remove_from_buckets(self, held: HeldEntry, topics: tuple[int, ...], now_us: int) -> None:
         for topic in topics:

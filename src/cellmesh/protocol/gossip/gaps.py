@@ -12,10 +12,13 @@ from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.entries import Link, Message
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.values import MessageId
 
 GAP_TIMEOUT_LAPS = 4  # One for each step from a holder: audit, inventory, entry, and its relaying.
 GAP_TIMEOUT_CYCLES = 4  # Added, so that a holder among the radios is heard despite lost reports.
 CONTACT_TICKS = 2  # Evidence is rounded down by up to a tick, and renewed at most once in a tick.
+# Relays round evidence down to a minute, and it waits behind the sender's backlog at each hop.
+MAX_EVIDENCE_LAG_US = GONE_TIMEOUT_US // 3
 
 
 class GapTimer:
@@ -42,7 +45,7 @@ class GapTimer:
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
         prospect_us = max([self._repaired_us, *self._returned_us.values()])
-        heard_us = self._state.replica.heard_us[message.owner]
+        heard_us = self._state.replica.heard_us[message.owner] + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):
                 since_us = max(since_us, self._returned_us.get(message.owner, 0))
@@ -52,30 +55,41 @@ class GapTimer:
         # A node can lose its disk without noticing, so a prospect without proof is bounded.
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
 
+    def _get_latest_session_id(self, message: Message) -> int | None:
+        """A wiped sender's session has the lower epoch until it hears of the held one."""
+        state = self._state
+        record, held = state.replica.records[message.owner], state.store.entries.get(message.key)
+        if record and held and held.created_us >= record.learned_us:
+            return message.session.session_id
+        return state.sessions.get_session_id(message.owner)
+
     def _must_sender_supply(self, message: Message, link: Link) -> bool:
         """A session holds its own messages, and those of its history that it links to."""
-        current_id = self._state.sessions.get_session_id(message.owner)
-        is_held = link.session_id == current_id or (
-            message.session.session_id == current_id
-            and self._state.inbox.is_in_history(message.session, link)
+        inbox, current_id = self._state.inbox, self._get_latest_session_id(message)
+        if link.recipient == message.owner or self._may_have_confirmed(message.owner, link):
+            return False
+        return link.session_id == current_id or any(
+            each.session.session_id == current_id
+            and link in each.links
+            and inbox.is_in_history(each, link)
+            for each, _, _ in inbox.blocked_messages[message.owner]
         )
-        return is_held and not self._may_have_confirmed(message.owner, link)
 
     def _may_have_confirmed(self, sender: int, link: Link) -> bool:
-        """Return whether an earlier session of this node may have sent a receipt for `link`."""
-        state = self._state
-        return (
-            is_direct(link.recipient)
-            and state.owner.session.epoch > 1
-            and not state.inbox.is_sent_since_boot(sender, link)
-        )
+        """Return whether an earlier session of this node may have sent a receipt for `link`.
+
+        Epoch 1 does not rule that out: a wiped node may never hear of its lost session.
+        """
+        return is_direct(link.recipient) and not self._state.inbox.is_sent_since_boot(sender, link)
 
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
-        if state.inbox.has_left_ring(message.owner, link):
+        is_absent = link.recipient == message.owner and message.session.epoch > 0
+        if is_absent or state.inbox.has_left_ring(message.owner, link):
             return False
-        if state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link):
+        receipt = state.store.get_receipt(MessageId(message.owner, link.session_id, link.number))
+        if receipt or (state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link)):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
-        is_current = link.session_id == state.sessions.get_session_id(message.owner)
+        is_current = link.session_id == self._get_latest_session_id(message)
         has_same_disk = is_current or not state.inbox.has_reset(message.owner)
         return has_same_disk or self._must_sender_supply(message, link)

@@ -60,6 +60,7 @@ class Repair:
         self.is_relay = False
         self.unanswered_count = 0  # Of requests that were sent again since the last progress.
         self.has_progress = False  # A request was answered since the caller last cleared this.
+        self.has_oversized_request = False  # The last frame was too small for one, even if empty.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
         self._sent_requests: dict[Scope, int] = {}
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
@@ -199,11 +200,16 @@ class Repair:
 
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
+        self.has_oversized_request = False
         # Messages come before cells; then the answer with the most readers; then the newest.
         newest_first = list(reversed(self._requests))
         scopes = sorted(newest_first, key=lambda each: -self._compute_weight(each))
         for scope in sorted(scopes, key=lambda each: each.topic == CELLS_TOPIC):
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
+            if body.count_bits(request) > body.free_bits + body.writer.size_bits:
+                self.has_oversized_request = True
+                self.unanswered_count += 1
+                continue
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
             self.unanswered_count += (
@@ -280,11 +286,11 @@ class Repair:
         inbox = self._state.inbox
         self.gap_timer.update_contacts(now_us)
         for sender, messages in list(inbox.blocked_messages.items()):
-            progress_us = inbox.get_delivery_us(messages[0].message)
+            progress_us = inbox.get_progress_us(messages[0].message)
             while sender in inbox.blocked_messages and self._review_gap(
                 sender, progress_us, now_us
             ):
-                inbox.skip_gap(sender, now_us)
+                self._state.skip_gap(sender, now_us)
 
     def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
         """Request what the sender's first blocked message needs; return whether to give it up."""
@@ -305,7 +311,8 @@ class Repair:
         if now_us >= due_us:
             topics, since_us = set(inbox.recipient_names), due_us
         topics = {key for key in topics if self._matched_us.get(key, DISTANT_PAST_US) < since_us}
-        for topic in sorted(topics):
+        # A renewed request for the whole topic would go ahead of those for its parts, for ever.
+        for topic in sorted(topics - {scope.topic for scope in self._requests if scope.depth}):
             self.request_scope(Scope(topic))
         return now_us >= due_us and not topics
 

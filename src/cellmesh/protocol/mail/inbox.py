@@ -26,6 +26,12 @@ class SenderState(msgspec.Struct, array_like=True):
     earlier_ids: list[int] = []  # Sessions that provably precede a delivered message.
     # By session id: the last number that left the ring of record format 1 on this disk.
     evicted_numbers: dict[int, int] = {}
+    gap_ranges: dict[int, list[tuple[int, int]]] = {}  # By session id: (first, last number).
+
+    def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
+        """A migrated record has only the end of the last range."""
+        last_number = self.last_gap_numbers.get(session_id, 0)
+        return self.gap_ranges.get(session_id, [(1, last_number)] if last_number else [])
 
 
 class ReceivedMessage(NamedTuple):
@@ -48,6 +54,8 @@ class Inbox:
         }
         self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
         self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
+        self._backlog_us: dict[int, int] = {}  # By sender: the last arrival of an overdue message.
+        self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
         self.receipts: list[Receipt] = []  # To be published.
@@ -55,9 +63,12 @@ class Inbox:
     def add_message(self, message: Message, sent_us: int, now_us: int) -> None:
         """Take a message that has just been stored."""
         if self._is_addressed(message):
-            if message.session.session_id not in self._get_state(message.owner).cursors:
-                self._started_us.setdefault(message.id[:2], now_us)
+            self.note_session_start(message.session, now_us)
+            state = self._get_state(message.owner)
+            state.is_reset_due |= message.has_lost_disk and not state.has_reset
             messages = self.blocked_messages.setdefault(message.owner, [])
+            if messages and sent_us < min(each.received_us for each in messages):
+                self._backlog_us[message.owner] = now_us
             messages.append(ReceivedMessage(message, sent_us, now_us))
             messages.sort(key=lambda each: (each.message.session.epoch, each.message.number))
             self.deliver_messages(message.owner, now_us)
@@ -83,8 +94,19 @@ class Inbox:
             if message.number > cursors.get(message.session.session_id, 0):
                 self.add_message(message, DISTANT_PAST_US, 0)
 
-    def note_unordered_sessions(self, first: Session, second: Session, now_us: int) -> None:
+    def note_session_start(self, session: Session, started_us: int) -> None:
+        """Take an upper bound of the time at which `session` started."""
+        key, cursors = (session.owner, session.session_id), self._get_state(session.owner).cursors
+        if key in self._started_us or session.session_id not in cursors:
+            self._started_us[key] = min(started_us, self._started_us.get(key, started_us))
+
+    def note_unordered_sessions(
+        self, first: Session, second: Session, is_second_later: bool, now_us: int
+    ) -> None:
+        """Take two sessions that a lost disk separates."""
         state = self._get_state(first.owner)
+        if is_second_later and not (state.is_reset_due or first.session_id in state.unordered_ids):
+            self._lost_sessions.add(first)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
             for session_id in new_ids.difference(state.cursors):
                 self._started_us.setdefault((first.owner, session_id), now_us)
@@ -94,23 +116,24 @@ class Inbox:
 
     def list_missing_links(self, message: Message) -> list[Link]:
         cursors = self._get_state(message.owner).cursors
-        return [
-            link
-            for link in message.links
-            if (link.recipient in self.recipient_names or link.recipient == message.owner)
-            and link.number > cursors.get(link.session_id, 0)
-        ]
+        links = self._list_own_links(message)
+        return [link for link in links if link.number > cursors.get(link.session_id, 0)]
 
-    def get_delivery_us(self, message: Message) -> int:
-        """Return the time of the last delivery from the session of `message`, or 0."""
-        return self._delivered_us.get(message.id[:2], 0)
+    def get_progress_us(self, message: Message) -> int:
+        """Return the last delivery from the session of `message`, or from its sender's backlog."""
+        return max(
+            self._delivered_us.get(message.id[:2], 0), self._backlog_us.get(message.owner, 0)
+        )
 
     def is_sent_since_boot(self, sender: int, link: Link) -> bool:
         """Return whether a missing message provably follows the boot, so no lost disk had it."""
         return (sender, link.session_id) in self._fresh_sessions
 
-    def is_in_history(self, session: Session, link: Link) -> bool:
-        """Return whether `link` is known to name a message of the history of `session`."""
+    def is_in_history(self, message: Message, link: Link) -> bool:
+        """Return whether `link` is known to name a message of the history of `message`."""
+        session = message.session
+        if not message.has_lost_disk or link.session_id == session.session_id:
+            return True
         last = self._get_state(session.owner).last_session
         if last is not None and last.session_id == link.session_id:
             return last.history_id == session.history_id
@@ -124,13 +147,15 @@ class Inbox:
     def is_beyond_ring(self, sender: int) -> bool:
         """Return whether the first blocked message waits only for messages that left the ring.
 
-        That is unknown if the gap includes the start of a session, which links to earlier ones.
+        That is unknown if the gap includes a session's start, and no link names an earlier one.
         """
         message, cursors = self.blocked_messages[sender][0].message, self._get_state(sender).cursors
         links = self.list_missing_links(message)
+        names_predecessor = message.session.epoch == 1 or any(
+            link.session_id != message.id.session_id for link in self._list_own_links(message)
+        )
         return bool(links) and all(
-            self.has_left_ring(sender, link)
-            and (link.session_id in cursors or message.session.epoch == 1)
+            self.has_left_ring(sender, link) and (link.session_id in cursors or names_predecessor)
             for link in links
         )
 
@@ -163,6 +188,14 @@ class Inbox:
     def _is_addressed(self, message: Message) -> bool:
         return message.recipient in self.recipient_names and message.owner != self._context.address
 
+    def _list_own_links(self, message: Message) -> list[Link]:
+        """Return the links of `message` that apply to this reader, newest first."""
+        return [
+            link
+            for link in message.links
+            if link.recipient in self.recipient_names or link.recipient == message.owner
+        ]
+
     def _get_state(self, sender: int) -> SenderState:
         if sender not in self._senders:
             self._senders[sender] = SenderState()
@@ -184,10 +217,11 @@ class Inbox:
                 self._notice_gap(sender, session_id, number)
             return
         if message.recipient == context.address:
-            self.receipts.append(Receipt(message.id))
-            is_noticed = number <= state.last_gap_numbers.get(session_id, 0)
+            gap_ranges = state.list_gap_ranges(session_id)
+            is_noticed = any(first <= number <= last for first, last in gap_ranges)
             if is_late and message.session.epoch and not is_noticed:
-                return  # Its successor has no link to it, so this node's earlier disk had it.
+                return  # Its successor has no link to it, so this node's earlier disk passed it.
+            self.receipts.append(Receipt(message.id))
         may_lack_link = any(state.last_gap_numbers.values()) or not message.session.epoch
         if not is_late and may_lack_link and self._is_overtaken(state, message.session):
             state.cursors[session_id], is_late = number, True
@@ -239,26 +273,31 @@ class Inbox:
         has_delivery = state.cursors.get(session_id, 0) > state.last_gap_numbers.get(session_id, 0)
         # A notice for another session does not stand for this one, which may be the later.
         needs_no_notice = has_delivery or session_id in state.earlier_ids
-        if session == last or (state.has_reset and needs_no_notice):
+        is_new_loss = message.has_lost_disk and not state.has_reset
+        if not is_new_loss and (session == last or (state.has_reset and needs_no_notice)):
             return
-        is_successor = self._is_successor(state, message)
-        if state.is_reset_due or session_id in state.unordered_ids or not is_successor:
-            state.is_reset_due, state.has_reset = False, True
+        is_successor = not is_new_loss and self._is_successor(state, message)
+        is_due = state.is_reset_due or session_id in state.unordered_ids
+        if not is_successor or (is_due and session not in self._lost_sessions):
+            state.is_reset_due &= session in self._lost_sessions
+            state.has_reset = True
             state.unordered_ids = sorted({*state.unordered_ids, session_id})
             sender_name = self._directory.get_name(message.owner)
             self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
 
-    @staticmethod
-    def _is_successor(state: SenderState, message: Message) -> bool:
+    def _is_successor(self, state: SenderState, message: Message) -> bool:
         if (last := state.last_session) is None:
             return True
         if message.session.history_id != last.history_id:
             return False
-        # A migrated cursor also counts the messages to others, so no link has to name it.
-        return not last.epoch or any(
-            link.number <= state.last_gap_numbers.get(link.session_id, 0)
-            or (link.session_id, link.number) == (last.session_id, state.cursors[last.session_id])
-            for link in message.links
+        if not last.epoch:
+            return (
+                True  # A migrated cursor also counts the messages to others, so no link names it.
+            )
+        links = self._list_own_links(message)
+        last_id = (last.session_id, state.cursors[last.session_id])
+        return any((link.session_id, link.number) == last_id for link in links) or any(
+            link.number <= state.last_gap_numbers.get(link.session_id, 0) for link in links[:1]
         )
 
     def _read_text(self, message: Message) -> str:
@@ -276,5 +315,7 @@ class Inbox:
         self._context.emit_event(
             GapNoticed(sender, sender_name, session_id, first_number, last_number)
         )
+        gap_ranges = state.list_gap_ranges(session_id)
+        state.gap_ranges[session_id] = [*gap_ranges, (first_number, last_number)]
         state.cursors[session_id] = state.last_gap_numbers[session_id] = last_number
         self._context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)

@@ -15,12 +15,19 @@ from cellmesh.protocol.wire.crypto import encrypt_data
 
 SENT_KEY_PREFIX = "outbox/"
 RECOVERED_LINKS_KEY = "recovered-links"
+MAX_SESSION_HEAD_COUNT = 3  # Each adds about 5 bytes to every message.
 
 
 class SentMessage(msgspec.Struct, array_like=True):
     index: int  # Counts the messages sent from this disk.
     link: Link
     state: WriteState
+
+
+def _covers_link(link: Link, other: Link, new: Link) -> bool:
+    """Return whether a gap notice for `link` includes `other`, at every reader of `new`."""
+    has_all_readers = is_direct(new.recipient) or link.recipient in (new.recipient, other.recipient)
+    return has_all_readers and link.session_id == other.session_id and link.number >= other.number
 
 
 class Outbox:
@@ -53,7 +60,9 @@ class Outbox:
     def list_pending_ids(self) -> list[MessageId]:
         return [key for key, sent in self._ring.items() if sent.state is WriteState.PENDING]
 
-    def create_message(self, session: Session, recipient_name: str, text: str) -> Message:
+    def create_message(
+        self, session: Session, recipient_name: str, text: str, has_lost_disk: bool
+    ) -> Message:
         """Append to the ring. The caller stores the message in the same sync."""
         recipient = self._directory.resolve_recipient(recipient_name)
         key = self._get_key(recipient) if is_direct(recipient) else None
@@ -67,7 +76,9 @@ class Outbox:
         body = compress_text(text)
         if key is not None:
             body = encrypt_data(key, *self._get_id(sent), body, b"")
-        message = Message(session, number, recipient, self._list_all_links(link), body)
+        has_lost_disk |= any(each.recipient != session.owner for each in self._recovered_links)
+        links = self._list_all_links(link)
+        message = Message(session, number, recipient, links, body, has_lost_disk)
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
         self._set_state(sent, WriteState.PENDING)
@@ -105,8 +116,7 @@ class Outbox:
     def _list_all_links(self, new: Link) -> tuple[Link, ...]:
         """Return the links of `new`, grouped by session, and newest first within each."""
         links, covered_index = self._list_links(new)
-        if any(link.session_id != new.session_id for link in links[-1:]):
-            links += self._list_session_heads(new)
+        links += self._list_session_heads(new, links)
         links += (
             link
             for link, index in reversed(self._recovered_links.items())
@@ -116,11 +126,24 @@ class Outbox:
         links.sort(key=lambda link: (session_ids.index(link.session_id), -link.number))
         return tuple(dict.fromkeys(links))
 
-    def _list_session_heads(self, new: Link) -> list[Link]:
-        """Name each session's last send to this recipient, so that a gap hides no session."""
-        sends = (sent for sent in self._ring.values() if sent.link.recipient == new.recipient)
-        heads = {sent.link.session_id: sent for sent in sends}.values()
-        return [sent.link for sent in reversed(heads) if sent.state is not WriteState.DELIVERED]
+    def _list_session_heads(self, new: Link, links: list[Link]) -> list[Link]:
+        """Name the last sends of the newest earlier sessions to the readers of `new`.
+
+        `links` lead to them too, but a reader that skips a gap does not get the links within it.
+        """
+        heads: list[Link] = []
+        for sent in reversed(self._ring.values()):
+            link = sent.link
+            if len(heads) == MAX_SESSION_HEAD_COUNT:
+                break
+            if (
+                link.session_id != new.session_id
+                and sent.state is not WriteState.DELIVERED
+                and self._may_share_reader(link.recipient, new.recipient)
+                and not any(_covers_link(each, link, new) for each in (*links, *heads))
+            ):
+                heads.append(link)
+        return heads
 
     def _may_share_reader(self, *recipients: int) -> bool:
         if self._context.address in recipients:
@@ -153,9 +176,12 @@ class Outbox:
         """Return whether a channel message needs no link to the direct message `sent`.
 
         A delivered message still connects its session to the earlier ones, for a reader that has
-        lost its disk, until the session has a message to that channel.
+        lost its disk, until the session has a message to that channel. It also leads to any
+        earlier direct message that lacks a receipt.
         """
         if sent.state is not WriteState.DELIVERED or sent.link.session_id != new.session_id:
+            return False
+        if self._store.has_undelivered_message(self._context.address, sent.link.recipient):
             return False
         previous = self._newest_by_recipient.get(new.recipient)
         is_first_session = sent.link.number == sent.index + 1

@@ -82,6 +82,7 @@ def _write_message(writer: BitWriter, message: Message) -> None:
             writer.write_bits(link.session_id, SESSION_ID_BITS)
             writer.write_unsigned(link.number - 1, 1)
         session_id, number = link.session_id, link.number
+    writer.write_flag(message.has_lost_disk)
     writer.write_sized_bytes(message.body)
 
 
@@ -95,7 +96,8 @@ def _read_message(reader: BitReader, session: Session) -> Message:
         else:
             session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1) + 1
         links.append(Link(link_recipient, session_id, number))
-    return Message(session, own_number, recipient, tuple(links), reader.read_sized_bytes())
+    has_lost_disk, body = reader.read_flag(), reader.read_sized_bytes()
+    return Message(session, own_number, recipient, tuple(links), body, has_lost_disk)
 
 
 def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:

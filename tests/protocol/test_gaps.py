@@ -1,0 +1,136 @@
+"""How a reader requests a missing message, for how long it waits, and what its notice covers."""
+
+import pytest
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.effects import GapNoticed
+from cellmesh.protocol.entries import Receipt, Session
+from cellmesh.protocol.gossip.differences import MAX_CANDIDATE_COUNT
+from cellmesh.protocol.gossip.gaps import GapTimer
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.mail.outbox import MAX_SESSION_HEAD_COUNT
+from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
+from cellmesh.protocol.store import INDEX_BITS, Scope
+from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Digest
+
+
+def create_repair(reader):
+    return Repair(reader.context, reader.grid, reader.state, lambda *_: None)
+
+
+def list_requested_scopes(reader, repair):
+    """Return the scopes that the reader's next report requests."""
+    repair.review_blocked_messages(reader.now_us)
+    body = reader.envelope.create_body(HeaderForm.SHORT, reader.grid.find_slot(SlotKind.REPORT, 0))
+    repair.add_requests(body)
+    return [item.scope for item in body.items]
+
+
+def get_deadline_us(reader, message, heard_us):
+    reader.state.replica.note_evidence([message.owner], heard_us, heard_us)
+    progress_us = reader.state.inbox.get_progress_us(message)
+    return GapTimer(reader.grid, reader.state).get_deadline_us(message, progress_us)
+
+
+def test_blocked_reader_requests_the_parts_of_a_large_topic(ana, ben):
+    _, *messages = (ana.send_message("#all", "text") for _ in range(2 * MAX_CANDIDATE_COUNT))
+    ben.merge_entries(*messages)
+    repair, scope = create_repair(ben), Scope(messages[0].recipient)
+    assert list_requested_scopes(ben, repair) == [scope]
+    digest = Digest(scope, ana.state.store.compute_digest(scope), False)
+    repair.receive_digest(digest, ana.session.owner, 1, 0, ben.now_us)
+    assert scope in list_requested_scopes(ben, repair)[0].list_ancestors()
+
+
+def test_request_that_exceeds_a_report_blocks_no_other_and_counts_as_unanswered(ben):
+    repair, scope = create_repair(ben), Scope(ben.session.owner)
+    repair.request_scope(scope)
+    repair.request_scope(Scope(FIRST_HASHED_CODE, INDEX_BITS, 0))
+    assert list_requested_scopes(ben, repair) == [scope]
+    assert repair.unanswered_count == 1
+
+
+@pytest.mark.parametrize("proof", [None, "receipt", "lost session"])
+def test_wiped_reader_stops_waiting_for_a_message_that_it_had_confirmed(ana, ben, proof):
+    confirmed, blocked = (ana.send_message("ben", text) for text in "ab")
+    proofs = {"receipt": Receipt(confirmed.id), "lost session": Session(ben.session.owner, 1, 0)}
+    if proof is not None:
+        ben = ben.boot_successor()  # Its epoch is then above that of the lost session.
+        ben.merge_entries(proofs[proof])
+    ben.merge_entries(blocked)
+    expected_us = GapTimer(ben.grid, ben.state).timeout_us + (0 if proof else GONE_TIMEOUT_US)
+    assert get_deadline_us(ben, blocked, 10 * GONE_TIMEOUT_US) == expected_us
+
+
+def test_reader_waits_for_a_wiped_sender_that_has_not_raised_its_epoch(ana, ben):
+    ben.merge_entries(ana.boot_successor().session)
+    ana = ana.boot_successor({})
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked, created_us=ben.now_us)
+    assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US
+
+
+def test_reader_waits_for_a_sender_whose_evidence_is_minutes_old(ana, ben):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US + 240 * SECOND_US
+
+
+@pytest.mark.parametrize("is_backlog", [False, True])
+def test_only_the_backlog_of_a_restarted_sender_renews_the_wait(ana, ben, is_backlog):
+    _, blocked, old = (ana.send_message("#all", text) for text in "abc")
+    ana = ana.boot_successor()
+    new = ana.send_message("#all", "d")
+    ben.merge_entries(ana.boot_successor().session, blocked, created_us=DISTANT_PAST_US)
+    ben.now_us = 2 * GONE_TIMEOUT_US
+    if is_backlog:
+        ben.merge_entries(old, created_us=DISTANT_PAST_US)
+    else:
+        ben.merge_entries(new, created_us=ben.now_us)
+    assert (get_deadline_us(ben, blocked, ben.now_us) > ben.now_us) == is_backlog
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
+@pytest.mark.parametrize(
+    "restart_count",
+    [
+        1,
+        MAX_SESSION_HEAD_COUNT,
+        pytest.param(
+            MAX_SESSION_HEAD_COUNT + 1,
+            marks=pytest.mark.xfail(
+                strict=True, reason="A message names only the newest sessions."
+            ),
+        ),
+    ],
+)
+def test_gap_notices_cover_the_skipped_sessions(ana, ben, recipient, restart_count):
+    session_ids = []
+    for index in range(restart_count + 1):
+        ana = ana.boot_successor()
+        skipped = ana.send_message("#all" if index else recipient, "skipped")
+        ana.state.acknowledge_entry(skipped)
+        session_ids.append(skipped.id.session_id)
+    ben.merge_entries(ana.send_message("#all", "last"))
+    ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
+    gaps = [event for event in ben.take_events() if isinstance(event, GapNoticed)]
+    assert [gap.session_id for gap in gaps] == session_ids
+
+
+def test_restarts_add_a_bounded_number_of_links(ana):
+    for _ in range(20):
+        ana = ana.boot_successor()
+        assert len(ana.send_message("#all", "text").links) <= MAX_SESSION_HEAD_COUNT + 1
+
+
+def test_gap_at_a_session_start_is_beyond_the_ring_once_the_previous_session_is_complete(ana, ben):
+    first = ana.send_message("#all", "text")
+    ana.state.acknowledge_entry(first)
+    ana = ana.boot_successor()
+    ana.state.acknowledge_entry(ana.send_message("#all", "evicted"))
+    ben.merge_entries(first, *(ana.send_message("#all", "text") for _ in range(RING_SIZE)))
+    assert ben.state.inbox.is_beyond_ring(ana.session.owner)
