@@ -5,8 +5,10 @@ Ticks are rounded alike on all relays, so evidence loses nothing more from relay
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, Replica
+from cellmesh.protocol.access.slots import get_slot_grid
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, MIN_CATCH_UP_US, Replica
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -17,9 +19,19 @@ LIVENESS_SIZE_BITS = 100
 # timeout in which to reach every reader.
 MAX_AGE_STEPS = 10
 SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.
+URGENT_AGE_STEPS = 8  # Over half of the timeout. Such a set may take one bit for each owner.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 HEADER_SIZE_BITS = 28
+CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
+
+
+def _estimate_size_bits(steps: NDArray[np.int64], step: int, older: NDArray[np.intp]) -> float:
+    """Return the size of the exceptions, `older`, of a set. A step of -1 means no evidence."""
+    sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
+    # The owners of a run that has no evidence share one exception.
+    sizes_bits[1:] *= (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
+    return float(sizes_bits.sum())
 
 
 class Liveness:
@@ -27,6 +39,8 @@ class Liveness:
         self._context = context
         self._clock = clock
         self._replica = replica
+        catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * get_slot_grid(context.network).cycle_us
+        replica.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
@@ -57,20 +71,18 @@ class Liveness:
         frame_step = body.origin.time_us // LIVENESS_STEP_US
         if frame_step < MAX_AGE_STEPS:
             return
-        for step in range(frame_step - 1, frame_step - MAX_AGE_STEPS - 1, -1):
+        max_size_bits = max(LIVENESS_SIZE_BITS, min(end, body.free_bits // 2))
+        for age in range(1, MAX_AGE_STEPS + 1):
+            step = frame_step - age
             older = np.flatnonzero(steps < step)
-            sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
-            # The owners of a run that has no evidence share one exception.
-            sizes_bits[1:] *= (
-                (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
-            )
-            if sizes_bits.sum() <= LIVENESS_SIZE_BITS - HEADER_SIZE_BITS:
+            size_bits = _estimate_size_bits(steps, step, older)
+            limits_bits = LIVENESS_SIZE_BITS, max_size_bits
+            limit_bits = np.interp(age, (SAFE_AGE_STEPS, URGENT_AGE_STEPS), limits_bits)
+            if size_bits <= limit_bits - HEADER_SIZE_BITS:
                 break
-        if self._context.rng.random() > ((frame_step - step) / SAFE_AGE_STEPS) ** 2:
+        if self._context.rng.random() > (age / SAFE_AGE_STEPS) ** 2:
             return
-        part_count = min(
-            int(sizes_bits.sum() // (LIVENESS_SIZE_BITS - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT
-        )
+        part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             part = self._context.rng.randrange(part_count)
             span = range(end * part // part_count, end * (part + 1) // part_count)
