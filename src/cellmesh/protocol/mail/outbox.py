@@ -8,12 +8,14 @@ from cellmesh.protocol.entries import Link, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 from cellmesh.protocol.wire.crypto import encrypt_data
 
 SENT_KEY_PREFIX = "outbox/"
 RECOVERED_LINKS_KEY = "recovered-links"
+MAX_SESSION_HEAD_COUNT = 3  # Each adds about 5 bytes to every message.
 
 
 class SentMessage(msgspec.Struct, array_like=True):
@@ -22,16 +24,25 @@ class SentMessage(msgspec.Struct, array_like=True):
     state: WriteState
 
 
+def _covers_link(link: Link, other: Link, new: Link) -> bool:
+    """Return whether a gap notice for `link` includes `other`, at every reader of `new`."""
+    has_all_readers = is_direct(new.recipient) or link.recipient in (new.recipient, other.recipient)
+    return has_all_readers and link.session_id == other.session_id and link.number >= other.number
+
+
 class Outbox:
-    def __init__(self, context: NodeContext, directory: Directory) -> None:
+    def __init__(self, context: NodeContext, directory: Directory, store: EntryStore) -> None:
         self._context = context
+        self._store = store
         self._directory = directory
         stored = sorted(
             (sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)),
             key=lambda sent: sent.index,
         )
         # Both are in send order. A recipient's newest message stays on disk beyond the ring.
-        self._ring = {self._get_id(sent): sent for sent in stored[-RING_SIZE:]}
+        self._ring: dict[MessageId, SentMessage] = {
+            self._get_id(sent): sent for sent in stored[-RING_SIZE:]
+        }
         self._newest_by_recipient: dict[int, SentMessage] = {}
         for sent in stored:
             self._set_newest(sent)
@@ -41,13 +52,17 @@ class Outbox:
         )
 
     def get_state(self, message_id: MessageId) -> WriteState | None:
-        sent = self._ring.get(message_id)
-        return None if sent is None else sent.state
+        if (sent := self._ring.get(message_id)) is not None:
+            return sent.state
+        is_own = message_id.sender == self._context.address
+        return WriteState.DELIVERED if is_own and self._store.get_receipt(message_id) else None
 
     def list_pending_ids(self) -> list[MessageId]:
         return [key for key, sent in self._ring.items() if sent.state is WriteState.PENDING]
 
-    def create_message(self, session: Session, recipient_name: str, text: str) -> Message:
+    def create_message(
+        self, session: Session, recipient_name: str, text: str, has_lost_disk: bool
+    ) -> Message:
         """Append to the ring. The caller stores the message in the same sync."""
         recipient = self._directory.resolve_recipient(recipient_name)
         key = self._get_key(recipient) if is_direct(recipient) else None
@@ -61,7 +76,9 @@ class Outbox:
         body = compress_text(text)
         if key is not None:
             body = encrypt_data(key, *self._get_id(sent), body, b"")
-        message = Message(session, number, recipient, self._list_all_links(link), body)
+        has_lost_disk |= any(each.recipient != session.owner for each in self._recovered_links)
+        links = self._list_all_links(link)
+        message = Message(session, number, recipient, links, body, has_lost_disk)
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
         self._set_state(sent, WriteState.PENDING)
@@ -70,7 +87,8 @@ class Outbox:
     def note_recovered_message(self, message: Message) -> None:
         """Order further sends after an own message that this disk lacked, and those it names."""
         links, newest = self._recovered_links, next(reversed(self._ring.values()), None)
-        other_links = (link for link in message.links if link.recipient != message.recipient)
+        omitted_recipients = (message.recipient, message.owner)
+        other_links = (link for link in message.links if link.recipient not in omitted_recipients)
         for new in (*other_links, Link(message.recipient, *message.id[1:])):
             stream = (new.recipient, new.session_id)
             old = next((link for link in links if (link.recipient, link.session_id) == stream), new)
@@ -90,11 +108,15 @@ class Outbox:
             self._set_state(self._ring[message_id], WriteState.DELIVERED)
             self._context.emit_event(ReceiptReceived(message_id))
 
+    def report_late_receipt(self, message_id: MessageId) -> None:
+        """Take a receipt that has just been stored. Its message may have expired."""
+        if message_id not in self._ring:
+            self._context.emit_event(ReceiptReceived(message_id))
+
     def _list_all_links(self, new: Link) -> tuple[Link, ...]:
         """Return the links of `new`, grouped by session, and newest first within each."""
         links, covered_index = self._list_links(new)
-        if any(link.session_id != new.session_id for link in links[-1:]):
-            links += self._list_session_heads(new)
+        links += self._list_session_heads(new, links)
         links += (
             link
             for link, index in reversed(self._recovered_links.items())
@@ -104,13 +126,28 @@ class Outbox:
         links.sort(key=lambda link: (session_ids.index(link.session_id), -link.number))
         return tuple(dict.fromkeys(links))
 
-    def _list_session_heads(self, new: Link) -> list[Link]:
-        """Name each session's last send to this recipient, so that a gap hides no session."""
-        sends = (sent for sent in self._ring.values() if sent.link.recipient == new.recipient)
-        heads = {sent.link.session_id: sent for sent in sends}.values()
-        return [sent.link for sent in reversed(heads) if sent.state is not WriteState.DELIVERED]
+    def _list_session_heads(self, new: Link, links: list[Link]) -> list[Link]:
+        """Name the last sends of the newest earlier sessions to the readers of `new`.
+
+        `links` lead to them too, but a reader that skips a gap does not get the links within it.
+        """
+        heads: list[Link] = []
+        for sent in reversed(self._ring.values()):
+            link = sent.link
+            if len(heads) == MAX_SESSION_HEAD_COUNT:
+                break
+            if (
+                link.session_id != new.session_id
+                and sent.state is not WriteState.DELIVERED
+                and self._may_share_reader(link.recipient, new.recipient)
+                and not any(_covers_link(each, link, new) for each in (*links, *heads))
+            ):
+                heads.append(link)
+        return heads
 
     def _may_share_reader(self, *recipients: int) -> bool:
+        if self._context.address in recipients:
+            return True  # It stands for an unknown recipient; see `Link`.
         address = min(recipients)
         return not is_direct(address) or self._directory.is_addressed_to(max(recipients), address)
 
@@ -139,9 +176,12 @@ class Outbox:
         """Return whether a channel message needs no link to the direct message `sent`.
 
         A delivered message still connects its session to the earlier ones, for a reader that has
-        lost its disk, until the session has a message to that channel.
+        lost its disk, until the session has a message to that channel. It also leads to any
+        earlier direct message that lacks a receipt.
         """
         if sent.state is not WriteState.DELIVERED or sent.link.session_id != new.session_id:
+            return False
+        if self._store.has_undelivered_message(self._context.address, sent.link.recipient):
             return False
         previous = self._newest_by_recipient.get(new.recipient)
         is_first_session = sent.link.number == sent.index + 1
