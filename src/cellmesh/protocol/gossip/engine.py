@@ -224,7 +224,8 @@ class Gossip:
             return
         if (row := rows.rows[-1])[:2] == (origin.sender, Form.FULL):
             end = SessionEnd(session, row.position, row.telemetry, row.text_sequences)
-            self._entries.receive_update(Update(end, row.tick * TICK_US), reception, now_us)
+            update = Update(end, self.grid.get_start_us(frame.slot))
+            self._entries.receive_update(update, reception, now_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -305,6 +306,7 @@ class Gossip:
             self._window.offered_entries.clear()
         self._entries.relay = self.relay
         self._repair.review_blocked_messages(now_us)
+        self._entries.request_missing_messages(now_us)
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
@@ -378,7 +380,7 @@ class Gossip:
             self.relay is not None
             and bool(self._free_colours)
             and now_us < self._turn_us + ABSENCE_LAPS * self.grid.lap_us
-            and self.relay.queue.has_backlog()
+            and self.relay.has_backlog()
             and self._budget.has_reserve(now_us)
         )
 
@@ -461,7 +463,7 @@ class Gossip:
         if Reservation in map(type, body.items):  # This relay must listen in that window.
             self._window.backoff.note_grant(slot, False)
         # Among many relays, a colour that seems free is one whose senders collide here.
-        may_borrow = relay.queue.has_backlog() and not relay.queue.has_parallel_paths()
+        may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
         return form, body
 

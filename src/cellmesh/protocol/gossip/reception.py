@@ -7,6 +7,7 @@ from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, SessionEnd, Site
 from cellmesh.protocol.gossip.acknowledgements import list_acknowledged_entries
+from cellmesh.protocol.gossip.differences import MAX_PART_ENTRY_COUNT
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
@@ -14,8 +15,10 @@ from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
-from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
+from cellmesh.protocol.store import INDEX_BITS, NUMBER_BITS, UNDELIVERED_TOPIC, HeldEntry, Scope
 from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, FrameOrigin, Update
+
+PART_BITS = (MAX_PART_ENTRY_COUNT - 1).bit_length()
 
 
 class Reception(NamedTuple):
@@ -108,6 +111,23 @@ class EntryReceiver:
             if now_us > heard_us + self._repair.settle_us:
                 del self._overheard_messages[key]
                 self._repair.request_scope(Scope(message.recipient))
+
+    def request_missing_messages(self, now_us: int) -> None:
+        """Request the part of a large topic in which a blocked message's predecessor lies.
+
+        The whole topic's digest takes several round trips to narrow, while the ring moves on.
+        """
+        inbox, store = self._state.inbox, self._state.store
+        for sender, ((message, _, since_us), *_) in inbox.blocked_messages.items():
+            if now_us > since_us + self._repair.gap_timer.timeout_us:
+                continue  # A gap notice needs the requests for the whole topic.
+            for link in inbox.list_missing_links(message):
+                if len(store.list_entries(Scope(link.recipient))) >= MAX_PART_ENTRY_COUNT:
+                    number = (sender + link.session_id + link.number) % (1 << NUMBER_BITS)
+                    prefix = (sender << NUMBER_BITS | number) >> PART_BITS
+                    self._repair.request_scope(
+                        Scope(link.recipient, INDEX_BITS - PART_BITS, prefix)
+                    )
 
     def _receive_entry(
         self, entry: Entry, created_us: int, reception: Reception, now_us: int

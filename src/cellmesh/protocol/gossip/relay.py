@@ -80,6 +80,7 @@ class Relay:
         # By item of this node's unacknowledged entries: when it was sent, or NEVER_US.
         self._pending_items_us: dict[Key, int] = {}
         self._redelivery = Redelivery(state.store, 2 * repair.settle_us)
+        self._unsent_message_count = 0  # Of the messages and fragments that the last turn left.
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._session_density = INITIAL_SESSION_DENSITY
@@ -88,6 +89,12 @@ class Relay:
 
     def are_sessions_missing(self) -> bool:
         return self._session_density > CRITICAL_DENSITY
+
+    def has_backlog(self) -> bool:
+        """A repeater's radios also wait for the messages that all its peers already hold."""
+        return self.queue.has_backlog() or (
+            self._context.is_repeater and self._unsent_message_count > 0
+        )
 
     def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
@@ -254,6 +261,10 @@ class Relay:
         repair.add_replies(body, reserved_bits)
         if not is_backlog_first:
             self._add_updates(body, backlog, reserved_bits)
+        self._unsent_message_count = sum(
+            not item.is_sent and type(item.content) in (Message, Fragment)
+            for _, item in recent_items + backlog
+        )
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)
         if has_sketch:

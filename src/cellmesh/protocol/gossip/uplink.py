@@ -224,7 +224,9 @@ class Uplink:
         has_spare_room = not (is_extra or form or self._repair.has_message_requests())
         rows = reporter.list_predecessor_rows(now_us) if has_spare_room else ()
         body = self._envelope.create_body(form, slot)
-        if form is HeaderForm.SHORT:
+        if form is HeaderForm.SHORT and self.window.has_due_entries(
+            self._backbone.is_relay, now_us
+        ):
             self.window.add_reservation(body, now_us)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)

@@ -97,6 +97,9 @@ class Window:
         entries = list(self._state.unacknowledged_entries.values())
         if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
             entries.sort(key=lambda each: not isinstance(each, Message))
+        address = self._context.address
+        if self.backoff.attempt_count % 3 < 2:  # Or an entry in custody could block the own ones.
+            entries.sort(key=lambda each: each.owner != address)
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
