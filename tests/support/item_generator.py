@@ -23,6 +23,7 @@ from cellmesh.protocol.entries import (
     CellWrite,
     Entry,
     Link,
+    LostSession,
     Message,
     Receipt,
     Session,
@@ -146,7 +147,11 @@ class ItemGenerator:
             if session_id != links[-1].session_id or link_number < links[-1].number:
                 links.append(Link(self._draw_recipient(), session_id, link_number))
         body = self._rng.randbytes(self._draw_integer(205))
-        return Message(session, number, links[0].recipient, tuple(links[1:]), body)
+        has_lost_disk = len(body) % 2 == 1
+        return Message(session, number, links[0].recipient, tuple(links[1:]), body, has_lost_disk)
+
+    def _draw_lost_session(self):
+        return LostSession(self._draw_session())
 
     def _draw_receipt(self):
         session = self._draw_session()

@@ -111,6 +111,18 @@ class SessionEnd(SessionEntry, frozen=True, tag=2):
         return self.session.order
 
 
+class LostSession(SessionEntry, frozen=True, tag=7):
+    """A session that another one of the same epoch supersedes. Its owner must raise its epoch."""
+
+    @cached_property
+    def key(self) -> Key:
+        return ("lost", self.owner)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return self.session.order
+
+
 class Link(msgspec.Struct, frozen=True, array_like=True):
     """An earlier message of the same sender, which the readers in `recipient` must get first.
 
@@ -191,7 +203,7 @@ class Site(BaseEntry, frozen=True, tag=6):
         return (self.revision, *self.point)
 
 
-Entry = Site | Session | CellWrite | SessionEnd | Message | Receipt | WalkIn
+Entry = Site | Session | CellWrite | SessionEnd | LostSession | Message | Receipt | WalkIn
 
 
 @lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.

@@ -28,6 +28,7 @@ from cellmesh.protocol.entries import (
     CellWrite,
     Entry,
     Key,
+    LostSession,
     Message,
     Receipt,
     Session,
@@ -97,6 +98,8 @@ class ReplicatedState:
         own_ids = self._context.address, self.owner.session.session_id
         if isinstance(entry, Message) and entry.id[:2] == own_ids:
             return False  # Only `send_message` adds to the current session's ring.
+        if isinstance(entry, LostSession):
+            created_us = DISTANT_PAST_US  # A reader made it, so it is no evidence of its owner.
         if isinstance(entry, SessionEntry):
             self.merge_entry(entry.session, created_us, now_us)
         if isinstance(entry, Session):
@@ -250,6 +253,10 @@ class ReplicatedState:
             ):
                 self.inbox.note_session_start(held, record.learned_us)
                 self.inbox.note_unordered_sessions(held, session, is_later, now_us)
+            if session.epoch == held.epoch:  # The stores drop one, so its owner may never hear it.
+                lost = LostSession(min(held, session, key=lambda each: each.order))
+                if self.store.is_new(lost):
+                    self._add_entry(lost, DISTANT_PAST_US, now_us)
 
     def _publish_entry(self, entry: Entry, now_us: int, created_us: int | None = None) -> None:
         if self.store.is_new(entry):

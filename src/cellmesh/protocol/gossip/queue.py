@@ -12,6 +12,7 @@ from cellmesh.protocol.entries import (
     CellWrite,
     Entry,
     Key,
+    LostSession,
     Message,
     Receipt,
     Session,
@@ -28,6 +29,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     SessionEnd: 6.0,  # Every reader must have it within 120 s, which leaves no time for repair.
     Session: 0.7,  # A reader that misses it solves the session check for it.
     WalkIn: 1.5,
+    LostSession: 1.5,
     Receipt: 1.5,
     Site: 4.0,
 }

@@ -253,6 +253,7 @@ class Uplink:
             self._repair.request_audit(now_us)
             self._repair.request_unconfirmed_channels()
         self._repair.add_requests(body)
+        self._needs_window |= self._repair.has_oversized_request and form is HeaderForm.SHORT
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
         if is_extra:

@@ -7,6 +7,7 @@ from cellmesh.protocol.entries import (
     CellWrite,
     Entry,
     Link,
+    LostSession,
     Message,
     Receipt,
     Session,
@@ -148,6 +149,8 @@ def write_entry(
     match entry:
         case Session():
             _write_session(writer, entry, origin)
+        case LostSession():
+            _write_session(writer, entry.session, origin)
         case Receipt():
             writer.write_bits(entry.owner, ADDRESS_BITS)
             writer.write_bits(entry.id.session_id, SESSION_ID_BITS)
@@ -183,6 +186,8 @@ def read_entry(
     if entry_type is WalkIn:
         return WalkIn(read_member(reader, network, reader.read_bits(ADDRESS_BITS)))
     session = _read_session(reader, origin)
+    if entry_type is LostSession:
+        return LostSession(session)
     if entry_type is Message:
         return _read_message(reader, session)
     if entry_type is CellWrite:

@@ -11,6 +11,7 @@ from cellmesh.protocol.entries import (
     SESSION_ID_BITS,
     CellWrite,
     Entry,
+    LostSession,
     Message,
     Receipt,
     Session,
@@ -83,6 +84,7 @@ PURPOSES: dict[type, Purpose] = {
     Inventory: Purpose.REPAIR,
     Site: Purpose.SCHEDULING,
     WalkIn: Purpose.LIVENESS,
+    LostSession: Purpose.LIVENESS,
     Reservation: Purpose.SCHEDULING,
     Shutdown: Purpose.LIVENESS,
 }
