@@ -20,6 +20,8 @@ BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB
 HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
 MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
+RECRUIT_LAPS = 2  # A recruited radio has had its first turn by then.
+RECRUIT_FAILURE_COUNT = 2  # Added if it has not. Each counts as 1 dB below a good margin.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
 
@@ -40,6 +42,7 @@ class Backbone:
         self._advertised_route: Route | None = None
         self._advertised_us = DISTANT_PAST_US
         self._recruiting_us = DISTANT_PAST_US  # The last advertisement outside a turn.
+        self._recruited_parent: Neighbour | None = None  # Named then, and not heard in a turn yet.
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
         self.route: Route | None = None
         self.is_relay = context.is_repeater
@@ -54,6 +57,27 @@ class Backbone:
 
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
+
+    def has_idle_parent(self, now_us: int) -> bool:
+        return (parent := self.get_parent()) is not None and not self._is_relaying(parent, now_us)
+
+    def review_recruitment(self, is_cut_off: bool, now_us: int) -> None:
+        """Count a failure if the named parent has taken no turn.
+
+        The routes of radios that do not relay are as old as their last offers. A node that hears no
+        relay drops them, and so becomes a root, which chooses among all neighbours by their margin.
+        """
+        parent = self._recruited_parent
+        if (
+            parent is None
+            or now_us < self._recruiting_us + RECRUIT_LAPS * self._grid.turn_interval_us
+        ):
+            return
+        self._recruited_parent = None
+        if not self._is_relaying(parent, now_us):
+            parent.failure_count += RECRUIT_FAILURE_COUNT
+            for neighbour in self._neighbours.values() if is_cut_off else ():
+                neighbour.route = None
 
     def list_peers(self, now_us: int) -> set[int]:
         """Return the relays among this node's parent and children, and its few good links.
@@ -119,7 +143,8 @@ class Backbone:
         parent = self.get_parent()
         return (
             parent is not None
-            and now_us >= self._recruiting_us + 2 * self._grid.turn_interval_us
+            and now_us >= self._recruiting_us + RECRUIT_LAPS * self._grid.turn_interval_us
+            and self._recruited_parent is None
             and (
                 not self._is_relaying(parent, now_us)
                 or (parent.usage is not None and parent.usage.is_resigning)
@@ -135,6 +160,7 @@ class Backbone:
         """A radio's turn recruits nobody if it collides with that of a relay hidden from it."""
         if not is_turn or self._context.is_repeater:
             self._recruiting_us = now_us
+            self._recruited_parent = self.get_parent() if self.has_idle_parent(now_us) else None
         self._advertised_route, self._advertised_us = self.route, now_us
         self._offer_addresses.clear()
 

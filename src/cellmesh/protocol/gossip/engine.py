@@ -207,7 +207,8 @@ class Gossip:
                 demand = MIN_NEARNESS
         else:
             self.uplink.note_report(sender, frame.slot)
-            if sender in neighbours or self._backbone.is_root:
+            is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
+            if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
             if self.relay is not None:
                 demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
@@ -492,8 +493,16 @@ class Gossip:
             is_bound = sessions.get_session_id(origin.sender) == origin.session_id
             is_bound &= frame.has_predecessors or not any(row.form for row in rows[:-1])
             self.uplink.note_rows(rows, frame.slot, now_us)
-        if not is_bound:
-            rows = tuple(Row(row.address, Form.HEARTBEAT, row.tick) for row in rows)
+        if not is_bound:  # The header of a turn still proves the session of its sender's own row.
+            has_own_row = (
+                origin.is_turn and sessions.get_session_id(origin.sender) == origin.session_id
+            )
+            rows = tuple(
+                row
+                if has_own_row and row.address == origin.sender
+                else Row(row.address, Form.HEARTBEAT, row.tick)
+                for row in rows
+            )
         new_rows = state.merge_rows(rows, now_us)
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():

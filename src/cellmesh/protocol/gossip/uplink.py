@@ -82,7 +82,8 @@ class Uplink:
         return None
 
     def draw_extra_slot(self, first_slot: int, now_us: int) -> int | None:
-        has_requests = self._repair.has_requests()
+        # No request gets an answer before the parent relays, so its recruitment gets the tokens.
+        has_requests = self._repair.has_requests() and not self._backbone.has_idle_parent(now_us)
         if self._repair.has_progress:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
@@ -118,6 +119,7 @@ class Uplink:
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
         # All radios of a repeater would become roots at once, so they wait for its restart.
         is_cut_off = turn_us < since_us and self._backbone.has_radio_parent()
+        self._backbone.review_recruitment(is_cut_off, now_us)
         if parent is None or not (is_cut_off or self.window.has_due_entries(False, now_us)):
             return
         if 0 <= parent.turn_us < since_us:
