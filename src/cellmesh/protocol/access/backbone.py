@@ -134,19 +134,20 @@ class Backbone:
         if self.is_relay and (advertised is None or advertised.root_rank != route.root_rank):
             return True
         if parent is None or self.needs_recruitment(now_us):
-            return parent is not None
+            return self.needs_recruitment(now_us)
         is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
         return is_weak and now_us > self._advertised_us + LEASE_LAPS * self._grid.turn_interval_us
 
     def needs_recruitment(self, now_us: int) -> bool:
-        """Return whether to tell the parent, which does not relay or soon stops, that it must."""
+        """Return whether to name a parent that does not relay or soon stops, or to look for one."""
         parent = self.get_parent()
         return (
-            parent is not None
+            (parent is not None or self._is_root)
             and now_us >= self._recruiting_us + RECRUIT_LAPS * self._grid.turn_interval_us
             and self._recruited_parent is None
             and (
-                not self._is_relaying(parent, now_us)
+                parent is None
+                or not self._is_relaying(parent, now_us)
                 or (parent.usage is not None and parent.usage.is_resigning)
             )
         )

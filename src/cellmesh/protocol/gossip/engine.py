@@ -165,6 +165,7 @@ class Gossip:
             elif isinstance(item, Shutdown):
                 self._receive_shutdown(frame, reception, now_us)
             elif isinstance(item, Digest):
+                self.uplink.note_request(frame.slot, now_us)
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
             elif isinstance(item, Inventory):
@@ -424,6 +425,7 @@ class Gossip:
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
+        relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:

@@ -48,6 +48,10 @@ DENSITY_SAMPLE_COUNT = 200  # Records in an estimate: five differences at the cr
 MAX_DENSITY_SMOOTHING = 0.2
 
 
+def _is_requested_session(item: QueuedItem) -> bool:
+    return item.demand > 0 and isinstance(item.content, Session)
+
+
 class Relay:
     def __init__(
         self,
@@ -81,6 +85,7 @@ class Relay:
         self._pending_items_us: dict[Key, int] = {}
         self._redelivery = Redelivery(state.store, 2 * repair.settle_us)
         self._unsent_message_count = 0  # Of the messages and fragments that the last turn left.
+        self.has_dependent_radio = False
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._session_density = INITIAL_SESSION_DENSITY
@@ -170,7 +175,8 @@ class Relay:
             self.queue.add_item(content, limit, held.created_us, now_us)
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
-        if isinstance(held.entry, Session):
+        # The other relays' turns lower the density again, and say nothing of a dependent radio.
+        if isinstance(held.entry, Session) and not self.has_dependent_radio:
             self._session_density += REQUEST_DENSITY
             if self._state.is_session_fresh(held.entry.owner) and self.are_sessions_missing():
                 return  # Parity serves all readers that lack sessions at once.
@@ -222,6 +228,10 @@ class Relay:
         acknowledgement_bits = self.acknowledgements.count_bits(body)
         self._add_updates(body, recent_items, overdue_bits + acknowledgement_bits)
         self.acknowledgements.flush_items(body)
+        if self.has_dependent_radio:  # It can use no row before it has the sessions that it lacks.
+            sessions = [pair for pair in backlog if _is_requested_session(pair[1])]
+            backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
+            self._add_updates(body, sessions, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
@@ -247,7 +257,7 @@ class Relay:
         digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
         repair.add_digests(body, digest_count, now_us)
         unsent_bits = 0  # On a single path, no other relay carries an entry that does not fit here.
-        if self.queue.has_parallel_paths():
+        if self.queue.has_parallel_paths() and not self.has_dependent_radio:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
         # The share varies, so that the largest entries fit at times.
         reserved_bits = max(

@@ -34,6 +34,7 @@ OVERDUE_CYCLES = 1.4  # A report and its retry are lost by then.
 UNHEARD_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a window.
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
+WINDOW_REQUEST_ROUNDS = 6  # With the requests of radios that no repeater serves, a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
@@ -130,6 +131,9 @@ class Uplink:
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
+        self.note_request(slot, now_us)
+
+    def note_request(self, slot: int, now_us: int) -> None:
         if self._grid.get_kind(slot) is SlotKind.WINDOW:
             self._window_row_us = now_us
 
@@ -187,9 +191,14 @@ class Uplink:
         retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
         self._retry_us = min(self._retry_us, retry_us) if self._has_receipts() else retry_us
-        is_window_free = now_us > self._window_row_us + WINDOW_ROW_ROUNDS * self._grid.round_us
-        if is_overdue and is_window_free:
+        # A parent that is a radio captures few extra frames, since each shares a report's slot.
+        has_requests = self._backbone.has_radio_parent() and self._repair.has_requests()
+        round_count = WINDOW_REQUEST_ROUNDS if has_requests else WINDOW_ROW_ROUNDS
+        is_window_free = now_us > self._window_row_us + round_count * self._grid.round_us
+        if (is_overdue or has_requests) and is_window_free:
             self._needs_window, self._window_row_us = True, now_us
+            if has_requests:
+                self.add_token()
         self.window.expire_offers(now_us)
         return reporter.unechoed_row
 
@@ -221,6 +230,13 @@ class Uplink:
             is_extra and self._backbone.needs_advertisement(now_us)
         )
         form = HeaderForm.WITH_SESSION if needs_session or needs_route else HeaderForm.SHORT
+        # A root that has no neighbour may be on another clock, which only the longest header shows.
+        is_probe = (
+            needs_route and self._backbone.get_parent() is None and self._context.rng.random() < 0.5
+        )
+        if is_probe:
+            self._backbone.note_advertisement(False, now_us)
+            return HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
         if is_extra and self._envelope.has_lagging_neighbour:
             form = HeaderForm.WITH_CLOCK
         has_spare_room = not (is_extra or form or self._repair.has_message_requests())
