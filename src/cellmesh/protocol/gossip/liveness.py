@@ -19,19 +19,35 @@ LIVENESS_SIZE_BITS = 100
 # timeout in which to reach every reader.
 MAX_AGE_STEPS = 10
 SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.
-URGENT_AGE_STEPS = 8  # Over half of the timeout. Such a set may take one bit for each owner.
+# A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
+# range would report owners as gone after half of the timeout.
+URGENT_AGE_STEPS = 6
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 HEADER_SIZE_BITS = 28
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
-def _estimate_size_bits(steps: NDArray[np.int64], step: int, older: NDArray[np.intp]) -> float:
-    """Return the size of the exceptions, `older`, of a set. A step of -1 means no evidence."""
+def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
+    """Return the size of the exceptions of a set. In `steps`, -1 means no evidence."""
+    older = np.flatnonzero(steps < step)
     sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
     # The owners of a run that has no evidence share one exception.
     sizes_bits[1:] *= (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
     return float(sizes_bits.sum())
+
+
+def _choose_step(
+    steps: NDArray[np.int64], frame_step: int, max_size_bits: int
+) -> tuple[int, float]:
+    """Return the newest step whose set fits, or else the oldest, and the size of its exceptions."""
+    for age in range(1, MAX_AGE_STEPS + 1):
+        size_bits = _estimate_size_bits(steps, frame_step - age)
+        limits_bits = LIVENESS_SIZE_BITS, max_size_bits
+        limit_bits = np.interp(age, (SAFE_AGE_STEPS, URGENT_AGE_STEPS), limits_bits)
+        if size_bits <= limit_bits - HEADER_SIZE_BITS:
+            break
+    return frame_step - age, size_bits
 
 
 class Liveness:
@@ -61,34 +77,39 @@ class Liveness:
             if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
                 self._replica.note_evidence((address,), time_us, now_us)
 
-    def add_set(self, body: FrameBody, now_us: int) -> None:
-        """Add the newest set that covers all owners, or else the oldest for as many as fit."""
+    def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
+        """Add the newest set that covers all owners, or else one for as many as fit.
+
+        In half of the turns, a long set leaves `message_bits` free.
+        """
+        rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
+        if frame_step < MAX_AGE_STEPS:
+            return
         heard_us = np.array(self._replica.heard_us)
         heard_us[self._context.address] = now_us
         is_live = heard_us > now_us - GONE_TIMEOUT_US
         end = int(np.flatnonzero(is_live)[-1]) + 1
         steps = np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]
-        frame_step = body.origin.time_us // LIVENESS_STEP_US
-        if frame_step < MAX_AGE_STEPS:
+        max_size_bits = min(end, body.free_bits // 2)
+        if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
+            max_size_bits = body.free_bits - message_bits
+        max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
+        step, size_bits = _choose_step(steps, frame_step, max_size_bits)
+        if rng.random() > ((frame_step - step) / SAFE_AGE_STEPS) ** 2:
             return
-        max_size_bits = max(LIVENESS_SIZE_BITS, min(end, body.free_bits // 2))
-        for age in range(1, MAX_AGE_STEPS + 1):
-            step = frame_step - age
-            older = np.flatnonzero(steps < step)
-            size_bits = _estimate_size_bits(steps, step, older)
-            limits_bits = LIVENESS_SIZE_BITS, max_size_bits
-            limit_bits = np.interp(age, (SAFE_AGE_STEPS, URGENT_AGE_STEPS), limits_bits)
-            if size_bits <= limit_bits - HEADER_SIZE_BITS:
-                break
-        if self._context.rng.random() > (age / SAFE_AGE_STEPS) ** 2:
-            return
+        # An old set renews little. Without its exceptions' ages, a newer one is as short.
+        if frame_step - step > URGENT_AGE_STEPS and rng.random() < 0.5:
+            step = frame_step - SAFE_AGE_STEPS
+            steps = np.where(steps < step, -1, steps)
+            size_bits = _estimate_size_bits(steps, step)
+        older = np.flatnonzero(steps < step).tolist()
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
-            part = self._context.rng.randrange(part_count)
+            part = rng.randrange(part_count)
             span = range(end * part // part_count, end * (part + 1) // part_count)
             exceptions = tuple(
                 (address, step - int(steps[address]) if steps[address] >= 0 else 0)
-                for address in older.tolist()
+                for address in older
                 if address in span
             )
             if body.add_item(LivenessSet(step, span, exceptions), None, body.free_bits // 2):

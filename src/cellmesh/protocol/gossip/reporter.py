@@ -11,6 +11,7 @@ from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
 FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 4
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
+MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -31,10 +32,17 @@ class Reporter:
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
+        self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
+        if self.unechoed_row is not None and self.unechoed_row.form is not Form.HEARTBEAT:
+            self._unechoed_count += 1
+        if self._unechoed_count >= MAX_UNECHOED_COUNT:
+            # The relay that acknowledged the session may have resigned without passing it on.
+            self._unechoed_count = 0
+            self._state.take_custody(self._state.owner.session)
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = (
             self._grid.get_cycle(self._address, slot)
@@ -104,6 +112,8 @@ class Reporter:
 
     def note_echo(self, row: Row) -> None:
         self.note_evidence(row.tick)
+        if row.form is not Form.HEARTBEAT:
+            self._unechoed_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             self._echoed_full_row = row
         if row.position and (not self._echoed_position or row.position > self._echoed_position):
