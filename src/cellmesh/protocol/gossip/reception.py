@@ -7,6 +7,7 @@ from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, SessionEnd, Site
 from cellmesh.protocol.gossip.acknowledgements import list_acknowledged_entries
+from cellmesh.protocol.gossip.differences import MAX_PART_ENTRY_COUNT
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
@@ -14,8 +15,10 @@ from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
-from cellmesh.protocol.store import UNDELIVERED_TOPIC, HeldEntry, Scope
+from cellmesh.protocol.store import INDEX_BITS, NUMBER_BITS, UNDELIVERED_TOPIC, HeldEntry, Scope
 from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, FrameOrigin, Update
+
+PART_BITS = (MAX_PART_ENTRY_COUNT - 1).bit_length()
 
 
 class Reception(NamedTuple):
@@ -48,9 +51,10 @@ class EntryReceiver:
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
         content, mesh_us = update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
-        if isinstance(content, Message | Fragment):
-            self._repair.gap_timer.note_message(created_us, now_us)
         entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
+        is_held = entry is not None and entry.key in self._state.store.entries
+        if isinstance(content, Message | Fragment) and not is_held:  # A repeat promises no others.
+            self._repair.gap_timer.note_message(created_us, now_us)
         if entry is not None and self._is_relevant(entry):
             self._receive_entry(entry, created_us, reception, now_us)
             held = self._state.store.entries.get(entry.key)
@@ -61,6 +65,8 @@ class EntryReceiver:
         if self.relay is not None:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
+            if entry is not None and entry is not content:  # A fragment's sender has all of them.
+                self.relay.note_holder(entry, reception.origin.sender)
 
     def receive_acknowledgement(
         self, item: Acknowledgement, reception: Reception, now_us: int
@@ -76,7 +82,7 @@ class EntryReceiver:
         for entry in list_acknowledged_entries(self._state.store, item, awaited_keys):
             self._note_echo(entry, now_us)
             if self.relay is not None:
-                self.relay.queue.add_exposure(entry.key, 0, reception.origin.sender)
+                self.relay.note_holder(entry, reception.origin.sender)
                 self.relay.acknowledgements.add_exposure(entry.key, reception.exposure)
 
     def spread_new_entries(self, now_us: int) -> None:
@@ -105,6 +111,23 @@ class EntryReceiver:
             if now_us > heard_us + self._repair.settle_us:
                 del self._overheard_messages[key]
                 self._repair.request_scope(Scope(message.recipient))
+
+    def request_missing_messages(self, now_us: int) -> None:
+        """Request the part of a large topic in which a blocked message's predecessor lies.
+
+        The whole topic's digest takes several round trips to narrow, while the ring moves on.
+        """
+        inbox, store = self._state.inbox, self._state.store
+        for sender, ((message, _, since_us), *_) in inbox.blocked_messages.items():
+            if now_us > since_us + self._repair.gap_timer.timeout_us:
+                continue  # A gap notice needs the requests for the whole topic.
+            for link in inbox.list_missing_links(message):
+                if len(store.list_entries(Scope(link.recipient))) >= MAX_PART_ENTRY_COUNT:
+                    number = (sender + link.session_id + link.number) % (1 << NUMBER_BITS)
+                    prefix = (sender << NUMBER_BITS | number) >> PART_BITS
+                    self._repair.request_scope(
+                        Scope(link.recipient, INDEX_BITS - PART_BITS, prefix)
+                    )
 
     def _receive_entry(
         self, entry: Entry, created_us: int, reception: Reception, now_us: int
@@ -140,7 +163,7 @@ class EntryReceiver:
         if self._uplink.window.note_echo(entry, now_us):
             self._uplink.add_token()
             if self.relay is not None:
-                self.relay.queue.cancel_demand(entry.key)
+                self.relay.cancel_demand(entry)
         self._state.acknowledge_entry(entry)
 
     def _has_few_holders(self, message: Message) -> bool:

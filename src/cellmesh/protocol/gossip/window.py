@@ -15,6 +15,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
+BACKLOG_RECEIPT_COUNT = 4  # A report has room for one receipt, and a window for this many.
 OFFER_LOAD = 8  # Offers in a window, if all owners had one. Few hold the same entry.
 
 
@@ -40,15 +41,17 @@ class Window:
         self._offered_us = 0
         self._idle_us = DISTANT_PAST_US
         self._echoed_us = DISTANT_PAST_US
+        self.are_turns_lost = False  # Then a relay sends its entries as any radio does.
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
+        is_relay &= not self.are_turns_lost
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
         since_us = now_us - self._grid.lap_us if is_relay else 0
-        return any(each >= since_us for each in self._iterate_pending_times_us())
+        return any(each >= since_us for each in self._iterate_pending_times_us(now_us))
 
     def has_backlog(self, now_us: int) -> bool:
         """Return whether many entries wait although a relay hears this radio."""
@@ -87,13 +90,16 @@ class Window:
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
         since_us = now_us - self._grid.round_us
-        if any(each < since_us for each in self._iterate_pending_times_us()):
+        if any(each < since_us for each in self._iterate_pending_times_us(now_us)):
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody) -> None:
         entries = list(self._state.unacknowledged_entries.values())
         if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
             entries.sort(key=lambda each: not isinstance(each, Message))
+        address = self._context.address
+        if self.backoff.attempt_count % 3 < 2:  # Or an entry in custody could block the own ones.
+            entries.sort(key=lambda each: each.owner != address)
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
@@ -114,11 +120,19 @@ class Window:
         created_us = self._state.store.entries[entry.key].created_us
         return Update(fragment or entry, created_us + self._clock.offset_us)
 
-    def _iterate_pending_times_us(self) -> Iterator[int]:
+    def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
         """Yield when each entry that needs a window was stored. The others fit into reports."""
+        receipt_count = 0
         for key, entry in self._state.unacknowledged_entries.items():
-            if not isinstance(entry, Session | Receipt | Site):
-                yield self._state.store.entries[key].received_us
+            stored_us = self._state.store.entries[key].received_us
+            if isinstance(entry, Receipt):
+                # An extra frame shares its slot with a report, so a receipt gets a lap for those.
+                receipt_count += 1
+                is_overdue = now_us > stored_us + self._grid.lap_us + self._grid.round_us
+                if is_overdue or receipt_count >= BACKLOG_RECEIPT_COUNT:
+                    yield stored_us
+            elif not isinstance(entry, Session | Site):
+                yield stored_us
 
     def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> None:
         """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
