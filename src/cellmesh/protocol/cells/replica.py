@@ -265,6 +265,8 @@ class Replica:
             return False
         if shown is not None and shown.session is record.session:
             return True
+        if shown is not None and shown.session.epoch == record.session.epoch:
+            return False  # Its sequence may be the lower. `LostSession` makes the owner raise it.
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
             shown = self._shown_rows.get_cell(record.session.owner, kind)
