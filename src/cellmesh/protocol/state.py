@@ -66,6 +66,7 @@ class ReplicatedState:
         self.owner = Owner(context, clock, self._publish_entry)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
         self.unacknowledged_entries: dict[Key, Entry] = {}  # No other relay is known to hold them.
+        self._copied_ids: list[MessageId] = []  # Another node holds them; not yet reported.
         self._fresh_addresses = {context.address}
         self._restore_entries()
 
@@ -134,9 +135,13 @@ class ReplicatedState:
             return
         self._release_entry(entry.key)
         if isinstance(entry, Message):
-            self.outbox.acknowledge_message(entry.id)
+            self._copied_ids.append(entry.id)
         elif isinstance(entry, CellWrite) and entry.session == self.owner.session:
             self.owner.acknowledge_cell(entry.kind, Cell(entry.sequence, entry.value))
+        # No reader can decrypt or attribute a walk-in's message without its identity.
+        if ("member", self._context.address) not in self.unacknowledged_entries:
+            while self._copied_ids:
+                self.outbox.acknowledge_message(self._copied_ids.pop(0))
 
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
         """Take rows whose cells are proven to be of the held sessions; return the new ones."""

@@ -1,0 +1,15 @@
+# An acknowledged message of a walk-in radio could not be read
+
+**Found by** an independent tester (a model), the client record.
+
+**Symptom.** Six walk-ins each sent "Help" and died once it was `acknowledged`. Four or five never arrived.
+
+**Cause.** The recipient needs the public key in the sender's `WalkIn` entry, which takes several fragments. The message
+overtook it, and was acknowledged while no other node had the key.
+
+**Fix.** A walk-in reports an acknowledgement only once another node also holds its identity.
+
+**Cost.** The acknowledgement of a message that is sent just after a walk-in's boot waits for the identity. Its
+delivery does not take longer.
+
+**Test.** tests/protocol/test_walk_in_messages.py.
