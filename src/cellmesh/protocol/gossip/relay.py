@@ -205,7 +205,6 @@ class Relay:
         repair, rng = self._repair, self._context.rng
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
-        self._liveness.add_set(body, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self._list_due_items(now_us):
@@ -221,6 +220,7 @@ class Relay:
             backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
             recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
+        self._liveness.add_set(body, now_us, self._count_message_bits(body, recent_items + backlog))
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
@@ -323,6 +323,15 @@ class Relay:
         since_us = now_us - self._reader_timeout_us
         recipients = list_recipients(self._context.network, message.recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
+
+    def _count_message_bits(self, body: FrameBody, items: list[tuple[float, QueuedItem]]) -> int:
+        """Return the size of the messages among `items`, or of enough of them to fill `body`."""
+        size_bits = 0
+        for _, item in items:
+            if isinstance(item.content, Message | Fragment) and size_bits < body.free_bits:
+                update = Update(item.content, item.created_us + self._clock.offset_us)
+                size_bits += body.count_bits(update)
+        return size_bits
 
     def _add_updates(
         self, body: FrameBody, items: list[tuple[float, QueuedItem]], reserved_bits: int

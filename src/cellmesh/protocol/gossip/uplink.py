@@ -216,15 +216,22 @@ class Uplink:
             for each in state.unacknowledged_entries.values()
             if isinstance(each, Receipt | Session) and each is not session
         ]
-        has_mail = is_extra and (bool(receipts) or self._repair.has_message_requests())
-        is_due = not is_extra or now_us >= self._retry_us
+        # No relay can open mail with a short header before it has this node's session.
+        is_announced = session.key not in state.unacknowledged_entries
+        has_mail = is_extra and is_announced
+        has_mail &= bool(receipts) or self._repair.has_message_requests()
+        is_due = not is_extra or not is_announced or now_us >= self._retry_us
         announcement = Update(session, now_us + self._clock.offset_us)
         # A relay that has lost its disk cannot open a short header.
         needs_session = (
             is_due
             and not has_mail
-            and (session.key in state.unacknowledged_entries or self._is_unheard)
-            and (self._report_count % 2 or not self._displaces_full_row(announcement, slot))
+            and (not is_announced or self._is_unheard)
+            and (
+                is_extra
+                or self._report_count % 2
+                or not self._displaces_full_row(announcement, slot)
+            )
         )
         needs_route = self._backbone.needs_recruitment(now_us) or (
             is_extra and self._backbone.needs_advertisement(now_us)
