@@ -19,6 +19,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     LivenessSet,
+    Route,
     Rows,
     Shutdown,
     TurnUsage,
@@ -192,7 +193,9 @@ class Uplink:
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
         self._retry_us = min(self._retry_us, retry_us) if self._has_receipts() else retry_us
         # A parent that is a radio captures few extra frames, since each shares a report's slot.
-        has_requests = self._backbone.has_radio_parent() and self._repair.has_requests()
+        has_requests = self._backbone.has_radio_parent() and (
+            self._repair.has_requests() or self._backbone.has_idle_parent(now_us)
+        )
         round_count = WINDOW_REQUEST_ROUNDS if has_requests else WINDOW_ROW_ROUNDS
         is_window_free = now_us > self._window_row_us + round_count * self._grid.round_us
         if (is_overdue or has_requests) and is_window_free:
@@ -301,7 +304,10 @@ class Uplink:
             self.window.add_unacknowledged_entries(body)
         if self._needs_window:
             self._needs_window = False
-            if self._backbone.needs_advertisement(now_us):
+            backbone = self._backbone
+            if Route not in map(type, body.items) and (
+                backbone.has_radio_parent() or backbone.needs_advertisement(now_us)
+            ):
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
             self._repair.add_requests(body)
