@@ -61,6 +61,11 @@ class Backbone:
     def has_idle_parent(self, now_us: int) -> bool:
         return (parent := self.get_parent()) is not None and not self._is_relaying(parent, now_us)
 
+    def has_probed(self, now_us: int) -> bool:
+        """Return whether this radio, which hears no node, has looked for one in the last lap."""
+        is_recent = now_us < self._recruiting_us + self._grid.turn_interval_us
+        return is_recent and not self._context.is_repeater and self.get_parent() is None
+
     def review_recruitment(self, is_cut_off: bool, now_us: int) -> None:
         """Count a failure if the named parent has taken no turn.
 

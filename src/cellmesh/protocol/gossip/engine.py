@@ -187,6 +187,8 @@ class Gossip:
             else:
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
+        if origin.is_turn and state.inbox.blocked_messages:
+            self._entries.review_gaps(frame.items, now_us)
         return True
 
     def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
@@ -339,7 +341,7 @@ class Gossip:
             if frame is None:
                 self._sense_us = now_us + airtime_us[0] // 2
         elif self.relay is not None and (
-            activity is Activity.TURN
+            (activity is Activity.TURN and not self._is_turn_needless(self.relay, now_us))
             or (self._may_borrow(now_us) and self._borrower.borrow_turn(slot, self._free_colours))
         ):
             frame = self._build_turn(self.relay, slot, now_us)
@@ -361,6 +363,10 @@ class Gossip:
         if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
             return airtimes_us[kind] + airtimes_us[SlotKind.WINDOW]
         return airtimes_us[kind]
+
+    def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
+        """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
+        return self._backbone.has_probed(now_us) and not relay.queue.list_keys()
 
     def _needs_recruiting_report(self, now_us: int) -> bool:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)

@@ -16,7 +16,14 @@ from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import INDEX_BITS, NUMBER_BITS, UNDELIVERED_TOPIC, HeldEntry, Scope
-from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, FrameOrigin, Update
+from cellmesh.protocol.wire.frames import (
+    Acknowledgement,
+    Digest,
+    Fragment,
+    FrameOrigin,
+    Item,
+    Update,
+)
 
 PART_BITS = (MAX_PART_ENTRY_COUNT - 1).bit_length()
 
@@ -111,6 +118,20 @@ class EntryReceiver:
             if now_us > heard_us + self._repair.settle_us:
                 del self._overheard_messages[key]
                 self._repair.request_scope(Scope(message.recipient))
+
+    def review_gaps(self, items: tuple[Item, ...], now_us: int) -> None:
+        """A gap notice that only waited for a relay's matching digest need not wait for a lap."""
+        state = self._state
+        if any(
+            isinstance(item, Digest)
+            and item.scope.topic in state.inbox.recipient_names
+            and item == (Scope(item.scope.topic), state.store.compute_digest(item.scope), False)
+            for item in items
+        ) and any(
+            now_us >= self._repair.gap_timer.get_deadline_us(message, since_us)
+            for (message, _, since_us), *_ in state.inbox.blocked_messages.values()
+        ):
+            self._repair.review_blocked_messages(now_us)
 
     def request_missing_messages(self, now_us: int) -> None:
         """Request the part of a large topic in which a blocked message's predecessor lies.
