@@ -58,6 +58,7 @@ class WindowBackoff:
         self._min_probability = min(0.5, MAX_WINDOW_LOAD * grid.lane_count / grid.owner_count)
         self._probability = 1.0
         self.attempt_count = 0  # Since the last success.
+        self._repeat_count = 0.0  # The same, where all fragments of an entry count as one.
         self._own_round = self._granted_round = -GRANT_ROUNDS
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
 
@@ -86,13 +87,15 @@ class WindowBackoff:
         self._probability = min(1.0, self._probability / BACKOFF_FACTOR)
         self._busy_rounds.clear()
 
-    def note_attempt(self) -> None:
+    def note_attempt(self, part_count: int) -> None:
+        """No relay answers before it has all of an entry's `part_count` fragments."""
         self.attempt_count += 1
+        self._repeat_count += 1 / part_count
         if self.attempt_count >= ECHO_ROUNDS:
             self._probability = max(self._min_probability, self._probability * BACKOFF_FACTOR)
 
     def reset_probability(self) -> None:
-        self._probability, self.attempt_count = 1.0, 0
+        self._probability, self.attempt_count, self._repeat_count = 1.0, 0, 0
 
     def _compute_retry_probability(self, slot: int) -> float:
         if not self.attempt_count:
@@ -101,6 +104,6 @@ class WindowBackoff:
             self._probability,
             # In a busy window, a retry mostly precedes a slow echo.
             1 / (1 + BUSY_WEIGHT * self.count_busy_windows(slot, BUSY_ROUNDS) ** 2),
-            max(UNHEARD_PROBABILITY, (ECHO_ROUNDS / self.attempt_count) ** 2),
+            max(UNHEARD_PROBABILITY, (ECHO_ROUNDS / self._repeat_count) ** 2),
         )
         return max(probability, self._min_probability)

@@ -184,7 +184,7 @@ class Relay:
             self.queue.request_item(content, held.created_us, demand, now_us)
 
     def repeat_entries(self, entries: list[HeldEntry], now_us: int) -> None:
-        """Keep this node's unacknowledged `entries` queued. Each part is sent once in an attempt."""
+        """Keep this node's unacknowledged `entries` queued. An attempt sends each part once."""
         sent_us, self._pending_items_us = self._pending_items_us, {}
         for held in entries:
             if isinstance(held.entry, Session):

@@ -316,7 +316,7 @@ class Uplink:
         if not body.items:
             return None
         if has_due_entries:
-            self.window.backoff.note_attempt()
+            self.window.note_attempt(body)
         if usage is not None or not has_due_entries:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body

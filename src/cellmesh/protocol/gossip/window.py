@@ -77,6 +77,11 @@ class Window:
             self._echoed_us = now_us
         return is_answer or is_pending
 
+    def note_attempt(self, body: FrameBody) -> None:
+        contents = (item.content for item in body.items if isinstance(item, Update))
+        part_counts = (each.part_count for each in contents if isinstance(each, Fragment))
+        self.backoff.note_attempt(max(part_counts, default=1))
+
     def note_idle_window(self, now_us: int) -> None:
         self._idle_us = now_us
         self.backoff.note_idle_window()
