@@ -302,6 +302,7 @@ class Gossip:
                 self._fragmenter,
                 self._session_coder,
                 self._liveness,
+                now_us,
             )
             self._turns.start_relaying()
             self._update_peers(self.relay, now_us)

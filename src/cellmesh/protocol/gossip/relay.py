@@ -12,7 +12,7 @@ from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
-from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, GossipQueue, QueuedItem
+from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
@@ -52,6 +52,10 @@ def _is_requested_session(item: QueuedItem) -> bool:
     return item.demand > 0 and isinstance(item.content, Session)
 
 
+def _is_due_message(item: QueuedItem) -> bool:
+    return isinstance(item.content, Message | Fragment) and (item.demand > 0 or not item.is_sent)
+
+
 class Relay:
     def __init__(
         self,
@@ -63,7 +67,9 @@ class Relay:
         fragmenter: Fragmenter,
         session_coder: SessionCoder,
         liveness: Liveness,
+        now_us: int,
     ) -> None:
+        self._start_us = now_us
         self._context = context
         self._grid = grid
         self._clock = clock
@@ -171,8 +177,16 @@ class Relay:
             and not self._hears_recipient(held.entry, now_us)
         ):
             limit = TRANSIT_EXPOSURE_LIMIT
+        # This relay was running when the message was sent, so its readers probably lack it too.
+        is_delayed = (
+            isinstance(held.entry, Message)
+            and self.queue.has_parallel_paths()
+            and self._start_us < held.created_us <= now_us - URGENT_ROUNDS * self._grid.round_us
+        )
         for content in self._split_entry(held.entry):
             self.queue.add_item(content, limit, held.created_us, now_us)
+            if is_delayed:
+                self.queue.request_item(content, held.created_us, TRANSIT_EXPOSURE_LIMIT, now_us)
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         # The other relays' turns lower the density again, and say nothing of a dependent radio.
@@ -260,10 +274,18 @@ class Relay:
         if self.queue.has_parallel_paths() and not self.has_dependent_radio:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
         # The share varies, so that the largest entries fit at times.
+        message_reserve_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
         reserved_bits = max(
-            min(due_bits, rng.randint(0, body.free_bits // 3)),
+            message_reserve_bits,
             min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
         )
+        # However old, a message goes before the unsent rows, of which a busy mesh has no end.
+        messages = [pair for pair in backlog if _is_due_message(pair[1])]
+        backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
+        if reserved_bits > message_reserve_bits:
+            self._add_updates(body, messages, message_reserve_bits)
+        else:
+            backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
             self._add_updates(body, backlog, reserved_bits)
@@ -273,7 +295,7 @@ class Relay:
             self._add_updates(body, backlog, reserved_bits)
         self._unsent_message_count = sum(
             not item.is_sent and type(item.content) in (Message, Fragment)
-            for _, item in recent_items + backlog
+            for _, item in recent_items + messages
         )
         has_repeats = has_spare_airtime and not has_sketch
         self.rows.add_rows(body, rows if has_repeats else rows[:due_count], slot, now_us)

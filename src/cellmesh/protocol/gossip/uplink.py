@@ -35,7 +35,7 @@ OVERDUE_CYCLES = 1.4  # A report and its retry are lost by then.
 UNHEARD_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a window.
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
-WINDOW_REQUEST_ROUNDS = 6  # With the requests of radios that no repeater serves, a sixth.
+WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
@@ -196,12 +196,10 @@ class Uplink:
         has_requests = self._backbone.has_radio_parent() and (
             self._repair.has_requests() or self._backbone.has_idle_parent(now_us)
         )
-        round_count = WINDOW_REQUEST_ROUNDS if has_requests else WINDOW_ROW_ROUNDS
-        is_window_free = now_us > self._window_row_us + round_count * self._grid.round_us
-        if (is_overdue or has_requests) and is_window_free:
+        if has_requests:
+            self._request_window(now_us)
+        elif is_overdue and self._is_window_free(WINDOW_ROW_ROUNDS, now_us):
             self._needs_window, self._window_row_us = True, now_us
-            if has_requests:
-                self.add_token()
         self.window.expire_offers(now_us)
         return reporter.unechoed_row
 
@@ -280,7 +278,10 @@ class Uplink:
         if not is_extra:
             self._repair.request_audit(now_us)
             self._repair.request_unconfirmed_channels()
-        self._repair.add_requests(body)
+        # A window carries all requests and the session, which a restarted radio's relays may lack.
+        is_unanswered = self._repair.unanswered_count > 0 and self._repair.has_message_requests()
+        if is_extra or not (is_unanswered and self._request_window(now_us)):
+            self._repair.add_requests(body)
         self._needs_window |= self._repair.has_oversized_request and form is HeaderForm.SHORT
         if not body.items and form is not HeaderForm.WITH_CLOCK:
             return None
@@ -320,6 +321,16 @@ class Uplink:
         if usage is not None or not has_due_entries:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body
+
+    def _is_window_free(self, round_count: int, now_us: int) -> bool:
+        return now_us > self._window_row_us + round_count * self._grid.round_us
+
+    def _request_window(self, now_us: int) -> bool:
+        """Take a window for requests, unless a neighbour has just had one; return whether."""
+        if is_free := self._is_window_free(WINDOW_REQUEST_ROUNDS, now_us):
+            self._needs_window, self._window_row_us = True, now_us
+            self.add_token()
+        return is_free
 
     def _is_end_pending(self) -> bool:
         state = self._state
