@@ -36,6 +36,7 @@ AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
+PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
 
 
 @dataclass(slots=True)
@@ -51,11 +52,12 @@ class QueuedItem:
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
     has_had_window: bool = False
+    is_promoted: bool = False  # It goes first in the backlog until it is sent.
 
     def get_backlog_rank(self) -> tuple[bool, ...]:
         """Sessions go first, since rows depend on them; then requests, and mail before cells."""
-        content = self.content
-        return not isinstance(content, Session), self.demand <= 0, isinstance(content, CellWrite)
+        is_first = isinstance(self.content, Session) or self.is_promoted
+        return not is_first, self.demand <= 0, isinstance(self.content, CellWrite)
 
 
 class GossipQueue:
@@ -63,6 +65,7 @@ class GossipQueue:
         self._round_us = round_us
         self._items: dict[Key, QueuedItem] = {}
         self._retry_count = 0
+        self._promoted_us = 0
         self.peers: set[int] = set()
 
     def set_peers(self, peers: set[int], relay_count: int) -> None:
@@ -101,7 +104,7 @@ class GossipQueue:
             item.demand -= exposure
             if sender is None:
                 item.retry_count -= 1
-                item.is_sent = True
+                item.is_sent, item.is_promoted = True, False
             else:
                 item.holders.add(sender)
                 item.retry_count *= not self.peers <= item.holders
@@ -151,6 +154,7 @@ class GossipQueue:
                 due_items.append((deficit, item))
             else:
                 del self._items[key]
+        self._promote_cell_write(now_us)
         # Ageing only ends an item's term. Of equally exposed items, the oldest goes first.
         due_items.sort(key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
         item_counts: Counter[Key] = Counter()
@@ -162,6 +166,18 @@ class GossipQueue:
             return item_counts[stream]
 
         return sorted(due_items, key=count_owner_items)  # Round robin among the owners.
+
+    def _promote_cell_write(self, now_us: int) -> None:
+        """Let one waiting write pass the mail now and then, so that a backlog cannot starve it."""
+        since_us = now_us - PROMOTION_ROUNDS * self._round_us
+        for item in self._items.values() if self._promoted_us <= since_us else ():
+            if (
+                isinstance(item.content, CellWrite)
+                and item.demand > 0
+                and item.queued_us <= since_us
+            ):
+                item.is_promoted, self._promoted_us = True, now_us
+                return
 
     def _is_recent(self, created_us: int, now_us: int) -> bool:
         return now_us - created_us < URGENT_ROUNDS * self._round_us

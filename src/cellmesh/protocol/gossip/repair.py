@@ -39,6 +39,8 @@ from cellmesh.protocol.wire.frames import Digest, Inventory
 SETTLE_ROUNDS = 5  # Gossip has brought an entry to 99% of the nodes by then.
 AUDIT_AGE_SHARE = 0.25  # Of its age, between the audits of a message whose recipient stays away.
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
+MAX_RETRY_COUNT = 3  # Of an unanswered request for a known difference. Each doubles the timeout.
+MAX_SKIPPED_COUNT = 4  # Frames in which requests for mail may displace one for cells.
 CREW_SIZE = 10  # The readers of a typical channel, whose digest has the weight of any other bucket.
 
 
@@ -63,6 +65,8 @@ class Repair:
         self.has_oversized_request = False  # The last frame was too small for one, even if empty.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
         self._sent_requests: dict[Scope, int] = {}
+        self._retries: dict[Scope, tuple[int, int]] = {}  # (since_us, retry count)
+        self._skipped_count = 0
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
@@ -120,6 +124,19 @@ class Repair:
             if not is_direct(topic) and all(each.topic != topic for each in self._requests):
                 self.request_scope(Scope(topic))
 
+    def retry_requests(self, now_us: int) -> None:
+        """Repeat lost requests. The next digest of an old bucket may be many minutes away."""
+        self.has_requests()
+        timeout_us = max(self.settle_us, 2 * self._grid.lap_us)
+        for scope, (since_us, retry_count) in list(self._retries.items()):
+            if scope in self._requests:
+                self._retries[scope] = (now_us, retry_count)
+            elif scope not in self._sent_requests or retry_count == MAX_RETRY_COUNT:
+                del self._retries[scope]
+            elif now_us >= since_us + (timeout_us << retry_count):
+                self._retries[scope] = (now_us, retry_count + 1)
+                self.request_scope(scope)
+
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
         while replica.incomplete_owners:
@@ -174,6 +191,8 @@ class Repair:
                 self._sent_requests.pop(scope, None)
             for part in split_scope(store, scope) if is_split else (scope,):
                 self.request_scope(part)
+            if not is_split:
+                self._retries[scope] = (now_us, 0)
 
     def receive_inventory(
         self, inventory: Inventory, salt: int, exposure: float, demand: float, now_us: int
@@ -197,6 +216,7 @@ class Repair:
             self._narrow_requests(scope)
             self.request_scope(scope)
             self._surpluses[scope] = surplus
+            self._retries[scope] = (now_us, 0)
 
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
@@ -204,7 +224,12 @@ class Repair:
         # Messages come before cells; then the answer with the most readers; then the newest.
         newest_first = list(reversed(self._requests))
         scopes = sorted(newest_first, key=lambda each: -self._compute_weight(each))
-        for scope in sorted(scopes, key=lambda each: each.topic == CELLS_TOPIC):
+        scopes.sort(key=lambda each: each.topic == CELLS_TOPIC)
+        cell_scope = next((each for each in scopes if each.topic == CELLS_TOPIC), None)
+        if cell_scope is not None and self._skipped_count >= MAX_SKIPPED_COUNT:
+            scopes.sort(key=lambda each: each != cell_scope)  # Mail may wait for an identity in it.
+        item_count = len(body.items)
+        for scope in scopes:
             request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
             if body.count_bits(request) > body.free_bits + body.writer.size_bits:
                 self.has_oversized_request = True
@@ -218,6 +243,10 @@ class Repair:
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
             self._unconfirmed_topics.add(scope.topic)
+        if cell_scope in self._requests:
+            self._skipped_count += len(body.items) > item_count
+        else:
+            self._skipped_count = 0
 
     def add_replies(self, body: FrameBody, reserved_bits: int) -> None:
         for scope, demand in list(self._inventories.items()):
@@ -284,6 +313,7 @@ class Repair:
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""
         inbox = self._state.inbox
+        self.retry_requests(now_us)
         self.gap_timer.update_contacts(now_us)
         for sender, messages in list(inbox.blocked_messages.items()):
             progress_us = inbox.get_progress_us(messages[0].message)

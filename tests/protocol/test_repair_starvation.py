@@ -1,0 +1,57 @@
+"""Neither a lost request nor a backlog of mail stops the repair of a known difference."""
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.cells.rows import STATUS
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.gossip.queue import URGENT_ROUNDS, GossipQueue
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.store import CELLS_TOPIC, Scope, get_bucket_scope
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Digest
+
+CELL_SCOPE = get_bucket_scope(CELLS_TOPIC, 0)
+
+
+def send_requests(reader, repair):
+    body = reader.envelope.create_body(HeaderForm.SHORT, reader.grid.find_slot(SlotKind.REPORT, 0))
+    repair.add_requests(body)
+    return [item.scope for item in body.items]
+
+
+def create_repair_with_difference(reader, holder):
+    repair = Repair(reader.context, reader.grid, reader.state, lambda *_: None)
+    digest = Digest(CELL_SCOPE, holder.state.store.compute_digest(CELL_SCOPE), False)
+    repair.receive_digest(digest, holder.session.owner, 1, 0, 0)
+    return repair
+
+
+def test_unanswered_request_is_repeated_a_bounded_number_of_times(ana, ben):
+    repair, scopes = create_repair_with_difference(ben, ana), []
+    for time_s in range(0, 3600, 5):
+        repair.review_blocked_messages(time_s * SECOND_US)
+        scopes += send_requests(ben, repair)
+    assert scopes == [CELL_SCOPE] * 4
+
+
+def test_requests_for_mail_do_not_starve_one_for_cells(ana, ben):
+    repair, scopes = create_repair_with_difference(ben, ana), []
+    mail_scope = Scope(ben.session.owner)
+    for _ in range(6):
+        repair.request_scope(mail_scope)
+        scopes += send_requests(ben, repair)
+    assert scopes == [*[mail_scope] * 4, CELL_SCOPE, mail_scope]
+
+
+def test_backlog_of_mail_does_not_starve_a_requested_write(ana):
+    queue, sent_entries = GossipQueue(SECOND_US), []
+    write = CellWrite(ana.session, STATUS, 1, "need help", 1)
+    queue.request_item(write, DISTANT_PAST_US, 1, 0)
+    for now_us in range(0, URGENT_ROUNDS * SECOND_US, SECOND_US):
+        queue.request_item(ana.send_message("#all", "text"), DISTANT_PAST_US, 1, now_us)
+        items = (item for _, item in queue.list_due_items(now_us))
+        entry = min(items, key=lambda item: item.get_backlog_rank()).content
+        queue.add_exposure(entry.key, 1, None)
+        sent_entries.append(entry)
+    assert sent_entries[0] != write
+    assert sent_entries.count(write) == 1
