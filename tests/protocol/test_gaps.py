@@ -80,6 +80,17 @@ def test_reader_waits_for_a_sender_whose_evidence_is_minutes_old(ana, ben):
     assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US + 240 * SECOND_US
 
 
+def test_short_restart_of_a_possible_holder_renews_the_wait(ana, ben, cho):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked, cho.session, ana.boot_successor({}).boot_successor().session)
+    timer = GapTimer(ben.grid, ben.state)
+    timer.update_contacts(ben.now_us)
+    ben.now_us = timer.timeout_us - 5 * SECOND_US
+    ben.merge_entries(cho.boot_successor().session, created_us=ben.now_us)
+    timer.update_contacts(ben.now_us)
+    assert timer.get_deadline_us(blocked, 0) == ben.now_us + timer.timeout_us
+
+
 @pytest.mark.parametrize("is_backlog", [False, True])
 def test_only_the_backlog_of_a_restarted_sender_renews_the_wait(ana, ben, is_backlog):
     _, blocked, old = (ana.send_message("#all", text) for text in "abc")

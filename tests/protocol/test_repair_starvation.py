@@ -6,9 +6,10 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.entries import CellWrite
 from cellmesh.protocol.gossip.queue import URGENT_ROUNDS, GossipQueue
 from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import CELLS_TOPIC, Scope, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest
+from cellmesh.protocol.wire.frames import Digest, Inventory
 
 CELL_SCOPE = get_bucket_scope(CELLS_TOPIC, 0)
 
@@ -55,3 +56,14 @@ def test_backlog_of_mail_does_not_starve_a_requested_write(ana):
         sent_entries.append(entry)
     assert sent_entries[0] != write
     assert sent_entries.count(write) == 1
+
+
+def test_former_relay_stops_requesting_a_channel_that_it_does_not_store(ben):
+    repair, scope = (
+        Repair(ben.context, ben.grid, ben.state, lambda *_: None),
+        Scope(FIRST_HASHED_CODE),
+    )
+    repair.request_scope(scope)
+    assert send_requests(ben, repair) == [scope]
+    repair.receive_inventory(Inventory(scope, (1, 2, 3)), 0, 1, 0, 0)
+    assert not repair.has_requests()

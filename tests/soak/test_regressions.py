@@ -115,6 +115,24 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     assert mesh.finish().violations == []
 
 
+@pytest.mark.xfail(
+    strict=True, reason="A reader cannot tell a holder whose frames are lost from none."
+)
+def test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    open_stream(mesh)
+    send_through_lost_holder(mesh, "lost")
+    send_later_message_and_crash(mesh)
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked("cho", node, True)
+    mesh.apply_action("start", ["cho"])
+    mesh.advance(600)
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked("cho", node, False)
+    mesh.advance(300)
+    assert describe_inbox(mesh, "ben") == ["lost", "later"]
+
+
 def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
     """A sender that has just started names no parent, so "ben" first hears it as a leaf."""
     mesh = start_mesh()

@@ -29,6 +29,7 @@ class GapTimer:
         self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
         self._contact_addresses: set[int] = set()
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
+        self._restarted_us = 0  # A restart may be too short to show as a loss of contact.
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
 
     def note_message(self, created_us: int, now_us: int) -> None:
@@ -40,11 +41,13 @@ class GapTimer:
         heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []
         addresses = {address for address, time_us in enumerate(heard_us) if time_us > since_us}
         self._returned_us |= dict.fromkeys(addresses - self._contact_addresses, now_us)
+        records = (self._state.replica.records[address] for address in addresses)
+        self._restarted_us = max((record.learned_us for record in records if record), default=0)
         self._contact_addresses = addresses
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
-        prospect_us = max([self._repaired_us, *self._returned_us.values()])
+        prospect_us = max([self._repaired_us, self._restarted_us, *self._returned_us.values()])
         heard_us = self._state.replica.heard_us[message.owner] + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):

@@ -131,9 +131,9 @@ class Repair:
         for scope, (since_us, retry_count) in list(self._retries.items()):
             if scope in self._requests:
                 self._retries[scope] = (now_us, retry_count)
-            elif scope not in self._sent_requests or retry_count == MAX_RETRY_COUNT:
+            elif scope not in self._sent_requests or not self.is_subscribed(scope):
                 del self._retries[scope]
-            elif now_us >= since_us + (timeout_us << retry_count):
+            elif retry_count < MAX_RETRY_COUNT and now_us >= since_us + (timeout_us << retry_count):
                 self._retries[scope] = (now_us, retry_count + 1)
                 self.request_scope(scope)
 
@@ -212,11 +212,13 @@ class Repair:
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
-        if hashes - own_hashes and (is_answer or self.is_subscribed(scope)):
+        # A former relay would not store the entries, and so would request them for ever.
+        is_holder = is_answer and bool(own_hashes) and scope.topic != SITES_TOPIC
+        if hashes - own_hashes and (is_holder or self.is_subscribed(scope)):
             self._narrow_requests(scope)
             self.request_scope(scope)
             self._surpluses[scope] = surplus
-            self._retries[scope] = (now_us, 0)
+            self._retries.setdefault(scope, (now_us, 0))
 
     def add_requests(self, body: FrameBody, reserved_bits: int = 0) -> None:
         self.has_requests()
