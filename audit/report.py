@@ -15,6 +15,7 @@ FAULT_INDEPENDENT_CHECKS = (
     cells.check_shown_values,
     cells.check_version_order,
     cells.check_write_order,
+    cells.check_cell_continuity,
     durability.check_own_cells,
     durability.check_sent_messages,
     durability.check_inbox_durability,
@@ -24,6 +25,7 @@ FAULT_INDEPENDENT_CHECKS = (
 ATTACHED_CHECKS = (*FAULT_INDEPENDENT_CHECKS, final_states.check_final_states)
 CHECKS = (
     *FAULT_INDEPENDENT_CHECKS,
+    cells.check_row_order,
     cells.check_ages,
     durability.check_isolated_acknowledgements,
     durability.check_exits,
@@ -32,11 +34,10 @@ CHECKS = (
     liveness.check_stopped_owners,
     liveness.check_gone_reports,
     liveness.check_restored_gone_states,
+    liveness.check_ended_sessions,
     liveness.check_last_writes,
 )
-TIMING_KINDS = frozenset(
-    ("stale_copy", "late_convergence", "not_converged", "false_gone", "late_shutdown_notice")
-)
+TIMING_KINDS = frozenset(("stale_copy", "late_convergence", "not_converged"))
 # See "What no protocol can promise" in docs/guarantees.md.
 DOCUMENTED_EXCEPTION_KINDS = frozenset(("reordered_across_disk_loss",))
 _EXAMPLE_COUNT = 3
@@ -50,7 +51,7 @@ def check_record(index: RecordIndex) -> tuple[list[Finding], Timing]:
 
 
 def report_record(index: RecordIndex, findings_path: Path) -> int:
-    """Return the exit status: 1 for a broken safety promise, else 0."""
+    """Return the exit status: 1 for a broken safety promise or a wrong gone report, else 0."""
     findings, timing = check_record(index)
     findings_path.write_text("".join(f"{finding}\n" for finding in findings), encoding="utf-8")
     _print_coverage(index)

@@ -96,7 +96,39 @@ def check_write_order(index: RecordIndex) -> Iterator[Finding]:
         time_s = write_times_s.get((owner, cell.value), math.inf)
         if time_s < write_times_s.get((owner, previous.value), -math.inf):
             detail = f"{owner} {name}: {cell.value!r} after {previous.value!r}"
-            yield Finding("earlier_write_shown", read.end_s, read.node, detail)
+            yield _create_order_finding(read, owner, detail)
+
+
+def check_row_order(index: RecordIndex) -> Iterator[Finding]:
+    """The same for positions and telemetry, whose values repeat.
+
+    A value is earlier if all its writes so far precede every write of the value that it replaces.
+    """
+    for read, owner, name, cell, _, previous in _iterate_transitions(index):
+        if isinstance(cell.value, str) or cell.version.session_id == previous.version.session_id:
+            continue
+        writes = [write for write in index.writes[owner, name] if write.start_s <= read.end_s]
+        times_s, previous_times_s = (
+            [write.start_s for write in writes if is_value_of(write, value)]
+            for value in msgspec.to_builtins((cell.value, previous.value))
+        )
+        if max(times_s, default=math.inf) < min(previous_times_s, default=-math.inf):
+            detail = f"{owner} {name}: {cell.value} after {previous.value}"
+            yield _create_order_finding(read, owner, detail)
+
+
+def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
+    """Within one boot of a reader, a cell stays readable until its owner is gone."""
+    for reads in index.reads.values():
+        readable_names: dict[tuple[int, str], set[CellName]] = {}
+        for read in reads:
+            for view in read.views:
+                key, names = (read.connection, view.name), {name for name, _ in list_cells(view)}
+                missing_names = readable_names.get(key, names) - names
+                if missing_names and view.state != "gone":
+                    detail = f"{view.name} is {view.state} without {sorted(missing_names)}"
+                    yield Finding("cell_disappeared", read.end_s, read.node, detail)
+                readable_names[key] = names
 
 
 def check_ages(index: RecordIndex) -> Iterator[Finding]:
@@ -128,6 +160,11 @@ def get_session_times_s(index: RecordIndex) -> dict[tuple[str, int], float]:
     for time_s, node, version in sorted(reports, key=lambda report: report[0]):
         times_s.setdefault((node, version.session_id), time_s)
     return times_s
+
+
+def _create_order_finding(read: Read, owner: str, detail: str) -> Finding:
+    kind = "own_earlier_write_shown" if read.node == owner else "earlier_write_shown"
+    return Finding(kind, read.end_s, read.node, detail)
 
 
 def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellName, Cell[Any]]]:

@@ -88,6 +88,24 @@ def check_restored_gone_states(index: RecordIndex) -> Iterator[Finding]:
                     yield Finding("gone_forgotten", read.start_s, reader, view.name)
 
 
+def check_ended_sessions(index: RecordIndex) -> Iterator[Finding]:
+    """A reader that has reported a clean stop shows the owner again only after its next start."""
+    for reader in index.node_names:
+        notice_times_s: dict[str, float] = {}
+        for read in index.reads.get((reader, "subscription"), ()):
+            for view in read.views:
+                age_s = view.last_heard_s
+                if view.state == "gone" and age_s is not None and age_s < SHUTDOWN_NOTICE_S:
+                    notice_times_s[view.name] = read.end_s
+                elif (
+                    view.state == "alive"
+                    and (notice_s := notice_times_s.pop(view.name, None)) is not None
+                    and not index.has_lost_disk(reader, notice_s, read.end_s)
+                    and _is_stopped(index, view.name, notice_s, read.end_s)
+                ):
+                    yield Finding("ended_session_shown", read.end_s, reader, view.name)
+
+
 def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
     """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone."""
     for reader in index.node_names:

@@ -1,5 +1,6 @@
 """Each check of the audit passes a correct record, and reports a doctored one."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from cellmesh.client.model import (
     InboxMessage,
     NodeView,
     SentMessage,
+    Telemetry,
     Version,
 )
 
@@ -180,6 +182,45 @@ def test_restored_value_that_displaces_a_later_write_is_reported(builder):
     builder.status = replace(REPUBLISHED, value="old")
     builder.restart_node("owner", 700, "restore")
     assert builder.get_kinds() == {"earlier_write_shown"}
+
+
+def test_restored_owner_that_shows_its_own_earlier_write_is_reported(builder):
+    builder.poll_node(690, NEW, "owner")
+    builder.status = replace(REPUBLISHED, value="old")
+    builder.restart_node("owner", 700, "restore")
+    assert builder.get_kinds() == {"own_earlier_write_shown"}
+
+
+@pytest.mark.parametrize(("percents", "is_reported"), [((90, 80), True), ((90, 80, 90), False)])
+def test_restored_telemetry_must_not_displace_a_later_write(builder, percents, is_reported):
+    for time_s, percent in enumerate(percents, 650):
+        value = msgspec.to_builtins(Telemetry(percent, 20))
+        builder.events.append(record.Write("owner", "telemetry", value, time_s, time_s, "unknown"))
+    for time_s, percent, version in (690, 80, NEW.version), (710, 90, REPUBLISHED.version):
+        cell = Cell(Telemetry(percent, 20), version, None)
+        views = [replace(create_view("owner"), telemetry=cell)]
+        builder.events.append(record.Read("reader", 1, "subscription", 1, time_s, views))
+    assert builder.get_kinds() == ({"earlier_write_shown"} if is_reported else set())
+
+
+@pytest.mark.parametrize(
+    ("state", "expected"),
+    [("alive", {"cell_disappeared"}), ("catching_up", {"cell_disappeared"}), ("gone", set())],
+)
+def test_cell_stays_readable_until_its_owner_is_gone(builder, state, expected):
+    builder.stream_view(690, NEW)
+    builder.stream_view(700, None, state=state)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(("start_s", "expected"), [(715, set()), (725, {"ended_session_shown"})])
+def test_stopped_owner_stays_gone_until_its_next_start(builder, start_s, expected):
+    builder.stream_view(690, NEW)
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(710, None, state="gone", last_heard_s=10)
+    builder.add_fault("start", start_s, "owner")
+    builder.stream_view(720, NEW)
+    assert builder.get_kinds() == expected
 
 
 def test_altered_write_result_is_reported(builder):
@@ -523,3 +564,17 @@ def test_exit_status_is_1_only_for_a_safety_violation(tmp_path):
     assert report_record(late.build_index(), path) == 0
     assert report_record(regressed.build_index(), path) == 1
     assert "older_version_shown at reader, 430 s" in path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("action", "time_s", "status", "fields"),
+    [("kill_channel", 1640, None, {"state": "gone"}), ("stop", 830, NEW, {})],
+    ids=["false", "late"],
+)
+def test_exit_status_is_1_for_a_wrong_gone_report(
+    builder, tmp_path, action, time_s, status, fields
+):
+    builder.add_fault(action, 700, "owner")
+    builder.poll_node(time_s, status, **fields)
+    builder.add_fault("start", 2000, "owner")
+    assert report_record(builder.build_index(), tmp_path / "findings.txt") == 1
