@@ -1,4 +1,8 @@
-"""What each release stored opens with the current code. See tools/record_release_fixture.py."""
+"""What each release stored opens with the current code. See tools/record_release_fixture.py.
+
+The fixture `A-migrated-by-B` is that of release A after release B has booted each node once, alone,
+so that its undelivered messages are still undelivered.
+"""
 
 import itertools
 import json
