@@ -41,11 +41,6 @@ parse: `INTEGES PRIMARY KEY` makes `cursor` an ordinary column that is null in e
 SQLite deletes the log of a database file that has zero length, so the store checks for that case
 before it connects.
 
-## Not covered
-
-SQLite takes a damaged frame in the log for the end of the log, and cannot tell it from a torn write.
-The node then boots with an older disk and no warning, which the protocol tolerates.
-
 ## Only an absent database boots empty
 
 A locked database used to be set aside like a corrupt one. That was wrong: an operator's read-only
@@ -60,5 +55,5 @@ now refuses the boot. Looking for the rest of the kind found three silent cases:
 
 The first two look exactly like an interrupted creation, so a marker file now exists during creation.
 Creating the database elsewhere and renaming it would move the tables into the main file, and a copy
-without its log would then open as a valid empty database. After the first checkpoint, such a copy is
-an older disk, as above.
+without its log would then open as a valid empty database. After the first checkpoint, the
+[commit count](bug-damaged-log-rollback.md) reveals such a copy.

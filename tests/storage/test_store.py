@@ -14,7 +14,7 @@ import pytest
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered, StoreRecord
 from cellmesh.protocol.values import MessageId
 from cellmesh.storage.simulated import SimulatedStore
-from cellmesh.storage.sqlite import CREATION_MARKER_NAME, DATABASE_NAME, SqliteStore
+from cellmesh.storage.sqlite import CREATION_MARKER_NAME, DATABASE_NAME, FORMAT_VERSION, SqliteStore
 from cellmesh.storage.store import InboxEntry, StoreError
 
 MESSAGE = MessageDelivered(MessageId(3, 0xFFFFFFFF, 1), "ana", "#all", "Évacuez \x00 now")
@@ -92,13 +92,14 @@ def test_format_1_is_migrated(tmp_path):
     )
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("PRAGMA user_version = 1")
+        connection.execute("DROP TABLE state")
         connection.execute("REPLACE INTO inbox VALUES (1, ?, ?)", (payload, zlib.crc32(payload)))
     assert store.open() == {"key": b"original value"}
     expected = MessageDelivered(MessageId(3, 9, 1), "ana", "#all", "old", None, False)
     assert store.read_inbox(0, 10) == [InboxEntry(1, 7.5, expected)]
     store.close()
     with contextlib.closing(sqlite3.connect(path)) as connection:
-        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+        assert connection.execute("PRAGMA user_version").fetchone() == (FORMAT_VERSION,)
 
 
 @pytest.mark.parametrize("is_open", [True, False])
@@ -235,8 +236,8 @@ def test_interrupted_creation_continues_without_warning(tmp_path, caplog):
 def test_newer_format_is_refused_and_kept(tmp_path):
     store, path = create_database(tmp_path)
     with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    with pytest.raises(StoreError, match="format_version=3"):
+        connection.execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    with pytest.raises(StoreError, match=f"has format_version={FORMAT_VERSION + 1}"):
         store.open()
     assert [entry.name for entry in tmp_path.iterdir()] == ["store"]
 

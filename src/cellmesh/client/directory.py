@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from cellmesh.errors import InputError
+from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
 _MAX_SOCKET_PATH_SIZE_BYTES = 100  # sun_path holds 104 bytes on macOS and 108 on Linux.
@@ -33,10 +34,6 @@ class Manifest(msgspec.Struct, frozen=True):
         return self.node_names.index(resolve_name("node", name, self.node_names))
 
 
-class _VersionHeader(msgspec.Struct):
-    format_version: int
-
-
 class DataDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
@@ -53,13 +50,8 @@ class DataDirectory:
     def read_manifest(self) -> Manifest:
         try:
             contents = self.manifest_path.read_bytes()
-            version = msgspec.json.decode(contents, type=_VersionHeader).format_version
-            if version != FORMAT_VERSION:
-                raise InputError(
-                    f"{self.manifest_path} has format_version={version}; "
-                    f"this program supports format_version={FORMAT_VERSION}"
-                )
-            return _upgrade_manifest(msgspec.json.decode(contents, type=Manifest))
+            manifest = decode_versioned_json(self.manifest_path, contents, Manifest, FORMAT_VERSION)
+            return _upgrade_manifest(manifest)
         except FileNotFoundError as error:
             raise InputError(
                 f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"

@@ -7,14 +7,19 @@ from pathlib import Path
 
 import msgspec
 
+from cellmesh.errors import InputError
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import Store, StoreError
+from cellmesh.versioned_json import decode_versioned_json
+
+FORMAT_VERSION = 1
 
 
 class _Watermark(msgspec.Struct, frozen=True):
     inbox_id: str
     cursor: int
     received_at: float | None  # None if the inbox has no entry at `cursor`.
+    format_version: int = FORMAT_VERSION
 
 
 class InboxWatermark:
@@ -26,11 +31,14 @@ class InboxWatermark:
     def is_inbox_intact(self, inbox_id: str) -> bool:
         """Return whether the store has every entry that a client may have seen."""
         try:
-            self._stored = msgspec.json.decode(self._path.read_bytes(), type=_Watermark)
+            contents = self._path.read_bytes()
+            self._stored = decode_versioned_json(self._path, contents, _Watermark, FORMAT_VERSION)
         except FileNotFoundError:
             self._stored = self._create_watermark(inbox_id, 0)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return False
+        except InputError as error:
+            raise StoreError(str(error)) from error
         except OSError as error:
             raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
         return self._stored == self._create_watermark(inbox_id, self._stored.cursor)

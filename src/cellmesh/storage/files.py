@@ -31,3 +31,21 @@ def write_private_file(path: Path, contents: bytes) -> None:
     sync_path(temporary_path)
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+def overwrite_file(path: Path, contents: bytes, use_fsync: bool = True) -> None:
+    """Write over the start of an existing file, which needs no free space.
+
+    `contents` must fit in one sector, so that a power loss leaves the old or the new value.
+    """
+    with path.open("r+b") as file:
+        file.write(contents)
+        file.flush()
+        if use_fsync:
+            os.fsync(file.fileno())
+
+
+def sync_directory(directory: Path) -> None:
+    """Sync `directory` and the files in it."""
+    for path in (*directory.iterdir(), directory):
+        sync_path(path)

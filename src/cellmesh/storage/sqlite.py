@@ -1,7 +1,12 @@
 """A node's disk as a SQLite database.
 
 The database and its write-ahead log have a directory to themselves, so that one atomic rename
-sets both aside. SQLite has no page checksums, so each row carries a CRC-32.
+sets both aside. SQLite does not notice three kinds of damage, so the store checks for them:
+
+- A changed value. Each row carries a CRC-32.
+- Pages of different commits, as in a copy of a running node. Each commit stores the sum of all
+  row checksums.
+- A damaged or missing log, which reads as an earlier commit. A separate file counts the commits.
 """
 
 import contextlib
@@ -11,23 +16,38 @@ import os
 import shutil
 import sqlite3
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
-from cellmesh.storage.files import PRIVATE_FILE_MODE, create_private_directory, sync_path
+from cellmesh.storage.files import (
+    PRIVATE_FILE_MODE,
+    create_private_directory,
+    overwrite_file,
+    sync_directory,
+    sync_path,
+    write_private_file,
+)
 from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 
-# Version 2 added optional fields to the rows, so a version 1 database needs only the new number.
-FORMAT_VERSION = 2
+# Version 2 added optional fields to the rows. Version 3 added `state` and the commit count file.
+FORMAT_VERSION = 3
 DATABASE_NAME = "store.sqlite3"
+LOG_NAME = f"{DATABASE_NAME}-wal"
+COMMIT_COUNT_NAME = "commit-count"
 # Exists until the tables do. Without it, a database without tables has lost its contents.
 CREATION_MARKER_NAME = "creating"
 LOCK_TIMEOUT_S = 5.0
+# SQLite's MAX_PATHNAME is 512, less the 8 bytes of "-journal".
+MAX_DATABASE_PATH_SIZE_BYTES = 504
 
-_TABLE_DEFINITIONS = (  # In name order.
+_FIRST_COUNTED_VERSION = 3
+_HEADER_VERSION_RANGE = slice(60, 64)  # `user_version` in the header of a database file.
+_STATE_DEFINITION = "CREATE TABLE state (commit_count INTEGER, checksum_sum INTEGER)"
+_DATA_DEFINITIONS = (  # In name order.
     "CREATE TABLE inbox (cursor INTEGER PRIMARY KEY, entry BLOB, checksum INTEGER)",
     "CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER) WITHOUT ROWID",
 )
@@ -77,21 +97,30 @@ class SqliteStore(Store):
         self._directory = directory
         self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
         self._creation_marker_path = directory / CREATION_MARKER_NAME
+        self._commit_count_path = directory / COMMIT_COUNT_NAME
         self._lock_timeout_s = lock_timeout_s
         self._connection: sqlite3.Connection | None = None
+        self._commit_count = 0
 
     def open(self) -> dict[str, bytes]:
         try:
-            return self._load_records()
-        except _CorruptDatabaseError as error:
-            self._set_aside(error)
-            return self._load_records()
+            try:
+                return self._load_records()
+            except _CorruptDatabaseError as error:
+                self._set_aside(error)
+                return self._load_records()
+        except StoreError:
+            self._disconnect()
+            raise
 
     def close(self) -> None:
         super().close()
         if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+            self._disconnect()
+            # SQLite has deleted the log. When this directory is copied over another one, an empty
+            # log replaces the log there, which SQLite would apply to this database.
+            with contextlib.suppress(OSError):
+                (self._directory / LOG_NAME).touch(PRIVATE_FILE_MODE, exist_ok=False)
 
     def read_inbox(self, after_cursor: int, max_entry_count: int) -> list[InboxEntry]:
         entries = []
@@ -116,53 +145,96 @@ class SqliteStore(Store):
         with self._translate_errors():
             if self._directory.exists():
                 shutil.rmtree(self._directory)
+                if self._use_fsync:
+                    sync_path(self._directory.parent)
 
     def snapshot(self) -> None:
         """A closed store copies the files, which a frozen process may hold open."""
-        with self._translate_errors():
-            shutil.rmtree(self._snapshot_directory, ignore_errors=True)
-            create_private_directory(self._snapshot_directory)
-            if self._connection is not None:  # Closing a copied file would release its lock.
-                path = self._snapshot_directory / DATABASE_NAME
-                path.touch(PRIVATE_FILE_MODE)
-                with contextlib.closing(sqlite3.connect(path)) as target:
-                    self._connection.backup(target)
-            elif self._directory.exists():
-                shutil.copytree(self._directory, self._snapshot_directory, dirs_exist_ok=True)
+        self._replace_directory(self._snapshot_directory, self._copy_database)
 
     def restore(self) -> None:
         if not self._snapshot_directory.exists():
             raise StoreError(f"{self._directory} has no snapshot")
-        self.wipe()
+        copy_snapshot = partial(shutil.copytree, self._snapshot_directory, dirs_exist_ok=True)
+        self._replace_directory(self._directory, copy_snapshot)
+
+    def _copy_database(self, destination: Path) -> None:
+        if self._connection is not None:  # Closing a copied file would release its lock.
+            path = destination / DATABASE_NAME
+            path.touch(PRIVATE_FILE_MODE)
+            with contextlib.closing(sqlite3.connect(path)) as target:
+                self._connection.backup(target)
+            shutil.copy(self._commit_count_path, destination)
+        elif self._directory.exists():
+            shutil.copytree(self._directory, destination, dirs_exist_ok=True)
+
+    def _replace_directory(self, directory: Path, write_files: Callable[[Path], object]) -> None:
+        """`directory` is removed only once its replacement is complete and synced."""
+        temporary_directory = directory.with_name(f"{directory.name}.tmp")
         with self._translate_errors():
-            shutil.copytree(self._snapshot_directory, self._directory)
+            shutil.rmtree(temporary_directory, ignore_errors=True)
+            create_private_directory(temporary_directory)
+            write_files(temporary_directory)
+            if self._use_fsync:
+                sync_directory(temporary_directory)
+            if directory.exists():
+                shutil.rmtree(directory)
+            temporary_directory.rename(directory)
+            if self._use_fsync:
+                sync_path(directory.parent)
 
     def _commit(
         self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
     ) -> None:
-        with self._translate_errors(), self._get_connection() as connection:
-            for key, value in records.items():
-                if value is None:
-                    connection.execute("DELETE FROM records WHERE key = ?", (key,))
-                else:
-                    connection.execute(
-                        "REPLACE INTO records VALUES (?, ?, ?)",
-                        (key, value, _compute_checksum(key.encode(), value)),
-                    )
-            for wall_clock_s, event in inbox:
-                payload = msgspec.json.encode(
-                    _InboxRow(
-                        wall_clock_s,
-                        message=event if isinstance(event, MessageDelivered) else None,
-                        gap=event if isinstance(event, GapNoticed) else None,
-                        reset=event if isinstance(event, HistoryReset) else None,
-                        speed=self._speed,
-                    )
-                )
+        if not records and not inbox:
+            return
+        with self._translate_errors():
+            with self._get_connection() as connection:
+                checksum_change = sum(_write_record(connection, *item) for item in records.items())
+                checksum_change += sum(self._append_entry(connection, *entry) for entry in inbox)
                 connection.execute(
-                    "INSERT INTO inbox (entry, checksum) VALUES (?, ?)",
-                    (payload, _compute_checksum(b"", payload)),
+                    "UPDATE state SET commit_count = commit_count + 1, "
+                    "checksum_sum = checksum_sum + 1 + ?",
+                    (checksum_change,),
                 )
+                # This puts the header into the log. Applied to a database file of an earlier
+                # format, the log is then checked as one of this format.
+                connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+            self._commit_count += 1
+            self._write_commit_count()
+
+    def _append_entry(
+        self, connection: sqlite3.Connection, wall_clock_s: float, event: InboxEvent
+    ) -> int:
+        """Return the new row's checksum."""
+        payload = msgspec.json.encode(
+            _InboxRow(
+                wall_clock_s,
+                message=event if isinstance(event, MessageDelivered) else None,
+                gap=event if isinstance(event, GapNoticed) else None,
+                reset=event if isinstance(event, HistoryReset) else None,
+                speed=self._speed,
+            )
+        )
+        checksum = _compute_checksum(b"", payload)
+        connection.execute("INSERT INTO inbox (entry, checksum) VALUES (?, ?)", (payload, checksum))
+        return checksum
+
+    def _write_commit_count(self) -> None:
+        contents = _encode_commit_count(self._commit_count)
+        overwrite_file(self._commit_count_path, contents, self._use_fsync)
+
+    def _read_commit_count(self) -> int | None:
+        """Return None if the file is missing or damaged."""
+        try:
+            return int(self._commit_count_path.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return None
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
 
     def _get_connection(self) -> sqlite3.Connection:
         if self._connection is None:
@@ -170,32 +242,36 @@ class SqliteStore(Store):
         return self._connection
 
     def _load_records(self) -> dict[str, bytes]:
-        try:
-            with self._translate_errors():
-                path = self._prepare_files()
-                self._connection = connection = sqlite3.connect(path, timeout=self._lock_timeout_s)
-                connection.text_factory = bytes  # Checksums are verified before decoding.
-                self._prepare_database(connection)
-                for payload, checksum in connection.execute("SELECT entry, checksum FROM inbox"):
-                    _verify_checksum(b"", payload, checksum)
-                records = {}
-                for key, value, checksum in connection.execute(
-                    "SELECT key, value, checksum FROM records ORDER BY key"
-                ):
-                    _verify_checksum(key, value, checksum)
-                    records[key.decode()] = value
-                return records
-        except StoreError:
-            self.close()
-            raise
+        with self._translate_errors():
+            path = self._prepare_files()
+            with path.open("rb") as file:
+                file_version = int.from_bytes(
+                    file.read(_HEADER_VERSION_RANGE.stop)[_HEADER_VERSION_RANGE]
+                )
+            self._connection = connection = sqlite3.connect(path, timeout=self._lock_timeout_s)
+            connection.text_factory = bytes  # Checksums are verified before decoding.
+            version = self._prepare_database(connection)
+            records, checksum_sum = _read_rows(connection) if version else ({}, 0)
+            if version < _FIRST_COUNTED_VERSION:
+                self._upgrade_database(connection, version, checksum_sum)
+            else:
+                self._commit_count = _verify_state(connection, checksum_sum)
+                self._verify_commit_count(file_version)
+            if 0 < file_version < _FIRST_COUNTED_VERSION:
+                # From here on, a file of an earlier format can only be a restored one.
+                connection.execute("PRAGMA wal_checkpoint").fetchall()
+            self._creation_marker_path.unlink(missing_ok=True)
+            return records
 
     def _prepare_files(self) -> Path:
         """Create the database file if the store is absent, and return its path."""
         create_private_directory(self._directory)
         path = self._directory / DATABASE_NAME
         if not os.path.lexists(path):
-            if path.with_name(f"{path.name}-wal").exists():
+            if (self._directory / LOG_NAME).exists():
                 raise _CorruptDatabaseError("only its log exists")
+            if self._commit_count_path.exists():
+                raise _CorruptDatabaseError("its file is missing")
             self._creation_marker_path.touch(PRIVATE_FILE_MODE)
             if self._use_fsync:
                 sync_path(self._directory)
@@ -203,9 +279,13 @@ class SqliteStore(Store):
         # SQLite would delete the log of an empty file.
         if path.stat().st_size == 0 and not self._creation_marker_path.exists():
             raise _CorruptDatabaseError("its file is empty")
+        if self._use_fsync:  # A commit syncs only the log, and `cp` syncs nothing.
+            sync_directory(self._directory)
+            sync_path(self._directory.parent)
         return path
 
-    def _prepare_database(self, connection: sqlite3.Connection) -> None:
+    def _prepare_database(self, connection: sqlite3.Connection) -> int:
+        """Return the format version, which is 0 for a new database."""
         # The exclusive lock keeps other processes out for as long as the node runs.
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         (version,) = connection.execute("PRAGMA user_version").fetchone()
@@ -221,19 +301,55 @@ class SqliteStore(Store):
         connection.execute("PRAGMA fullfsync = ON")  # On macOS, fsync omits the drive's cache.
         # The default of 1,000 pages would cost 4 GB of logs for 1,000 nodes.
         connection.execute("PRAGMA wal_autocheckpoint = 64")
-        if version == 0:
-            statements = [*_TABLE_DEFINITIONS, f"PRAGMA user_version = {FORMAT_VERSION}"]
-            connection.executescript(";".join(["BEGIN", *statements, "COMMIT"]))
+        expected_definitions = [
+            (definition.encode(),) for definition in _list_table_definitions(version)
+        ]
         # A damaged definition can still parse, and then changes what a query returns.
         definitions = connection.execute("SELECT sql FROM sqlite_master ORDER BY name").fetchall()
-        if definitions != [(definition.encode(),) for definition in _TABLE_DEFINITIONS]:
+        if definitions != expected_definitions:
             raise _CorruptDatabaseError("its tables differ from the format")
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != b"ok":
             raise _CorruptDatabaseError(result.decode(errors="replace"))
-        if 0 < version < FORMAT_VERSION:
-            connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-        self._creation_marker_path.unlink(missing_ok=True)
+        return int(version)
+
+    def _upgrade_database(
+        self, connection: sqlite3.Connection, version: int, checksum_sum: int
+    ) -> None:
+        self._commit_count = 0
+        if self._use_fsync:
+            write_private_file(self._commit_count_path, _encode_commit_count(0))
+        else:
+            self._commit_count_path.touch(PRIVATE_FILE_MODE)
+            self._write_commit_count()
+        statements = [
+            *_list_table_definitions(FORMAT_VERSION)[len(_list_table_definitions(version)) :],
+            f"INSERT INTO state VALUES (0, {checksum_sum})",
+            f"PRAGMA user_version = {FORMAT_VERSION}",
+        ]
+        connection.executescript(";".join(["BEGIN", *statements, "COMMIT"]))
+
+    def _verify_commit_count(self, file_version: int) -> None:
+        """`file_version` is the format of the database file without its log."""
+        confirmed_count = self._read_commit_count()
+        if confirmed_count is None:
+            raise _CorruptDatabaseError(f"its file {COMMIT_COUNT_NAME} is missing or damaged")
+        if self._commit_count < confirmed_count:
+            raise _CorruptDatabaseError(
+                f"it has {self._commit_count} of {confirmed_count} commits; its log is damaged "
+                "or missing, or it was copied while the node ran"
+            )
+        # A crash can come between a commit and its count, so a difference of 1 is ordinary.
+        if confirmed_count and (
+            self._commit_count > confirmed_count + 1 or 0 < file_version < _FIRST_COUNTED_VERSION
+        ):
+            _logger.warning(
+                "%s has a later log than its other files, and the node boots from that log; "
+                "to restore a backup, replace the directory instead of copying into it",
+                self._directory,
+            )
+        if self._commit_count != confirmed_count:
+            self._write_commit_count()
 
     def _set_aside(self, error: _CorruptDatabaseError) -> None:
         candidates = (
@@ -244,6 +360,8 @@ class SqliteStore(Store):
         with self._translate_errors():
             self._directory.rename(destination)
             sync_path(destination.parent)
+        # Closing before the rename would apply the log to the database, and delete the log.
+        self._disconnect()
         _logger.warning("%s; it was moved to %s and the node boots empty", error, destination)
 
     @contextlib.contextmanager
@@ -262,6 +380,59 @@ class SqliteStore(Store):
             if code in _CORRUPTION_ERROR_CODES:
                 raise _CorruptDatabaseError(error) from error
             raise StoreError(f"{self._directory}: {error}") from error
+
+
+def _list_table_definitions(version: int) -> tuple[str, ...]:
+    """Return them in name order, which is also the order in which the formats added them."""
+    if version < _FIRST_COUNTED_VERSION:
+        return _DATA_DEFINITIONS if version else ()
+    return (*_DATA_DEFINITIONS, _STATE_DEFINITION)
+
+
+def _encode_commit_count(commit_count: int) -> bytes:
+    return b"%020d\n" % commit_count
+
+
+def _write_record(connection: sqlite3.Connection, key: str, value: bytes | None) -> int:
+    """Return the change in the sum of the row checksums."""
+    old_row = connection.execute("SELECT checksum FROM records WHERE key = ?", (key,)).fetchone()
+    old_checksum: int = old_row[0] if old_row else 0
+    if value is None:
+        connection.execute("DELETE FROM records WHERE key = ?", (key,))
+        return -old_checksum
+    checksum = _compute_checksum(key.encode(), value)
+    connection.execute("REPLACE INTO records VALUES (?, ?, ?)", (key, value, checksum))
+    return checksum - old_checksum
+
+
+def _read_rows(connection: sqlite3.Connection) -> tuple[dict[str, bytes], int]:
+    """Verify every row. Return the records, and the sum of the checksums of both tables."""
+    checksum_sum = 0
+    inbox_rows = connection.execute("SELECT cursor, entry, checksum FROM inbox ORDER BY cursor")
+    for expected_cursor, (cursor, payload, checksum) in enumerate(inbox_rows, 1):
+        if cursor != expected_cursor:
+            raise _CorruptDatabaseError(f"its inbox has {cursor=} instead of {expected_cursor}")
+        _verify_checksum(b"", payload, checksum)
+        checksum_sum += checksum
+    records = {}
+    for key, value, checksum in connection.execute(
+        "SELECT key, value, checksum FROM records ORDER BY key"
+    ):
+        _verify_checksum(key, value, checksum)
+        checksum_sum += checksum
+        records[key.decode()] = value
+    return records, checksum_sum
+
+
+def _verify_state(connection: sqlite3.Connection, checksum_sum: int) -> int:
+    """Return the commit count. The stored sum includes it, so that it is verified too."""
+    match connection.execute("SELECT commit_count, checksum_sum FROM state").fetchall():
+        case [(int(commit_count), stored_sum)] if stored_sum == checksum_sum + commit_count:
+            return commit_count
+    raise _CorruptDatabaseError(
+        "its rows are not those of one commit; it may have been copied while the node ran, "
+        "or into a directory with another log"
+    )
 
 
 def _compute_checksum(key: bytes, value: bytes) -> int:

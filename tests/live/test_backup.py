@@ -1,0 +1,73 @@
+"""The backup and restore procedures of docs/live-mesh.md."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from tests.support.live_mesh import wait_until
+
+
+def copy_directory(source, destination):
+    subprocess.run(["cp", "-a", source, destination], check=True)
+
+
+def send_text(mesh, text):
+    with mesh.connect("ana") as ana:
+        ana.send_message("ben", text)
+
+
+def list_sent_texts(mesh):
+    with mesh.connect("ana") as ana:
+        return [message.text for message in ana.list_sent_messages()]
+
+
+def wait_for_inbox(mesh, expected_texts):
+    with mesh.connect("ben") as ben:
+        wait_until(lambda: len(ben.read_inbox()) >= len(expected_texts))
+        assert [item.text for item in ben.read_inbox()] == expected_texts
+
+
+@pytest.mark.parametrize(
+    ("drill", "is_replaced"), [("stop", True), ("kill", True), ("stop", False)]
+)
+def test_node_is_restored_with_its_pending_message(live_mesh, tmp_path, drill, is_replaced):
+    directory = live_mesh.data_directory / "nodes" / "1"
+    live_mesh.run_drill("partition", "ana")
+    send_text(live_mesh, "in the backup")
+    live_mesh.run_drill(drill, "ana")
+    copy_directory(directory, tmp_path / "backup")
+    live_mesh.run_drill("start", "ana")
+    send_text(live_mesh, "after the backup")
+    live_mesh.run_drill("kill", "ana")
+    if is_replaced:
+        directory.rename(tmp_path / "replaced")
+    copy_directory(f"{tmp_path}/backup/.", directory)
+    live_mesh.run_drill("start", "ana")
+    assert list_sent_texts(live_mesh) == ["in the backup"]
+    live_mesh.run_drill("heal")
+    wait_for_inbox(live_mesh, ["in the backup"])
+    assert "corrupt" not in live_mesh.read_log()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_whole_directory_is_restored(live_mesh, tmp_path, signal_number):
+    send_text(live_mesh, "delivered")
+    wait_for_inbox(live_mesh, ["delivered"])
+    live_mesh.run_drill("partition", "ana")
+    send_text(live_mesh, "pending")
+    live_mesh.stop(signal_number)
+    copy_directory(live_mesh.data_directory, tmp_path / "backup")
+    live_mesh.start()
+    send_text(live_mesh, "after the backup")
+    wait_for_inbox(live_mesh, ["delivered", "pending", "after the backup"])
+    live_mesh.stop(signal_number)
+    shutil.move(live_mesh.data_directory, tmp_path / "replaced")
+    copy_directory(tmp_path / "backup", live_mesh.data_directory)
+    live_mesh.start()
+    send_text(live_mesh, "after the restore")
+    expected_texts = ["delivered", "pending", "after the restore"]
+    assert list_sent_texts(live_mesh) == expected_texts
+    wait_for_inbox(live_mesh, expected_texts)
+    assert "corrupt" not in live_mesh.read_log()
