@@ -27,8 +27,9 @@ def read_inbox_id(store_directory):
 
 def launch_wall_clock(directory):
     """Return the lead with which a launch at speed 2 starts."""
-    clock = MeshClock.start_at(0, 2)
-    return WallClock(DataDirectory(directory), clock).origin_s - time.time()
+    wall_clock = WallClock(DataDirectory(directory), MeshClock.start_at(0, 2))
+    wall_clock.store_lead()
+    return wall_clock.origin_s - time.time()
 
 
 def test_watermark_without_version_keeps_the_inbox_id(tmp_path):

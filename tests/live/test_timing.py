@@ -74,9 +74,17 @@ def test_frame_of_killed_node_is_cut_off_and_partition_applies(channel):
     scheduler, results = channel
     scheduler.handle_message(0, Transmit(1, 0, PAYLOAD, 22))
     scheduler.handle_message(100_000, SetListening([1], False))
-    scheduler.handle_message(200_000, SetConditions([0, 0, 5, 5], 0))
+    scheduler.handle_message(200_000, SetConditions([0, 0, 5, 5], 0, 200_000))
     scheduler.handle_message(300_000, Transmit(2, 300_000, PAYLOAD, 22))
     scheduler.resolve_results(2_000_000)
+    assert [list(result.rssi_dbm_by_receiver) for result in results] == [[3]]
+
+
+def test_partition_that_is_read_late_applies_to_the_frames_after_it(channel):
+    scheduler, results = channel
+    scheduler.handle_message(5_000_000, SetConditions([0, 0, 5, 5], 0, 200_000))
+    scheduler.handle_message(5_000_000, Transmit(2, 300_000, PAYLOAD, 22))
+    scheduler.resolve_results(5_000_000)
     assert [list(result.rssi_dbm_by_receiver) for result in results] == [[3]]
 
 

@@ -69,6 +69,7 @@ class LiveMesh:
         self.log_path = Path(directory) / "mesh.log"
         self.scenario = scenario or write_test_scenario(Path(directory) / "scenario")
         self.arguments = ["--speed", speed, *arguments]
+        self.popen_options = {}
         self.process = None
         self.banner = ""
 
@@ -86,6 +87,7 @@ class LiveMesh:
                 *("up", self.scenario, "--data-directory", self.data_directory, *self.arguments),
                 stdout=subprocess.PIPE,
                 stderr=log,
+                **self.popen_options,
             )
         self.banner = ""
         while "Ctrl-C" not in self.banner:

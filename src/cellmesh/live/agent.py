@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from collections.abc import Coroutine
+from typing import Any
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
@@ -15,11 +17,14 @@ from cellmesh.live.messages import (
     FrameReceived,
     Message,
     RunAction,
+    ScriptedWrite,
     SenseCarrier,
     Transmit,
     WorkloadWrite,
 )
 from cellmesh.live.supervisor import NodeSupervisor
+
+STOP_TIMEOUT_S = 2  # For the actions and writes in progress, which are not played again.
 
 
 class Agent:
@@ -30,9 +35,11 @@ class Agent:
         self.link = Link(self.handle_message)
         self.offset_us = 0  # The launcher's mesh time minus this machine's.
         self.supervisor = NodeSupervisor(directory, assignment, clock, self._forward_message)
-        self._action_tasks: set[asyncio.Task[None]] = set()
+        self._action_tasks: set[asyncio.Future[Any]] = set()
 
     async def stop_nodes(self) -> None:
+        if self._action_tasks:
+            await asyncio.wait(self._action_tasks, timeout=STOP_TIMEOUT_S)
         for task in self._action_tasks:
             task.cancel()
         await self.supervisor.kill_nodes()
@@ -47,10 +54,21 @@ class Agent:
             case CarrierSensed() | WorkloadWrite():
                 message.time_us -= self.offset_us
                 self.supervisor.send_to_node(message.node, message)
-            case RunAction():
-                task = asyncio.create_task(self._run_action(message, self.link))
-                self._action_tasks.add(task)
-                task.add_done_callback(self._action_tasks.discard)
+            # Both create their tasks at once, so each node's lock is taken in message order.
+            case ScriptedWrite():
+                self._start_task(self.supervisor.submit_write(message))
+            case RunAction(command_id, action, nodes, value):
+                results = [
+                    self._start_task(self.supervisor.run_action(node, action, value))
+                    for node in nodes
+                ]
+                self._start_task(_report_completion(self.link, command_id, results))
+
+    def _start_task(self, coroutine: Coroutine[None, None, Any]) -> asyncio.Task[Any]:
+        task = asyncio.create_task(coroutine)
+        self._action_tasks.add(task)
+        task.add_done_callback(self._action_tasks.discard)
+        return task
 
     def _forward_message(self, message: Message) -> None:
         if isinstance(message, Transmit | SenseCarrier):
@@ -59,14 +77,12 @@ class Agent:
         else:
             self.link.send_message(message)
 
-    async def _run_action(self, command: RunAction, link: Link) -> None:
-        errors = await asyncio.gather(
-            *(
-                self.supervisor.run_action(node, command.action, command.value)
-                for node in command.nodes
-            )
-        )
-        link.send_message(ActionCompleted(command.command_id, [error for error in errors if error]))
+
+async def _report_completion(
+    link: Link, command_id: int, results: list[asyncio.Task[str | None]]
+) -> None:
+    errors = [error for result in results if (error := await result)]
+    link.send_message(ActionCompleted(command_id, errors))
 
 
 async def run_local_agent(

@@ -13,6 +13,7 @@ from cellmesh.client.connection import UnavailableError
 from cellmesh.client.directory import shorten_socket_path
 from cellmesh.client.requests import MAX_REQUEST_SIZE_BYTES, Error, Response
 from cellmesh.errors import InputError
+from cellmesh.live.accepting import accept_stream
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 
 MAX_CONNECTION_COUNT = 256
@@ -36,43 +37,50 @@ class ApiServer:
     def __init__(self, request_type: Any, handle_request: Callable[[Any], Awaitable[Any]]) -> None:
         self._decoder = msgspec.json.Decoder(request_type)
         self._handle_request = handle_request
-        self._connection_count = 0
+        self._accept_task: asyncio.Task[None] | None = None
+        self._client_tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, path: Path) -> None:
+        """Serve until the loop ends. The caller keeps a reference to this server."""
         path.unlink(missing_ok=True)
         listener = socket.socket(socket.AF_UNIX)
         with shorten_socket_path(path) as address:
             listener.bind(address)
         path.chmod(PRIVATE_FILE_MODE)
-        await asyncio.start_unix_server(
-            self._serve_client,
-            sock=listener,
-            limit=MAX_REQUEST_SIZE_BYTES,
-            backlog=MAX_CONNECTION_COUNT,
-        )
+        listener.listen(MAX_CONNECTION_COUNT)
+        listener.setblocking(False)
+        self._accept_task = asyncio.create_task(self._accept_clients(listener))
 
-    async def _serve_client(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        self._connection_count += 1
+    async def _accept_clients(self, listener: socket.socket) -> None:
+        refusal = Error("unavailable", f"max_connection_count={MAX_CONNECTION_COUNT} is reached")
+        with listener:
+            while True:
+                stream, _ = await accept_stream(listener)
+                if len(self._client_tasks) < MAX_CONNECTION_COUNT:
+                    task = asyncio.create_task(self._serve_client(stream))
+                    self._client_tasks.add(task)
+                    task.add_done_callback(self._client_tasks.discard)
+                else:
+                    with stream, contextlib.suppress(OSError):
+                        stream.send(_encode_response(refusal))
+
+    async def _serve_client(self, stream: socket.socket) -> None:
+        reader, writer = await asyncio.open_unix_connection(
+            sock=stream, limit=MAX_REQUEST_SIZE_BYTES
+        )
         try:
-            await self._serve_requests(reader, writer)
-        except (ConnectionError, asyncio.CancelledError):
+            with contextlib.closing(writer):
+                await self._serve_requests(reader, writer)
+            await writer.wait_closed()  # An unread response keeps the descriptor open.
+        except ConnectionError:
             pass
         except Exception as error:
             context = {"message": "a request handler failed", "exception": error}
             asyncio.get_running_loop().call_exception_handler(context)
-        finally:
-            self._connection_count -= 1
-            writer.close()
 
     async def _serve_requests(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        if self._connection_count > MAX_CONNECTION_COUNT:
-            message = f"max_connection_count={MAX_CONNECTION_COUNT} is reached"
-            writer.write(_encode_response(Error("unavailable", message)))
-            return
         while True:
             try:
                 line = await reader.readline()

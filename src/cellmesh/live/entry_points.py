@@ -11,15 +11,19 @@ from typing import Any
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus
 from cellmesh.errors import InputError
+from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.launcher import Launcher
 from cellmesh.live.mesh_directory import (
     MeshRequest,
+    begin_creation,
     create_mesh,
     load_mesh,
     lock_directory,
     write_mesh,
 )
 from cellmesh.live.remote_agent import RemoteAgent
+from cellmesh.live.remote_listener import MAX_HANDSHAKE_COUNT
+from cellmesh.simulation.forking import raise_open_file_limit
 from cellmesh.simulation.transport import Address, open_listener, read_token
 
 PRIVATE_UMASK = 0o077
@@ -42,7 +46,10 @@ def run_mesh(
             f"--machines {share_count}"
         )
     token = read_token() if listen_address else ""
-    with lock_directory(directory), contextlib.ExitStack() as stack:
+    raise_open_file_limit(MAX_CONNECTION_COUNT + MAX_HANDSHAKE_COUNT + share_count)
+    with lock_directory(directory) as is_first_claim, contextlib.ExitStack() as stack:
+        if not directory.manifest_path.exists():
+            begin_creation(directory, request, is_first_claim)
         remote_access = bound_address = None
         if listen_address:
             listener = stack.enter_context(open_listener(listen_address))
@@ -54,7 +61,8 @@ def run_mesh(
             mesh = load_mesh(directory, request)
         launcher = Launcher(directory, mesh, speed)
         _run_until_signal(
-            launcher.run(remote_access, lambda status: report_ready(status, bound_address))
+            launcher.run(remote_access, lambda status: report_ready(status, bound_address)),
+            launcher.request_stop,
         )
 
 
@@ -70,8 +78,13 @@ def _configure_process() -> None:
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S", level=logging.INFO)
 
 
-def _run_until_signal(main: Coroutine[None, None, None]) -> None:
-    """An exception in a callback ends `main` too, and is raised."""
+def _run_until_signal(
+    main: Coroutine[None, None, None], request_stop: Callable[[], None] = lambda: None
+) -> None:
+    """A signal calls `request_stop` and cancels `main`.
+
+    An exception in a callback cancels `main` too, and is raised.
+    """
     errors: list[BaseException] = []
 
     async def run_main() -> None:
@@ -82,6 +95,10 @@ def _run_until_signal(main: Coroutine[None, None, None]) -> None:
             if not task.cancelling():
                 task.cancel()
 
+        def handle_signal() -> None:
+            request_stop()
+            cancel_once()
+
         def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
             errors.append(context.get("exception") or RuntimeError(context["message"]))
             cancel_once()
@@ -89,9 +106,12 @@ def _run_until_signal(main: Coroutine[None, None, None]) -> None:
         loop.set_exception_handler(handle_exception)
         for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             if signal_number == signal.SIGINT or signal.getsignal(signal_number) != signal.SIG_IGN:
-                loop.add_signal_handler(signal_number, cancel_once)  # nohup ignores SIGHUP.
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
+                loop.add_signal_handler(signal_number, handle_signal)  # nohup ignores SIGHUP.
+        try:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+        except* InputError as group:
+            errors.extend(group.exceptions)
 
     asyncio.run(run_main())
     if errors:

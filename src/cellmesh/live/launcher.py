@@ -44,6 +44,8 @@ _DRILL_ACTIONS = {
     "heal": Action.HEAL,
 }
 
+_ActionResult = asyncio.Future[list[list[str]]]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -54,13 +56,22 @@ class Launcher:
         self._manifest = mesh.manifest
         self._launch_id = secrets.token_hex(8)
         self._medium = Medium(mesh.scenario)  # Each channel process forks an unused copy.
-        self._router = Router(
-            len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability
+        checkpoint = TimeCheckpoint(directory)
+        start_us = checkpoint.read_time_us()
+        self._clock = clock = MeshClock.start_at(start_us, speed)
+        self._router = router = Router(
+            len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability, clock
         )
-        self._player = ScenarioPlayer(mesh.scenario, self._router, TimeCheckpoint(directory))
-        self._clock = MeshClock.start_at(self._player.start_us, speed)
-        self._wall_clock = WallClock(directory, self._clock)
+        self._player = ScenarioPlayer(mesh.scenario, router, clock, checkpoint, start_us)
+        self._wall_clock = WallClock(directory, clock)
+        self._wall_clock.store_lead()
+        self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
+        self._server = ApiServer(ControlRequest, self._handle_request)
         self._channel_pid: int | None = None
+
+    def request_stop(self) -> None:
+        """Make the cancellation of `run` end the nodes of the other machines too."""
+        self._listener.is_stop_requested = True
 
     async def run(
         self,
@@ -70,27 +81,33 @@ class Launcher:
         """Run until cancelled. `remote_access` is the listener for other machines and its token."""
         local_nodes = self._manifest.list_share_addresses(0)
         agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
-        boot_events = [asyncio.Event() for _ in range(agent_count)]
+        first_boots = [asyncio.Future[_ActionResult]() for _ in range(agent_count)]
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._supervise_channel())
-                for index, booted in enumerate(boot_events):
+                for index, first_boot in enumerate(first_boots):
                     nodes = local_nodes[index::agent_count]
-                    tasks.create_task(self._supervise_agent(nodes, booted))
-                tasks.create_task(self._player.play_scenario(self._clock))
+                    tasks.create_task(self._supervise_agent(nodes, first_boot))
                 tasks.create_task(self._wall_clock.renew_lease())
                 if remote_access:
-                    listener = RemoteListener(
-                        self._manifest, self._router, self._clock, self._create_assignment
-                    )
-                    tasks.create_task(listener.serve_agents(*remote_access))
-                for booted in boot_events:
-                    await booted.wait()
-                server = ApiServer(ControlRequest, self._handle_request)
-                await server.listen(self._directory.control_socket_path)
-                report_ready(self._get_status())
+                    tasks.create_task(self._listener.serve_agents(*remote_access))
+                await asyncio.wait(first_boots)
+                boot_results = [first_boot.result() for first_boot in first_boots]
+                tasks.create_task(self._serve_drills(boot_results, report_ready))
+                # Not a task of the group, so that a cancellation ends it before the agents.
+                await self._player.play_scenario()
         finally:
             self._directory.control_socket_path.unlink(missing_ok=True)
+
+    async def _serve_drills(
+        self, boot_results: list[_ActionResult], report_ready: Callable[[MeshStatus], None]
+    ) -> None:
+        await asyncio.wait(boot_results)
+        errors = [error for result in boot_results for error in itertools.chain(*result.result())]
+        if errors and self._manifest.share_count == 1 and not any(self._router.pids):
+            raise InputError(f"no node is running; {errors[0]}")
+        await self._server.listen(self._directory.control_socket_path)
+        report_ready(self._get_status())
 
     def _create_assignment(self, share: int, nodes: Sequence[int]) -> Assignment:
         return Assignment(
@@ -117,13 +134,18 @@ class Launcher:
             _logger.warning("the channel %s; restarting it", describe_exit_status(exit_status))
             await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _supervise_agent(self, nodes: Sequence[int], booted: asyncio.Event) -> None:
+    async def _supervise_agent(
+        self, nodes: Sequence[int], first_boot: asyncio.Future[_ActionResult]
+    ) -> None:
+        """`first_boot` completes once the first agent has been told to boot its nodes."""
         while True:
-            exit_status = await self._run_agent(nodes, booted)
+            exit_status = await self._run_agent(nodes, first_boot)
             _logger.warning("an agent %s; restarting its nodes", describe_exit_status(exit_status))
             await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _run_agent(self, nodes: Sequence[int], booted: asyncio.Event) -> int:
+    async def _run_agent(
+        self, nodes: Sequence[int], first_boot: asyncio.Future[_ActionResult]
+    ) -> int:
         def handle_message(message: Message) -> None:
             self._router.handle_agent_message(session, message)
 
@@ -137,7 +159,8 @@ class Launcher:
         await process.open_link()
         result = self._router.attach_agent(session)
         result.add_done_callback(log_action_errors)
-        result.add_done_callback(lambda _: booted.set())
+        if not first_boot.done():
+            first_boot.set_result(result)
         try:
             await process.link.closed.wait()
         finally:

@@ -23,14 +23,18 @@ from cellmesh.simulation.provisioning import create_radio_settings, provision_sc
 from cellmesh.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     create_private_directory,
-    sync_path,
+    overwrite_file,
+    sync_directory,
     write_private_file,
 )
+from cellmesh.storage.sqlite import DATABASE_NAME, MAX_DATABASE_PATH_SIZE_BYTES
 
 LOCK_NAME = "launcher.lock"
 KEYS_NAME = "keys.json"
 SCENARIO_NAME = "scenario"
 TIME_NAME = "mesh-time"
+CREATION_MARKER_NAME = "creating"  # Holds the arguments of a creation until it is complete.
+MAX_PATH_SIZE_BYTES = MAX_DATABASE_PATH_SIZE_BYTES - len(f"/nodes/1023/{DATABASE_NAME}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,14 +74,24 @@ class TimeCheckpoint:
             raise InputError(f"cannot read {self._path}: {error}") from error
 
     def write_time_us(self, time_us: int) -> None:
-        with self._path.open("r+b", buffering=0) as file:
-            file.write(self.encode_time(time_us))
-            os.fsync(file.fileno())
+        try:
+            overwrite_file(self._path, self.encode_time(time_us))
+        except OSError as error:
+            raise InputError(f"cannot write {self._path}: {error.strerror}") from error
 
 
 @contextlib.contextmanager
-def lock_directory(directory: DataDirectory) -> Iterator[None]:
-    """Claim a new, empty or earlier data directory. The lock ends with this process."""
+def lock_directory(directory: DataDirectory) -> Iterator[bool]:
+    """Claim a new, empty or earlier data directory, and yield whether this is its first claim.
+
+    The lock ends with this process.
+    """
+    path_size_bytes = len(os.fsencode(os.path.realpath(directory.path)))
+    if path_size_bytes > MAX_PATH_SIZE_BYTES:
+        raise InputError(
+            f"the path of --data-directory has {path_size_bytes} bytes with its links resolved; "
+            f"SQLite limits it to {MAX_PATH_SIZE_BYTES}"
+        )
     lock_path = directory.path / LOCK_NAME
     with contextlib.ExitStack() as stack:
         try:
@@ -99,7 +113,25 @@ def lock_directory(directory: DataDirectory) -> Iterator[None]:
             create_private_directory(directory.socket_directory)
         except OSError as error:
             raise InputError(f"cannot use {directory.path}: {error.strerror}") from error
-        yield
+        yield not is_claimed
+
+
+def begin_creation(directory: DataDirectory, request: MeshRequest, is_first_claim: bool) -> None:
+    """Refuse to complete another command's interrupted creation with the default scenario."""
+    if directory.get_store_directory(0).parent.exists():
+        raise InputError(f"{directory.manifest_path} is missing, but node databases exist")
+    marker_path = directory.path / CREATION_MARKER_NAME
+    arguments = ascii(request).encode()
+    try:
+        is_repeated = marker_path.exists() and marker_path.read_bytes() == arguments
+        if not (is_first_claim or is_repeated or request.scenario_source):
+            raise InputError(
+                f"the creation of a mesh in {directory.path} did not complete; "
+                "run `cellmesh up` with its SCENARIO and options again"
+            )
+        write_private_file(marker_path, arguments)
+    except OSError as error:
+        raise InputError(f"cannot write to {directory.path}: {error.strerror}") from error
 
 
 def create_mesh(request: MeshRequest) -> StoredMesh:
@@ -125,17 +157,15 @@ def create_mesh(request: MeshRequest) -> StoredMesh:
 
 def write_mesh(directory: DataDirectory, mesh: StoredMesh) -> None:
     """The manifest is written last, so an interrupted creation starts again."""
-    if directory.get_store_directory(0).parent.exists():
-        raise InputError(f"{directory.manifest_path} is missing, but node databases exist")
     scenario_directory = directory.path / SCENARIO_NAME
     shutil.rmtree(scenario_directory, ignore_errors=True)
     write_scenario(mesh.scenario, scenario_directory)
     try:
-        for path in (*scenario_directory.iterdir(), scenario_directory):
-            sync_path(path)
+        sync_directory(scenario_directory)
         write_private_file(directory.path / KEYS_NAME, msgspec.json.encode(mesh.keys))
         write_private_file(directory.path / TIME_NAME, TimeCheckpoint.encode_time(0))
         write_private_file(directory.manifest_path, msgspec.json.encode(mesh.manifest))
+        (directory.path / CREATION_MARKER_NAME).unlink(missing_ok=True)
     except OSError as error:
         raise InputError(f"cannot write to {directory.path}: {error.strerror}") from error
 

@@ -49,6 +49,17 @@ class WorkloadWrite(_Message):
     write: Write
 
 
+class ScriptedWrite(_Message):
+    """A message or status of the scenario. No later write replaces it, so it is never stale."""
+
+    node: int
+    write: Write
+
+
+class ScriptedWriteHandled(_Message):
+    pass
+
+
 class SetListening(_Message):
     nodes: list[int]
     is_listening: bool
@@ -57,6 +68,7 @@ class SetListening(_Message):
 class SetConditions(_Message):
     groups: list[int]  # The partition of each node.
     loss_probability: float
+    time_us: int  # Of the change.
 
 
 class ChannelReport(_Message):
@@ -66,6 +78,12 @@ class ChannelReport(_Message):
 class NodeStateChanged(_Message):
     node: int
     pid: int | None  # None once the process has exited.
+
+
+class NodeFailed(_Message):
+    """The node died or did not boot. Repeated after a reconnection, until the node is started."""
+
+    node: int
 
 
 class BootFailed(_Message):
@@ -94,13 +112,14 @@ class Join(_Message):
     program_version: str
     share: int
     agent_id: str  # Equal for the same data directory on the same machine.
+    run_id: str  # Differs for each run of `cellmesh host`.
     mesh_id: str | None  # None for a new data directory.
 
 
 class Assignment(_Message):
     """What an agent runs. `keys` has the private keys of its own nodes only."""
 
-    launch_id: str
+    launch_id: str  # Also changes when another run of `cellmesh host` takes the share.
     manifest: Manifest
     seed: int
     speed: float
@@ -131,10 +150,13 @@ Message = (
     | FrameEnded
     | FrameReceived
     | WorkloadWrite
+    | ScriptedWrite
+    | ScriptedWriteHandled
     | SetListening
     | SetConditions
     | ChannelReport
     | NodeStateChanged
+    | NodeFailed
     | BootFailed
     | BeginShutdown
     | RunAction

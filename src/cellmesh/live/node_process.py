@@ -16,6 +16,8 @@ from cellmesh.live.messages import (
     FrameReceived,
     Message,
     NodeStateChanged,
+    ScriptedWrite,
+    ScriptedWriteHandled,
     WorkloadWrite,
 )
 from cellmesh.live.node_api import NodeApi, SentMessageRecorder
@@ -58,6 +60,9 @@ async def run_node(
                 driver.complete_carrier_sense(message)
             case WorkloadWrite() if not driver.is_stale(message.time_us):
                 api.submit_workload_write(message.write)
+            case ScriptedWrite():
+                api.submit_workload_write(message.write)
+                link.send_message(ScriptedWriteHandled())
             case BeginShutdown():
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
@@ -78,6 +83,7 @@ async def run_node(
     except StoreError as error:
         link.send_message(BootFailed(str(error)))
         raise
-    await ApiServer(NodeRequest, api.handle_request).listen(directory.get_node_socket_path(address))
+    server = ApiServer(NodeRequest, api.handle_request)
+    await server.listen(directory.get_node_socket_path(address))
     link.send_message(NodeStateChanged(address, os.getpid()))
     await link.closed.wait()

@@ -1,13 +1,14 @@
 """The launcher's end of the connections from agents on other machines."""
 
 import asyncio
-import contextlib
 import logging
 import socket
 from collections.abc import Callable, Sequence
 from importlib.metadata import version
+from typing import NamedTuple
 
 from cellmesh.client.directory import Manifest
+from cellmesh.live.accepting import accept_stream
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
@@ -15,9 +16,15 @@ from cellmesh.live.player import log_action_errors
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.simulation.transport import start_live_connection
 
-ACCEPT_RETRY_DELAY_S = 1
+MAX_HANDSHAKE_COUNT = 64  # A further connection ends the oldest handshake.
 
 _logger = logging.getLogger(__name__)
+
+
+class _Claim(NamedTuple):
+    join: Join
+    session: AgentSession
+    number: int  # Counts the changes between runs of `cellmesh host` on the share.
 
 
 class RemoteListener:
@@ -28,23 +35,26 @@ class RemoteListener:
         clock: MeshClock,
         create_assignment: Callable[[int, Sequence[int]], Assignment],
     ) -> None:
+        # Unless this is set when the listener is cancelled, the agents keep their nodes running.
+        self.is_stop_requested = False
         self._manifest = manifest
         self._router = router
         self._clock = clock
         self._create_assignment = create_assignment
-        self._claims: dict[int, tuple[str, AgentSession]] = {}  # Share -> agent id and session.
+        self._claims: dict[int, _Claim] = {}  # By share.
+        self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
 
     async def serve_agents(self, listener: socket.socket, token: str) -> None:
         listener.setblocking(False)
         async with asyncio.TaskGroup() as tasks:
             while True:
-                try:
-                    stream, peer = await asyncio.get_running_loop().sock_accept(listener)
-                except OSError as error:
-                    _logger.warning("cannot accept a connection: %s", error)
-                    await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
-                else:
-                    tasks.create_task(self._serve_agent(stream, peer[0], token))
+                stream, peer = await accept_stream(listener)
+                if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
+                    oldest_task = next(iter(self._handshakes.values()))
+                    oldest_task.cancel()
+                    await asyncio.wait([oldest_task])
+                task = tasks.create_task(self._serve_agent(stream, peer[0], token))
+                self._handshakes[stream] = task
 
     async def _serve_agent(self, stream: socket.socket, host: str, token: str) -> None:
         is_attached = False
@@ -68,12 +78,15 @@ class RemoteListener:
         except OSError as error:
             _logger.warning("refused a connection from %s: %r", host, error)
             return
+        finally:
+            del self._handshakes[stream]
         try:
             await session.link.wait_for_silence()
             if is_attached:
                 _logger.warning("%s disconnected; its nodes are out of range", host)
         finally:
-            session.link.send_message(Dismiss(None))
+            if self.is_stop_requested:
+                session.link.send_message(Dismiss(None))
             session.link.close()
             self._router.detach_agent(session)
 
@@ -81,11 +94,23 @@ class RemoteListener:
         if error := self._find_join_error(join):
             session.link.send_message(Dismiss(error))
             return
-        with contextlib.suppress(KeyError):
-            self._claims[join.share][1].link.close()
-        self._claims[join.share] = join.agent_id, session
         session.nodes = self._manifest.list_share_addresses(join.share)
-        session.link.send_message(self._create_assignment(join.share, session.nodes))
+        claim_number = 0
+        if claim := self._claims.get(join.share):
+            claim_number = claim.number
+            if claim.join.run_id != join.run_id:
+                claim_number += 1
+                claim.session.link.send_message(
+                    Dismiss(f"share {join.share} is now hosted by {session.host}")
+                )
+                # Like a resumed launcher, a new run boots every node.
+                self._router.targets.failed_nodes.difference_update(session.nodes)
+            claim.session.link.close()
+        self._claims[join.share] = _Claim(join, session, claim_number)
+        assignment = self._create_assignment(join.share, session.nodes)
+        # Nodes that ran through another claim restart, because their sessions are superseded.
+        assignment.launch_id += f"/{claim_number}"
+        session.link.send_message(assignment)
 
     def _find_join_error(self, join: Join) -> str | None:
         if join.program_version != version("cellmesh"):
@@ -94,8 +119,11 @@ class RemoteListener:
             return f"--share {join.share} is outside 1 to {self._manifest.share_count - 1}"
         if join.mesh_id not in (None, self._manifest.mesh_id):
             return "the data directory belongs to another mesh"
-        if join.share in self._claims:
-            agent_id, session = self._claims[join.share]
-            if agent_id != join.agent_id and not session.link.closed.is_set():
-                return f"share {join.share} is hosted by {session.host}"
+        claim = self._claims.get(join.share)
+        if (
+            claim
+            and claim.join.agent_id != join.agent_id
+            and not claim.session.link.closed.is_set()
+        ):
+            return f"share {join.share} is hosted by {claim.session.host}"
         return None

@@ -57,8 +57,8 @@ class RequestScheduler:
                 self._enqueue(self._results, end_us, partial(self._report_carrier, node))
             case SetListening():
                 self._enqueue(self._requests, now_us, partial(self._set_listening, message))
-            case SetConditions():
-                self._enqueue(self._requests, now_us, partial(self._set_conditions, message))
+            case SetConditions(time_us=time_us):
+                self._enqueue(self._requests, time_us, partial(self._set_conditions, message))
 
     def resolve_results(self, until_us: int) -> None:
         while self._results and self._results[0][0] <= until_us:

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from cellmesh.channel.medium import MAIN_GROUP
 from cellmesh.client.model import TransmissionCounts
+from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import (
     ActionCompleted,
@@ -15,14 +16,17 @@ from cellmesh.live.messages import (
     ChannelReport,
     FrameEnded,
     Message,
+    NodeFailed,
     NodeStateChanged,
     RunAction,
+    ScriptedWrite,
     SenseCarrier,
     SetConditions,
     SetListening,
     Transmit,
     WorkloadWrite,
 )
+from cellmesh.live.node_targets import NodeTargets
 from cellmesh.scenario.model import Action
 
 
@@ -37,13 +41,15 @@ class AgentSession:
 
 
 class Router:
-    def __init__(self, node_count: int, loss_probability: float) -> None:
+    def __init__(self, node_count: int, loss_probability: float, clock: MeshClock) -> None:
         self.sessions: list[AgentSession | None] = [None] * node_count  # By node.
         self.pids: list[int | None] = [None] * node_count
-        self.conditions = SetConditions([MAIN_GROUP] * node_count, loss_probability)
+        self.conditions = SetConditions([MAIN_GROUP] * node_count, loss_probability, 0)
         self.transmission_counts = TransmissionCounts()
-        self.enabled_nodes: set[int] = set()  # Those that an agent starts when it connects.
+        self.targets = NodeTargets()
         self.handle_node_start: Callable[[int], None] = lambda node: None
+        self._clock = clock
+        self._unsent_starts: set[int] = set()  # Nodes that were started without a session.
         self._channel_link: Link | None = None
         self._command_ids = itertools.count()
 
@@ -56,12 +62,11 @@ class Router:
         """Bring the agent's nodes to their intended state. The result lists the errors."""
         for node in session.nodes:
             self.sessions[node] = session
-        enabled_nodes = sorted(self.enabled_nodes.intersection(session.nodes))
-        disabled_nodes = sorted(set(session.nodes) - self.enabled_nodes)
+        self._unsent_starts.difference_update(session.nodes)
         return asyncio.gather(
             *(
-                self._send_command(session, action, nodes)
-                for action, nodes in ((Action.CRASH, disabled_nodes), (Action.START, enabled_nodes))
+                self._send_command(session, *command)
+                for command in self.targets.list_commands(session.nodes)
             )
         )
 
@@ -82,19 +87,24 @@ class Router:
             self._change_conditions(action, nodes, value)
             nodes = ()
         elif action is Action.START:
-            self.enabled_nodes.update(nodes)
-        elif action in (Action.CRASH, Action.SHUTDOWN):
-            self.enabled_nodes.difference_update(nodes)
+            self._unsent_starts.update(node for node in nodes if not self.sessions[node])
         return asyncio.gather(
             *(
-                self._send_command(session, action, session_nodes, value)
-                for session, session_nodes in self._group_by_session(nodes).items()
+                self._send_command(session, action, session_nodes, command_value)
+                for _, targets, command_value in self.targets.record_action(action, nodes, value)
+                for session, session_nodes in self._group_by_session(targets).items()
             )
         )
 
     def send_to_node(self, message: CarrierSensed | WorkloadWrite) -> None:
         if session := self.sessions[message.node]:
             session.link.send_droppable_message(message)
+
+    def send_scripted_write(self, message: ScriptedWrite) -> bool:
+        """Return whether the node's agent is connected."""
+        if session := self.sessions[message.node]:
+            session.link.send_message(message)
+        return session is not None
 
     def handle_channel_message(self, message: Message) -> None:
         match message:
@@ -115,7 +125,10 @@ class Router:
                 self.pids[node] = pid
                 self._send_to_channel(SetListening([node], pid is not None))
                 if pid is not None:
+                    self.targets.failed_nodes.discard(node)
                     self.handle_node_start(node)
+            case NodeFailed(node) if node not in self._unsent_starts:
+                self.targets.record_failure(node)
             case ActionCompleted(command_id, errors):
                 future = session.pending_commands.pop(command_id)
                 if not future.done():
@@ -129,6 +142,7 @@ class Router:
             group = max(groups) + 1 if action is Action.PARTITION else MAIN_GROUP
             for node in nodes or range(len(groups)):
                 groups[node] = group
+        self.conditions.time_us = self._clock.read_us()
         self._send_to_channel(self.conditions)
 
     def _group_by_session(self, nodes: Iterable[int]) -> dict[AgentSession, list[int]]:

@@ -1,6 +1,7 @@
 """The parent of a set of node processes: it starts, signals and reaps them."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -11,7 +12,16 @@ from functools import partial
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.messages import Assignment, BeginShutdown, BootFailed, Message, NodeStateChanged
+from cellmesh.live.messages import (
+    Assignment,
+    BeginShutdown,
+    BootFailed,
+    Message,
+    NodeFailed,
+    NodeStateChanged,
+    ScriptedWrite,
+    ScriptedWriteHandled,
+)
 from cellmesh.live.node_process import run_node
 from cellmesh.live.processes import ChildProcess
 from cellmesh.node.clock import NodeClock
@@ -24,6 +34,7 @@ from cellmesh.storage.store import StoreError
 
 MAX_CONCURRENT_BOOT_COUNT = 4  # Each fork delays the frames of the running nodes.
 BOOT_TIMEOUT_S = 60
+WRITE_TIMEOUT_S = 2  # For which a scripted write delays the later actions on a frozen node.
 SHUTDOWN_GRACE_S = 2  # Real time beyond the protocol's limit, after which the process is killed.
 
 _logger = logging.getLogger(__name__)
@@ -38,6 +49,7 @@ class _Boot:
     failure_cause: str = "see the mesh's log"
     is_paused: bool = False
     is_exit_expected: bool = False
+    write_handled: asyncio.Event | None = None  # Of the latest scripted write.
 
 
 @dataclass(slots=True)
@@ -46,6 +58,7 @@ class _Node:
     clock: NodeClock
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # Keeps its actions in order.
     boot: _Boot | None = None
+    has_failed: bool = False  # Its latest boot failed or died.
 
 
 class NodeSupervisor:
@@ -73,6 +86,11 @@ class NodeSupervisor:
             if node.boot and node.boot.is_ready:
                 self._forward_message(NodeStateChanged(address, node.boot.process.pid))
 
+    def report_failures(self) -> None:
+        for address, node in self._nodes.items():
+            if node.has_failed:
+                self._forward_message(NodeFailed(address))
+
     def send_to_node(self, address: int, message: Message) -> None:
         boot = self._nodes[address].boot
         if boot and boot.is_ready and not boot.is_paused:
@@ -82,8 +100,21 @@ class NodeSupervisor:
         boots = [node.boot for node in self._nodes.values() if node.boot]
         await asyncio.gather(*map(_kill_process, boots))
 
+    async def submit_write(self, message: ScriptedWrite) -> None:
+        """Wait for earlier actions, such as a boot. A stopped or paused node skips the write."""
+        node = self._nodes[message.node]
+        async with node.lock:
+            boot = node.boot
+            if boot is None or boot.is_paused:
+                return
+            boot.process.link.send_message(message)
+            if boot.write_handled is None or boot.write_handled.is_set():
+                boot.write_handled = asyncio.Event()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(boot.write_handled.wait(), WRITE_TIMEOUT_S)
+
     async def run_action(self, address: int, action: Action, value: float | None) -> str | None:
-        """Return an error message on failure. An action that does not apply is ignored."""
+        """Return an error message on failure. An action that would change nothing is ignored."""
         node = self._nodes[address]
         if action is Action.CRASH and node.boot and node.boot.is_exit_expected:
             node.boot.process.send_signal(signal.SIGKILL)  # Its shutdown holds the lock.
@@ -91,6 +122,8 @@ class NodeSupervisor:
             try:
                 if action is Action.START and node.boot is None:
                     return await self._start_node(address)
+                if action in (Action.WIPE, Action.RESTORE) and node.boot:
+                    return f"{action} of node {node.name!r} is skipped: the node is running"
                 await self._apply_action(address, action, value)
             except (StoreError, OSError) as error:
                 return f"{action} of node {node.name!r} failed: {error}"
@@ -109,7 +142,9 @@ class NodeSupervisor:
                 timeout_s = self.clock.to_real_duration_s(SHUTDOWN_TIMEOUT_US) + SHUTDOWN_GRACE_S
                 await asyncio.wait([boot.task], timeout=timeout_s)
                 await _kill_process(boot)
-            case Action.PAUSE | Action.RESUME if boot:
+            case Action.PAUSE | Action.RESUME if boot and boot.is_paused != (
+                action is Action.PAUSE
+            ):
                 boot.is_paused = action is Action.PAUSE
                 boot.process.send_signal(signal.SIGSTOP if boot.is_paused else signal.SIGCONT)
             case Action.SNAPSHOT if boot and not boot.is_paused:
@@ -121,17 +156,18 @@ class NodeSupervisor:
                     boot.process.send_signal(signal.SIGCONT)
             case Action.SNAPSHOT:
                 store.snapshot()
-            case Action.WIPE if not boot:
+            case Action.WIPE:
                 store.wipe()
-            case Action.RESTORE if not boot:
+            case Action.RESTORE:
                 store.restore()
             case Action.CLOCK_STEP:
-                node.clock.wall_clock_step_s += value or 0
+                node.clock.wall_clock_step_s = value or 0
             case Action.CLOCK_UNSET:
                 node.clock.is_unset_at_boot = True
 
     async def _start_node(self, address: int) -> str | None:
         node = self._nodes[address]
+        node.has_failed = False
         async with self._boot_semaphore:
             node.clock.wall_clock_origin_s = max(
                 time.time() - self.clock.read_us() / 1e6, self._assignment.min_wall_clock_origin_s
@@ -155,6 +191,10 @@ class NodeSupervisor:
         if isinstance(message, BootFailed) and node.boot:
             node.boot.failure_cause = message.error
             return
+        if isinstance(message, ScriptedWriteHandled):
+            if node.boot and node.boot.write_handled:
+                node.boot.write_handled.set()
+            return
         if isinstance(message, NodeStateChanged) and node.boot:
             node.boot.is_ready = True
             node.boot.settled.set()
@@ -166,6 +206,8 @@ class NodeSupervisor:
         exit_status = await boot.process.wait_for_exit()
         if not boot.is_exit_expected:
             _logger.warning("node %r %s", node.name, describe_exit_status(exit_status))
+            node.has_failed = True
+            self._forward_message(NodeFailed(address))
         self._directory.get_node_socket_path(address).unlink(missing_ok=True)
         node.boot = None
         boot.settled.set()

@@ -69,8 +69,9 @@ def fork_process(run: Callable[[], object], kept_descriptors: Collection[int] = 
     the kernel kills it when the calling thread ends, even if it is stopped or hung.
     """
     parent_id = os.getpid()
-    sys.stdout.flush()
-    sys.stderr.flush()
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(OSError):  # A full disk or a closed pipe loses only output.
+            stream.flush()
     gc.freeze()  # A collection in the child would copy every page that holds a parent's object.
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
     try:

@@ -35,12 +35,15 @@ class AuthenticationError(ConnectionError):
 
 class Mode(StrEnum):
     VIRTUAL_TIME = "cellmesh-run/2"
-    LIVE = "cellmesh-live/2"
+    LIVE = "cellmesh-live/3"
 
 
 _MODE_MISMATCH_CAUSES = {
     Mode.VIRTUAL_TIME: "the peer is in a live mesh, whose hosts need --data-directory and --share",
-    Mode.LIVE: "the peer is in a `cellmesh run`, whose hosts omit --data-directory and --share",
+    Mode.LIVE: (
+        "the peer is in a `cellmesh run`, whose hosts omit --data-directory and --share, "
+        "or it is another version of cellmesh"
+    ),
 }
 
 
