@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
-from tests.support.live_mesh import wait_until
+from cellmesh.client import UnavailableError
+from tests.storage.test_damaged_copies import read_files
+from tests.support.live_mesh import NODES_CSV, LiveMesh, wait_until, write_test_scenario
 
 
 def copy_directory(source, destination):
@@ -71,3 +73,32 @@ def test_whole_directory_is_restored(live_mesh, tmp_path, signal_number):
     assert list_sent_texts(live_mesh) == expected_texts
     wait_for_inbox(live_mesh, expected_texts)
     assert "corrupt" not in live_mesh.read_log()
+
+
+def test_backup_of_another_node_is_refused_and_unchanged(live_mesh, tmp_path):
+    live_mesh.run_drill("kill", "ana", "ben")
+    directory = live_mesh.data_directory / "nodes" / "1"
+    directory.rename(tmp_path / "replaced")
+    copy_directory(directory.with_name("2"), directory)
+    with pytest.raises(UnavailableError, match="of node 'ben' at address=2, not of 'ana'"):
+        live_mesh.run_drill("start", "ana")
+    assert read_files(directory) == read_files(directory.with_name("2"))
+
+
+@pytest.mark.parametrize("is_row_appended", [True, False])
+def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is_row_appended):
+    with LiveMesh(tmp_path / "old") as old_mesh:
+        send_text(old_mesh, "in the old mesh")
+    rows = NODES_CSV.splitlines()
+    rows.insert(len(rows) if is_row_appended else -1, "dee,handheld,39.3705,-121.0215,#all")
+    scenario = write_test_scenario(tmp_path / "scenario", nodes="\n".join(rows))
+    with LiveMesh(tmp_path, scenario) as mesh:
+        pass
+    shutil.rmtree(mesh.data_directory / "nodes")
+    copy_directory(old_mesh.data_directory / "nodes", mesh.data_directory / "nodes")
+    with mesh:
+        if is_row_appended:
+            assert list_sent_texts(mesh) == ["in the old mesh"]
+        else:
+            with pytest.raises(UnavailableError, match="not the first nodes of this mesh"):
+                mesh.run_drill("start", "ana")

@@ -8,7 +8,7 @@ import pytest
 from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live import entry_points
-from cellmesh.live.mesh_directory import MeshRequest
+from cellmesh.live.mesh_directory import MeshRequest, create_mesh, load_mesh, write_mesh
 from tests.live.test_launcher import run_refused_launcher, wait_for_mesh_time
 from tests.support.live_mesh import LiveMesh, wait_until, write_test_scenario
 
@@ -132,3 +132,17 @@ def test_launch_fails_if_no_node_boots(tmp_path):
         path.symlink_to(tmp_path / "unmounted")
     error_output = run_refused_launcher("--data-directory", mesh.data_directory)
     assert "error: no node is running; node 'ridge' failed to boot" in error_output
+
+
+def test_scenario_matches_a_copy_with_the_default_sensitivity_of_an_earlier_release(tmp_path):
+    directory = DataDirectory(tmp_path)
+    source = write_test_scenario(tmp_path / "source")
+    request = MeshRequest(str(source), None, {}, None)
+    settings = "[radio]\nspreading_factor = 9\n"
+    (source / "scenario.toml").write_text(f"{settings}sensitivity_dbm = -131.5\n")
+    write_mesh(directory, create_mesh(request))
+    (source / "scenario.toml").write_text(settings)
+    assert load_mesh(directory, request).scenario.settings.radio.sensitivity_dbm == -131.5
+    (source / "scenario.toml").write_text(f"{settings}sensitivity_dbm = -120\n")
+    with pytest.raises(InputError, match="differs"):
+        load_mesh(directory, request)

@@ -17,7 +17,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.scenario.loading import load_scenario
-from cellmesh.scenario.model import Scenario
+from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
 from cellmesh.scenario.writing import write_scenario
 from cellmesh.simulation.provisioning import create_radio_settings, provision_scenario
 from cellmesh.storage.files import (
@@ -183,7 +183,7 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             raise InputError(f"{directory.path} was created with {flag} {stored}, not {requested}")
     scenario = replace(load_scenario(directory.path / SCENARIO_NAME), name=manifest.scenario)
     source = request.scenario_source
-    if source is not None and replace(load_scenario(source), name=scenario.name) != scenario:
+    if source is not None and not _is_same_scenario(scenario, load_scenario(source)):
         raise InputError(
             f"{directory.path} holds a scenario that differs from {source}; "
             "omit the scenario to resume, or choose another --data-directory"
@@ -195,6 +195,16 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     # The stored radio settings of an earlier release lack `max_duty_cycle`.
     network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
     return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+
+
+def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:
+    requested = replace(requested, name=stored.name)
+    radio = requested.settings.radio
+    if requested != stored and radio.sensitivity_dbm == radio.derive_defaults()["sensitivity_dbm"]:
+        # Earlier releases stored this default for every modem setting.
+        radio = replace(radio, sensitivity_dbm=REFERENCE_SENSITIVITY_DBM)
+        requested = replace(requested, settings=replace(requested.settings, radio=radio))
+    return requested == stored
 
 
 def _read_keys(path: Path) -> MeshKeys:

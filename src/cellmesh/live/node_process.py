@@ -23,6 +23,7 @@ from cellmesh.live.messages import (
 from cellmesh.live.node_api import NodeApi, SentMessageRecorder
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
 from cellmesh.node.protocols import get_node_factory
@@ -72,13 +73,17 @@ async def run_node(
         return (now_s - wall_clock_s) / mesh_clock.speed
 
     disable_wakeup_preemption()
-    store = NodeStore(directory.get_store_directory(address), mesh_clock.speed, measure_lateness_s)
+    store_directory = directory.get_store_directory(address)
+    identity = StoreIdentity(store_directory, assignment.manifest.node_names, address)
+    store = NodeStore(store_directory, mesh_clock.speed, measure_lateness_s)
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)
     api = NodeApi(driver, store, assignment.manifest)
     try:
+        identity.verify_directory()
         driver.boot()
+        identity.mark_directory()
         api.reconcile_message_states()
     except StoreError as error:
         link.send_message(BootFailed(str(error)))
