@@ -3,15 +3,16 @@
 import contextlib
 import itertools
 import re
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal, get_args
+from typing import Any, Literal, NoReturn, get_args
 
 import click
 
 from cellmesh.cli import client_text
 from cellmesh.cli.live_options import data_directory_option, json_option, node_option, print_json
-from cellmesh.cli.terminal import format_table
-from cellmesh.client import MeshClient, NodeClient
+from cellmesh.cli.terminal import escape_text, format_table
+from cellmesh.client import MeshClient, NodeClient, UnavailableError
 from cellmesh.client.model import CellWrite, Change, Topic
 from cellmesh.errors import InputError
 
@@ -50,9 +51,27 @@ def print_change(change: Change, as_json: bool) -> None:
         click.echo(client_text.format_change(change))
 
 
-def exit_with_timeout(expected_state: str, timeout_s: float) -> None:
-    click.echo(f"not {expected_state} after {timeout_s:g} s; the node keeps trying", err=True)
+def exit_unconfirmed(reason: str) -> NoReturn:
+    click.echo(escape_text(reason), err=True)
     raise SystemExit(FAILED_WAIT_EXIT_STATUS)
+
+
+def exit_with_timeout(expected_state: str, timeout_s: float) -> NoReturn:
+    exit_unconfirmed(f"not {expected_state} after {timeout_s:g} s; the node keeps trying")
+
+
+@contextlib.contextmanager
+def open_writer(data_directory: Path, node_name: str, check_command: str) -> Iterator[NodeClient]:
+    """Exit with the status of an input error only if the node has not stored the write."""
+    with NodeClient(data_directory, node_name) as client:
+        client.get_info()  # A frozen node would execute a write on waking, after its timeout.
+        try:
+            yield client
+        except UnavailableError as error:
+            exit_unconfirmed(
+                f"{error}; the node may have stored the write, "
+                f"so check `cellmesh {check_command}` before you repeat it"
+            )
 
 
 @click.command("nodes")
@@ -111,7 +130,7 @@ def send_command(
     """Send TEXT to a node or to a '#channel'."""
     if expected_state == "delivered" and recipient.startswith("#"):
         raise InputError("--wait delivered applies to direct messages only; nothing was sent")
-    with NodeClient(data_directory, node_name) as client:
+    with open_writer(data_directory, node_name, "inbox --sent") as client:
         message = client.send_message(recipient, text)
         try:
             if expected_state:
@@ -120,8 +139,7 @@ def send_command(
             print_change(message, as_json)
     if expected_state and message.state not in (expected_state, "delivered"):
         if message.is_expired:
-            click.echo("the message left the node's ring without a receipt", err=True)
-            raise SystemExit(FAILED_WAIT_EXIT_STATUS)
+            exit_unconfirmed("the message left the node's ring without a receipt")
         exit_with_timeout(expected_state, timeout_s)
 
 
@@ -186,7 +204,7 @@ def set_command(
 
     A position or telemetry that was set stays until `set position auto` or `set telemetry auto`.
     """
-    with NodeClient(data_directory, node_name) as client:
+    with open_writer(data_directory, node_name, "nodes") as client:
         if values == ("auto",) and cell in ("position", "telemetry"):
             client.release_cell("position" if cell == "position" else "telemetry")
             click.echo("null" if as_json else f"{cell} follows the scenario again")
@@ -199,6 +217,8 @@ def set_command(
             print_change(write, as_json)
     if waits and write.state == "pending":
         exit_with_timeout("acknowledged", timeout_s)
+    if waits and write.state != "acknowledged":
+        exit_unconfirmed("not acknowledged: another write replaced the value")
 
 
 def write_cell(client: NodeClient, cell: str, values: tuple[str, ...]) -> CellWrite:

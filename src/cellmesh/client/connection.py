@@ -55,6 +55,7 @@ class Connection:
 
     def send_request(self, request: Request, result_type: Any) -> Any:
         line = _encode_request(request)
+        response_line = None
         with self._lock:
             try:
                 self.socket.settimeout(self._timeout_s)
@@ -62,8 +63,11 @@ class Connection:
                 response_line = self.read_line(self._timeout_s)
             except OSError as error:
                 raise self._create_disconnection_error() from error
+            finally:
+                # After a timeout or an interruption, the response must not answer the next request.
+                if response_line is None:
+                    self.close()
             if response_line is None:
-                self.close()  # A late response must not answer the next request.
                 raise UnavailableError(
                     f"{self._peer_name} did not respond within timeout_s={self._timeout_s:g}"
                 )

@@ -11,6 +11,8 @@ MAX_INBOX_PAGE_SIZE = 1000
 
 Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=64)]
+# Looking a name up normalizes it, in a time that is quadratic in a run of combining marks.
+Name = Annotated[str, Meta(max_length=256)]
 
 
 class Request(Struct, tag_field="method", forbid_unknown_fields=True, omit_defaults=True):
@@ -26,7 +28,7 @@ class ListNodes(Request, tag="list_nodes"):
 
 
 class GetNode(Request, tag="get_node"):
-    name: str
+    name: Name
 
 
 class SetPosition(Request, tag="set_position"):
@@ -57,7 +59,7 @@ class GetCellState(Request, tag="get_cell_state"):
 
 
 class SendMessage(Request, tag="send_message"):
-    recipient: str
+    recipient: Name
     text: str
     idempotency_key: IdempotencyKey | None = None
 
@@ -108,7 +110,7 @@ class GetStatus(Request, tag="get_status"):
 
 class RunDrill(Request, tag="run_drill"):
     action: DrillAction
-    nodes: tuple[str, ...] = ()
+    nodes: tuple[Name, ...] = ()
 
 
 ControlRequest = GetStatus | RunDrill

@@ -23,6 +23,10 @@ class CellStates:
     def record_acknowledgement(self, copy: CellCopy) -> None:
         self._acknowledged[CELL_NAMES[copy.kind]].append(get_version(copy))
 
+    def is_current(self, copy: CellCopy) -> bool:
+        current = self._current.get(CELL_NAMES[copy.kind])
+        return current is not None and get_version(current.copy) == get_version(copy)
+
     def get_state(self, cell: CellName, version: Version) -> CellState:
         """A version from before a restart has the state of its republished value."""
         current = self._current.get(cell)

@@ -1,6 +1,7 @@
 """The node API: the requests that one node process serves. See docs/client-api.md."""
 
 import asyncio
+import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
@@ -67,6 +68,7 @@ class NodeApi:
         self._cell_states = CellStates()
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
+        self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
         self._host.effects_observer = self._observe_effects
 
     def reconcile_message_states(self) -> None:
@@ -83,6 +85,8 @@ class NodeApi:
         self._store.sync()
 
     def submit_workload_write(self, write: writes.Write) -> None:
+        if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
+            self._site_write = write
         if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
             self._submit_write(write, lambda result: None)
 
@@ -108,6 +112,9 @@ class NodeApi:
             case requests.SendMessage(recipient, text, idempotency_key):
                 return await self._send_message(recipient, text, idempotency_key)
             case requests.ReleaseCell(cell):
+                # A repeater gets its position from the scenario only once, after its boot.
+                if cell == "position" and self._site_write:
+                    await self._write(self._site_write)
                 self._set_cell_manual(cell, False)
                 return None
             case requests.GetCellState(cell, version):
@@ -156,12 +163,12 @@ class NodeApi:
     def _resolve_recipient(self, recipient: str) -> str:
         """Return the provisioned spelling of a node's or a channel's name."""
         if not recipient.startswith("#"):
-            return self._manifest.node_names[self._manifest.get_address(recipient)]
+            return _resolve_numbered_name("node", recipient, self._manifest.node_names)
         if recipient in self._member.channels:
             return recipient
         node, now_us = self._get_node()
         channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
-        return resolve_name("channel", recipient, sorted(channels))
+        return _resolve_numbered_name("channel", recipient, sorted(channels))
 
     def _resolve_cursor(self, request: requests.ReadInbox | requests.Subscribe) -> int:
         after_cursor, after_received_at = request.after_cursor, request.after_received_at
@@ -264,7 +271,12 @@ class NodeApi:
                     self._notify_write(self._cell_states.describe_write(copy))
                 case events.CellAcknowledged(copy):
                     self._cell_states.record_acknowledgement(copy)
-                    self._notify_write(self._cell_states.describe_write(copy))
+                    write = self._cell_states.describe_write(copy)
+                    if self._cell_states.is_current(copy):
+                        self._notify_write(write)
+                    else:
+                        for subscriber in self._subscribers:
+                            subscriber.notify_replaced_write(write)
                 case events.MessageAcknowledged(message_id):
                     self._advance_message(message_id, "acknowledged")
                 case events.ReceiptReceived(message_id):
@@ -295,3 +307,16 @@ class NodeApi:
     def _notify_write(self, write: CellWrite | SentMessage) -> None:
         for subscriber in self._subscribers:
             subscriber.notify_write(write)
+
+
+def _resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:
+    """An error suggests no name with another number, such as crew02-1 for "crew 1"."""
+    if name in known_names:
+        return name
+    numbers = _list_numbers(name)
+    candidates = [each for each in known_names if _list_numbers(each)[: len(numbers)] == numbers]
+    return resolve_name(noun, name, candidates)
+
+
+def _list_numbers(name: str) -> list[int]:
+    return list(map(int, re.findall(r"\d+", name)))

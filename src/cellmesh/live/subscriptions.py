@@ -14,6 +14,7 @@ class Subscriber:
         self.inbox_cursor = inbox_cursor
         self.changed_owners: set[int] = set()
         self.changed_cells: dict[str, CellWrite] = {}
+        self.replaced_cells: dict[str, CellWrite] = {}  # Earlier versions, acknowledged late.
         self.changed_messages: dict[str, SentMessage] = {}
         self.final_copies: dict[int, Collection[CellCopy]] = {}  # Unsent, of gone owners.
         self.has_changes = asyncio.Event()
@@ -43,13 +44,21 @@ class Subscriber:
                 del self.changed_messages[next(iter(self.changed_messages))]
         self.has_changes.set()
 
+    def notify_replaced_write(self, write: CellWrite) -> None:
+        """Report an earlier version of a cell, without displacing an unsent newer one."""
+        if "writes" in self.topics:
+            self.replaced_cells[write.cell] = write
+            self.has_changes.set()
+
     def take_changes(self) -> tuple[list[int], list[CellWrite | SentMessage]]:
         """Return the changed owners and writes."""
         addresses = sorted(self.changed_owners)
         writes: list[CellWrite | SentMessage] = [
+            *self.replaced_cells.values(),
             *self.changed_cells.values(),
             *self.changed_messages.values(),
         ]
         self.changed_owners, self.changed_cells, self.changed_messages = set(), {}, {}
+        self.replaced_cells = {}
         self.has_changes.clear()
         return addresses, writes

@@ -1,0 +1,125 @@
+"""What a client is told about its writes when the node, the link or the client itself fails."""
+
+import functools
+import signal
+import subprocess
+
+import pytest
+from click.testing import CliRunner
+
+from cellmesh.cli import client as client_commands
+from cellmesh.cli.main import main
+from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
+from cellmesh.client.connection import Connection
+from tests.support.live_mesh import (
+    REPEATER,
+    TIMEOUT_S,
+    LiveMesh,
+    start_cellmesh,
+    wait_until,
+    write_test_scenario,
+)
+
+
+def get_status_text(node):
+    status = node.get_node(node.get_info().name).status
+    return status and status.value
+
+
+def start_command(mesh, *arguments):
+    return start_cellmesh(
+        *(*arguments, "--data-directory", mesh.data_directory, "--node", "ana"),
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+
+
+def test_interrupted_request_does_not_answer_the_next_one(live_mesh, monkeypatch):
+    def interrupt_read(connection, timeout_s):
+        raise KeyboardInterrupt
+
+    with live_mesh.connect("ana") as ana:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(Connection, "read_line", interrupt_read)
+            ana.send_message("ben", "first")
+        with pytest.raises(UnavailableError):
+            ana.send_message("ben", "x" * 201)
+
+
+def test_set_wait_fails_for_a_replaced_value(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    command = start_command(live_mesh, "set", "--wait", "status", "need help")
+    with live_mesh.connect("ana") as ana:
+        wait_until(lambda: get_status_text(ana))
+        ana.set_status("need help now")
+    assert "superseded" in command.communicate(timeout=TIMEOUT_S)[0]
+    assert command.returncode == 1
+
+
+def test_command_that_finds_a_frozen_node_writes_nothing(live_mesh, monkeypatch):
+    monkeypatch.setattr(client_commands, "NodeClient", functools.partial(NodeClient, timeout_s=0.2))
+    target = ["--data-directory", str(live_mesh.data_directory), "--node", "ana"]
+    live_mesh.signal_node("ana", signal.SIGSTOP)
+    try:
+        for arguments in (["send", "ben", "pull back"], ["set", "status", "resting"]):
+            assert CliRunner().invoke(main, [*arguments, *target]).exit_code == 2
+    finally:
+        live_mesh.signal_node("ana", signal.SIGCONT)
+    with live_mesh.connect("ana") as ana:
+        message = ana.send_message("ben", "after waking")
+        ana.wait_for_message(message.message_id, "delivered", TIMEOUT_S)
+        assert [message.text for message in ana.list_sent_messages()] == ["after waking"]
+        assert get_status_text(ana) is None
+
+
+def test_send_whose_node_dies_during_the_wait_does_not_exit_as_refused(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    command = start_command(live_mesh, "send", "ben", "pull back", "--wait", "delivered")
+    with live_mesh.connect("ana") as ana:
+        wait_until(ana.list_sent_messages)
+    live_mesh.run_drill("kill", "ana")
+    assert "check `cellmesh inbox --sent`" in command.communicate(timeout=TIMEOUT_S)[0]
+    assert command.returncode == 1
+
+
+def test_released_position_of_a_repeater_returns_to_its_site(live_mesh):
+    def get_latitude():
+        position = ridge.get_node(REPEATER).position
+        return position and round(position.value.latitude, 2)
+
+    with live_mesh.connect(REPEATER) as ridge:
+        wait_until(get_latitude)
+        ridge.set_position(39.45, -121.02)
+    live_mesh.run_drill("kill", REPEATER)
+    live_mesh.run_drill("start", REPEATER)
+    with live_mesh.connect(REPEATER) as ridge:
+        message = ridge.send_message("ben", "the boot is complete")
+        ridge.wait_for_message(message.message_id, "acknowledged", TIMEOUT_S)
+        assert get_latitude() == 39.45
+        ridge.release_cell("position")
+        wait_until(lambda: get_latitude() == 39.37)
+
+
+def test_overlong_name_is_refused_before_its_lookup(live_mesh):
+    name = "a" + "\u0301\u0323" * 500
+    with live_mesh.connect("ana") as ana:
+        for request in (
+            lambda: ana.get_node(name),
+            lambda: ana.send_message(name, "hello"),
+            lambda: live_mesh.run_drill("kill", name),
+        ):
+            with pytest.raises(RequestRefusedError, match="length <= 256"):
+                request()
+
+
+def test_suggested_recipient_has_the_typed_number(tmp_path):
+    nodes = "name,kind,latitude,longitude,channels\n" + "".join(
+        f"{name},handheld,39.37,-121.02,#all\n" for name in ("base", "crew01-0", "crew02-1")
+    )
+    scenario = write_test_scenario(tmp_path / "scenario", nodes=nodes)
+    with LiveMesh(tmp_path, scenario) as mesh, mesh.connect("base") as base:
+        with pytest.raises(RequestRefusedError, match="did you mean 'crew01-0'"):
+            base.send_message("crew 1", "hello")
+        with pytest.raises(RequestRefusedError, match=r"unknown node 'crew03-1'$"):
+            base.send_message("crew03-1", "hello")
+        assert base.send_message("CREW02-1", "hello").recipient == "crew02-1"
