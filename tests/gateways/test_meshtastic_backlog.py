@@ -1,19 +1,21 @@
 """Which texts the next Meshtastic client gets, from a gateway process with its real timeouts."""
 
 import contextlib
+import json
 import shutil
 import signal
 import socket
 import time
 
 import pytest
+from meshtastic.protobuf.portnums_pb2 import PortNum
 
 from cellmesh.client import NodeClient
 from cellmesh.gateways.follower import TIMER_INTERVAL_S
-from cellmesh.gateways.meshtastic.session import MIN_READER_DURATION_S
+from cellmesh.gateways.meshtastic.read_tracker import MIN_READER_DURATION_S
 from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh
-from tests.support.meshtastic_client import open_client
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
+from tests.support.meshtastic_client import BASE, BEN, Error, create_admin_packet, open_client
 
 READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
 
@@ -87,7 +89,7 @@ def test_expiry_notice_waits_for_next_reader(stub_node):
     stub_node.set_message_state(0, "acknowledged", is_expired=True)
     with start_gateway(stub_node) as gateway:
         with open_reader(gateway) as client:
-            assert client.read_text().endswith("stopped trying: pull back")
+            assert read_entry(client).endswith("stopped trying: pull back")
             time.sleep(MIN_READER_DURATION_S)
         assert read_backlog(gateway, stub_node) == []
 
@@ -156,3 +158,117 @@ def test_unreadable_position_forwards_whole_inbox(stub_node, contents):
     with start_gateway(stub_node) as gateway:
         assert read_backlog(gateway, stub_node) == ["first"]
         assert "forwarding the whole inbox" in gateway.log_path.read_text()
+
+
+def read_remaining_data(client):
+    """Close in order, with nothing unread."""
+    client.socket.shutdown(socket.SHUT_WR)
+    list(client.messages)
+
+
+def test_first_gateway_that_starts_before_its_node_skips_nothing(stub_node):
+    stub_node.stop()
+    with start_gateway(stub_node) as gateway:
+        stub_node.start()
+        stub_node.deliver_message(1, "base", "evacuate")
+        assert read_backlog(gateway, stub_node) == ["evacuate"]
+
+
+def test_client_that_waited_for_a_nak_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(b"call", to=BEN)
+            stub_node.deliver_message(1, "#all", "not printed")
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+            stub_node.set_message_state(0, "acknowledged", is_expired=True)
+            assert client.read_routing() == (77, BASE, Error.MAX_RETRANSMIT)
+            assert "stopped trying" in read_entry(client)
+            read_remaining_data(client)
+        assert "not printed" in read_backlog(gateway, stub_node)
+
+
+def test_client_that_sent_a_setting_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(**create_admin_packet(reboot_seconds=1))
+            stub_node.deliver_message(1, "#all", "not printed")
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
+def test_client_that_reconnects_gets_its_acknowledgement_and_consumes_nothing(stub_node):
+    with contextlib.ExitStack() as stack, start_gateway(stub_node) as gateway:
+        client = stack.enter_context(open_reader(gateway))
+        client.send_packet(b"call", to=BEN)
+        client.read_handshake()  # Answered after the packet.
+    stub_node.deliver_message(1, "#all", "not printed")
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+            stub_node.set_message_state(0, "delivered")
+            stub_node.deliver_message(1, "#all", "after the receipt")
+            packet = client.read_until(lambda message: message.HasField("packet"))[-1].packet
+            assert (packet.decoded.portnum, packet.decoded.request_id) == (PortNum.ROUTING_APP, 77)
+            assert read_entry(client) == "after the receipt"
+        assert read_backlog(gateway, stub_node) == ["not printed", "after the receipt"]
+
+
+def test_phone_that_is_lost_in_its_first_stage_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420,)) as client:
+            stub_node.deliver_message(1, "#all", "read by the port forwarder")
+            read_entry(client)
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
+
+
+def test_heartbeat_that_crosses_a_text_does_not_consume_it(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420, 69421)) as client:
+            stub_node.deliver_message(1, "#all", "read by the app")
+            read_entry(client)
+            time.sleep(MIN_READER_DURATION_S)
+            for text in ("in flight", "also in flight"):
+                stub_node.deliver_message(1, "#all", text)
+                read_entry(client)
+            client.send_message(heartbeat={})
+            assert next(client.messages).HasField("queueStatus")
+        assert read_backlog(gateway, stub_node) == ["in flight", "also in flight"]
+
+
+@pytest.mark.parametrize("has_released_file", [False, True])
+def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file):
+    def deliver_texts(*texts):
+        with mesh.connect("ben") as ben:
+            for text in texts:
+                message = ben.send_message("ana", text)
+            assert ben.wait_for_message(message.message_id, "delivered", TIMEOUT_S).state == (
+                "delivered"
+            )
+
+    with LiveMesh(tmp_path) as mesh:
+        state_path = mesh.data_directory / "gateways" / "meshtastic-1.json"
+        mesh.stop()
+        shutil.copytree(
+            mesh.data_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock")
+        )
+        mesh.start()
+        deliver_texts("before the gateway")
+        if has_released_file:  # As 5bce3e4 stored its first position.
+            with mesh.connect("ana") as ana:
+                position = [ana.get_info().inbox_id, 1, None]
+            state_path.parent.mkdir()
+            state = {"position": position, "expired_message_ids": [], "format_version": 1}
+            state_path.write_text(json.dumps(state))
+        with run_gateway("meshtastic", mesh.data_directory, "ana") as gateway:
+            mesh.stop()
+            shutil.rmtree(mesh.data_directory)
+            (tmp_path / "backup").rename(mesh.data_directory)
+            mesh.start()
+            deliver_texts("first after the restore", "second after the restore")
+            with open_reader(gateway) as client:
+                assert client.read_text().endswith("first after the restore")
+            wait_until(state_path.exists)  # Without it, the next gateway would skip both texts.

@@ -94,3 +94,10 @@ def test_official_library_sends_more_texts_than_queue_capacity(stub_node):
             interface.sendText(text)
         wait_until(lambda: len(stub_node.sent_messages) >= len(texts))
     assert [message.text for message in stub_node.sent_messages] == texts
+
+
+def test_setting_for_own_node_id_is_written_and_acknowledged(mesh, gateway):
+    output = run_meshtastic_cli(gateway, "--set-owner", "Ana N", "--dest", "!ce110001")
+    assert "Received an implicit ACK" in output
+    with mesh.connect("ana") as node:
+        assert node.get_node("ana").display_name.value == "Ana N"

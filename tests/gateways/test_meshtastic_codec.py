@@ -20,7 +20,7 @@ from cellmesh.gateways.meshtastic import schema
 from cellmesh.gateways.meshtastic.framing import FramingError, encode_frame, read_payloads
 
 OFFICIAL_DESCRIPTORS = {
-    "LoRaConfig": config_pb2.Config.LoRaConfig.DESCRIPTOR,
+    **config_pb2.Config.DESCRIPTOR.nested_types_by_name,
     **{
         name: descriptor
         for module in (admin_pb2, channel_pb2, config_pb2, mesh_pb2, telemetry_pb2)

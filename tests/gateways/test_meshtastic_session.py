@@ -7,12 +7,14 @@ import time
 import pytest
 from meshtastic.protobuf import mesh_pb2, telemetry_pb2
 from meshtastic.protobuf.portnums_pb2 import PortNum
+from meshtastic.tcp_interface import TCPInterface
 
+from cellmesh.client import NodeClient
 from cellmesh.client.model import Telemetry
 from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.meshtastic import session
 from cellmesh.gateways.meshtastic.framing import encode_frame
-from cellmesh.gateways.meshtastic.server import MeshtasticServer
+from cellmesh.gateways.meshtastic.server import MAX_CLIENT_COUNT, MeshtasticServer
 from tests.support.live_mesh import TIMEOUT_S, wait_until
 from tests.support.meshtastic_client import (
     ANA,
@@ -249,3 +251,64 @@ def test_nothing_is_forwarded_before_forwarding_delay(connect_client, stub_node,
     client.socket.settimeout(0.5)
     with pytest.raises(TimeoutError):
         client.read_text()
+
+
+def test_position_that_arrives_with_the_gone_report_is_forwarded(client, stub_node):
+    read_packets_before_marker(client, stub_node)
+    final_view = create_view(1, "ana", position=(39.5, -121.5), sequence=2)
+    stub_node.views[1] = remove_cells(final_view, "gone", 1)
+    stub_node.publish_change("nodes", final_view)
+    stub_node.publish_change("nodes", stub_node.views[1])
+    (packet,) = read_packets_before_marker(client, stub_node)
+    assert mesh_pb2.Position.FromString(packet.decoded.payload).latitude_i == 395_000_000
+
+
+@pytest.mark.parametrize("last_heard_s", [1000, None])
+def test_expiry_notice_does_not_make_its_recipient_heard(connect_client, stub_node, last_heard_s):
+    stub_node.set_view(remove_cells(stub_node.views[2], "gone", last_heard_s))
+    with NodeClient(stub_node.data_directory, stub_node.name) as node:
+        node.send_message("ben", "report in")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    stub_node.deliver_message(1, "#all", "marker")
+    host, port = connect_client().socket.getpeername()
+    with contextlib.closing(TCPInterface(host, portNumber=port)) as interface:
+        wait_until(lambda: "lastReceived" in interface.nodesByNum[ANA])
+        assert "lastReceived" in interface.nodesByNum[BEN]
+        assert (interface.nodesByNum[BEN]["lastHeard"] or 0) <= time.time() - 1000
+
+
+def test_handshake_waits_for_node(connect_client, stub_node):
+    stub_node.stop()
+    client = connect_client()
+    client.send_message(want_config_id=5)
+    client.send_message(heartbeat={})
+    assert next(client.messages).HasField("queueStatus")
+    stub_node.start()
+    client.read_until(lambda message: message.config_complete_id == 5)
+    stub_node.deliver_message(1, "#all", "hello")
+    assert client.read_text() == "hello"
+
+
+def test_message_that_the_node_has_lost_gets_nak(client, stub_node):
+    client.send_packet(b"pull back", to=BEN)
+    client.read_handshake()  # Answered after the packet.
+    stub_node.stop()
+    stub_node.sent_messages.clear()
+    stub_node.start()
+    assert client.read_routing() == (77, BASE, Error.MAX_RETRANSMIT)
+
+
+def test_clients_beyond_the_limit_are_refused(connect_client):
+    clients = [connect_client() for _ in range(MAX_CLIENT_COUNT)]
+    for client in clients:
+        client.read_handshake()
+    assert list(connect_client().messages) == []
+
+    def is_accepted():
+        client = connect_client()
+        with contextlib.suppress(ConnectionError):
+            client.send_message(heartbeat={})
+            return next(client.messages, None)
+
+    clients[0].close()
+    wait_until(is_accepted)

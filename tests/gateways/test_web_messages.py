@@ -1,13 +1,16 @@
 """The page's messages in a real browser: unread marks, conversations, drafts and retries."""
 
+import contextlib
 import re
 import time
 
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.gateways import open_node_page, send_page_message
+from tests.support.browser import open_page
+from tests.support.gateways import open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
+from tests.support.stub_node import StubNode, create_view
 
 
 @pytest.fixture
@@ -161,3 +164,153 @@ def test_retry_after_lost_response_and_reload_sends_once(browser, tmp_path):
         expect_texts(page, ["pull back", "pull back", "hold"])
         expect_draft(page, "ben", "")
         expect(page.locator("#send-error")).to_be_hidden()
+
+
+def list_sent_messages(node):
+    return [(message.recipient, message.text) for message in node.sent_messages]
+
+
+def send_unconfirmed_message(page, stub_node, recipient, text):
+    stub_node.stop()
+    send_page_message(page, recipient, text)
+    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+
+
+def open_second_tab(page):
+    tab = page.context.new_page()
+    tab.goto(page.url)
+    expect(tab.locator("#node-name")).to_have_text("base")
+    return tab
+
+
+def test_unconfirmed_message_stays_listed_until_it_is_sent_or_discarded(page, stub_node):
+    send_unconfirmed_message(page, stub_node, "ben", "pull back")
+    open_conversation(page, "#command")
+    send_page_message(page, "ana", "hold")
+    expect(page.get_by_role("button", name="Retry to ana")).to_be_visible()
+    open_conversation(page, "#all")
+    page.reload()
+    rows = page.locator("#unconfirmed-list li")
+    expect(rows).to_contain_text(["Not confirmed, to benpull back", "Not confirmed, to anahold"])
+    rows.first.get_by_role("button", name="Retry").click()
+    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+    stub_node.start()
+    rows.last.get_by_role("button", name="Discard").click()
+    rows.get_by_role("button", name="Retry").click()
+    expect(rows).to_have_count(0)
+    assert list_sent_messages(stub_node) == [("ben", "pull back")]
+
+
+def test_draft_for_a_new_recipient_is_in_the_menu(page):
+    page.locator("#recipient").fill("BEN")
+    page.locator("#text").fill("pull back")
+    open_conversation(page, "#command")
+    open_conversation(page, "@ben")
+    expect_draft(page, "ben", "pull back")
+
+
+def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
+    page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
+    page.route("**/api/messages", lambda route: route.abort(), times=1)
+    with page.expect_request("**/api/messages") as first_request:
+        send_page_message(page, "ben", "pull back")
+    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+    page.locator("#text").fill("pull back now")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("pull back")
+    page.locator("#text").fill("pull back ")
+    with page.expect_request("**/api/messages") as second_request:
+        page.get_by_role("button", name="Retry to ben").click()
+    assert second_request.value.post_data == first_request.value.post_data
+    expect_draft(page, "ben", "")
+
+
+@pytest.mark.parametrize("conversation_id", ["direct", "all"])
+def test_question_of_another_radio_clears_the_recipient(page, stub_node, conversation_id):
+    stub_node.deliver_message(1, "base", "where to?")
+    expect_texts(page, ["where to?"])
+    open_conversation(page, conversation_id)
+    send_page_message(page, "ana", "to the ridge")
+    expect_texts(page, ["where to?", "to the ridge"])
+    expect_draft(page, "ana", "")
+    stub_node.deliver_message(2, "base", "may we leave?")
+    expect_draft(page, "", "")
+
+    page.locator("#recipient").fill("ben")
+    page.locator("#text").fill("yes")
+    stub_node.deliver_message(1, "base", "and then?")
+    expect(page.get_by_text("and then?")).to_be_visible()
+    page.get_by_role("button", name="Send to ben").click()
+    expect_draft(page, "", "")
+
+
+def test_tabs_keep_their_own_drafts_and_share_unconfirmed_messages(page, stub_node):
+    tab = open_second_tab(page)
+    open_conversation(page, "#command")
+    page.locator("#text").fill("first tab")
+    open_conversation(tab, "#all")
+    tab.locator("#text").fill("second tab")
+    page.reload()
+    expect_draft(page, "#command", "first tab")
+    expect(page.get_by_label("Show messages")).to_have_value("#command")
+
+    send_unconfirmed_message(page, stub_node, "ben", "pull back")
+    page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
+    stub_node.start()
+    tab.locator("#unconfirmed-list").get_by_role("button", name="Retry").click()
+    expect(tab.locator("#unconfirmed-list li")).to_have_count(0)
+    page.reload()
+    expect(page.get_by_role("button", name="Retry to ben")).to_be_visible()
+    page.unroute_all()
+    expect_draft(page, "ben", "")
+    assert list_sent_messages(stub_node) == [("ben", "pull back")]
+
+
+def test_keyboard_scrolling_marks_messages_read(page, stub_node):
+    open_conversation(page, "#all")
+    for index in range(30):
+        stub_node.deliver_message(2, "#all", f"report {index}")
+    rows = page.locator("#message-list li")
+    expect(rows).to_have_count(30)
+    page.locator("#message-scroll").focus()
+    page.keyboard.press("Home")
+    expect(rows.first).not_to_contain_text("Unread")
+    expect(page).to_have_title(re.compile(r"\(\d+\) base"))
+
+
+def test_page_does_not_claim_an_empty_inbox_while_node_is_down(browser, stub_node):
+    stub_node.stop()
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        expect(page.locator("#message-list-empty")).to_contain_text("Waiting for your radio")
+        stub_node.start()
+        expect(page.locator("#message-list-empty")).to_have_text("No messages yet.")
+
+
+def test_open_page_marks_a_message_that_was_lost_while_no_gateway_ran(browser, stub_node):
+    with contextlib.ExitStack() as stack:
+        with run_gateway("web", stub_node.data_directory, "base") as gateway:
+            page = stack.enter_context(open_page(browser, gateway.address))
+            expect(page.locator("#node-name")).to_have_text("base")
+            send_page_message(page, "ben", "pull back")
+            expect(page.locator("#message-list li")).to_contain_text("Pending")
+        stub_node.sent_messages.clear()
+        with run_gateway("web", stub_node.data_directory, "base", "--port", str(gateway.port)):
+            expect(page.locator("#message-list li")).to_contain_text("Lost from your radio")
+            expect(page.get_by_role("button", name="Notices 1")).to_be_visible()
+
+
+def test_open_page_neither_shows_nor_uses_another_radio_on_its_port(browser, stub_node, tmp_path):
+    views = [create_view(0, "cho"), create_view(1, "ana")]
+    with contextlib.ExitStack() as stack, StubNode(tmp_path / "other", views) as other_node:
+        other_node.deliver_message(1, "cho", "for cho")
+        stub_node.deliver_message(1, "base", "for base")
+        with run_gateway("web", stub_node.data_directory, "base") as gateway:
+            page = stack.enter_context(open_page(browser, gateway.address))
+            expect_texts(page, ["for base"])
+        with run_gateway("web", other_node.data_directory, "cho", "--port", str(gateway.port)):
+            expect(page.locator("#connection-banner")).to_contain_text("now serves 'cho'")
+            send_page_message(page, "ana", "pull back")
+            expect(page.locator("#send-error")).to_contain_text("Not sent")
+            expect_texts(page, ["for base"])
+            assert other_node.sent_messages == []
+            page.reload()
+            expect_texts(page, ["for cho"])

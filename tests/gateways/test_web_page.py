@@ -6,6 +6,8 @@ import json
 import re
 import threading
 
+import gpxpy
+import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
@@ -146,6 +148,7 @@ def test_search_compares_numbers_and_finds_states(browser, tmp_path):
             "crew 7": ["crew07-1", "Núñez"],
             "crew10": ["crew10-1"],
             "truck 7": ["truck-007"],
+            "vehicle 7": ["truck-007"],
             "gone": ["crew10-1", "truck-070"],
             "gone truck": ["truck-070"],
             "overdue": ["Núñez"],
@@ -246,3 +249,58 @@ def test_page_follows_live_node_across_kill(browser, tmp_path):
             ben.send_message("ana", "after the kill")
         expect(rows.locator("p")).to_have_text(["before the kill", "after the kill"])
         expect(page.locator("#summary")).to_contain_text("4 in contact")
+
+
+def download_export(page, format_name):
+    with page.expect_download() as download:
+        page.get_by_role("link", name=format_name).click()
+    return download.value.path().read_text()
+
+
+def expect_states(page, expected_states):
+    """Compare the page and both of its exports with `expected_states`, by address."""
+    labels = {"alive": "in contact", "catching_up": "catching up"}
+    for state in set(expected_states):
+        text = f"{expected_states.count(state)} {labels.get(state, state)}"
+        expect(
+            page.locator("#summary").get_by_role("button", name=text, exact=True)
+        ).to_be_visible()
+    features = json.loads(download_export(page, "GeoJSON"))["features"]
+    assert [feature["properties"]["state"] for feature in features] == expected_states
+    waypoints = gpxpy.parse(download_export(page, "GPX")).waypoints
+    assert [each.description.split()[1].rstrip(";") for each in waypoints] == expected_states
+
+
+def test_exports_have_the_states_of_the_page(browser, tmp_path):
+    views = [
+        create_view(0, "base"),
+        create_view(1, "ana"),
+        create_view(2, "ben", last_heard_s=320),
+        create_view(3, "cho", last_heard_s=660),
+        create_view(4, "dan", state="catching_up", last_heard_s=660),
+        create_view(5, "eve", state="catching_up", last_heard_s=None),
+        create_view(6, "fay", state="gone", last_heard_s=960),
+    ]
+    other_states = ["overdue", "overdue", "catching_up", "gone"]
+    with StubNode(tmp_path, views) as node, open_node_page(browser, tmp_path, "base") as page:
+        expect_states(page, ["alive", "alive", "alive", *other_states])
+        page.get_by_label("Overdue when not heard for").select_option("5 min")
+        page.reload()
+        expect_states(page, ["alive", "alive", "overdue", *other_states])
+        node.stop()
+        expect_states(page, ["unknown", "unknown", "overdue", *other_states])
+
+
+@pytest.mark.parametrize("heard_count", [1, 4])
+def test_node_that_is_cut_off_with_neighbours_shows_banner(browser, tmp_path, heard_count):
+    views = [
+        create_view(index, f"radio-{index}", last_heard_s=5 if index <= heard_count else 300)
+        for index in range(20)
+    ]
+    with StubNode(tmp_path, views) as node, open_node_page(browser, tmp_path, "radio-0") as page:
+        banner = page.locator("#connection-banner")
+        expect(banner).to_contain_text(f"yours has heard {heard_count} of 19 in the last 3 min")
+        expect_states(page, ["alive"] * (heard_count + 1) + ["unknown"] * (19 - heard_count))
+        for view in views:
+            node.set_view(replace(view, last_heard_s=5))
+        expect(banner).to_be_hidden()

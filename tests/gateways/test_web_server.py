@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import socket
 import sqlite3
 import subprocess
@@ -13,7 +14,7 @@ import pytest
 from cellmesh.errors import InputError
 from cellmesh.gateways.web.access import AccessPolicy
 from cellmesh.gateways.web.sightings import SightingLog
-from tests.support.gateways import get_json, run_gateway, send_request
+from tests.support.gateways import get_json, read_page_radios, run_gateway, send_request
 from tests.support.live_mesh import TIMEOUT_S, start_cellmesh, wait_until
 from tests.support.stub_node import create_view, remove_cells
 
@@ -192,7 +193,7 @@ def test_log_keeps_last_position_and_converts_ages(tmp_path):
     assert start_time - 90 <= sighting.heard_at <= time.time() - 90
 
     log.record_views([create_view(0, "ana", fix_age_s=None)], speed=10)
-    assert (log.sightings[0].fix_at, log.sightings[0].status) == (sighting.fix_at, None)
+    assert (log.sightings[0].fix_at, log.sightings[0].status) == (sighting.fix_at, "resting")
     log.record_views([create_view(0, "ana", position=(1, 2), fix_age_s=None)], speed=10)
     assert log.sightings[0].fix_at is None
     log.record_views([], speed=10)
@@ -209,3 +210,102 @@ def test_unreadable_log_is_reported_and_kept(tmp_path):
     with pytest.raises(InputError, match="cannot read the page's log"):
         SightingLog(path)
     assert path.read_bytes() == b"corrupt" * 100
+
+
+def test_log_keeps_texts_that_a_restarted_node_withholds(tmp_path):
+    log = SightingLog(tmp_path / "page.sqlite")
+    log.record_views([create_view(0, "ana", display_name="Ana", status="need help")], speed=1)
+    log.record_views([create_view(0, "ana", display_name=None, status=None)], speed=1)
+    assert (log.sightings[0].display_name, log.sightings[0].status) == ("Ana", "need help")
+    log.record_views([create_view(0, "ana", status="safe")], speed=1)
+    assert log.sightings[0].status == "safe"
+
+
+def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
+    final_view = create_view(1, "ana", position=(39.5, -121.5), sequence=2, status="leaving")
+    stub_node.views[1] = remove_cells(final_view, "gone", 1)
+    stub_node.publish_change("nodes", final_view)
+    stub_node.publish_change("nodes", stub_node.views[1])
+    stub_node.deliver_message(2, "#all", "marker")
+    wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
+    radio = read_page_radios(gateway)["ana"]
+    assert (radio["state"], radio["latitude"], radio["status"]) == ("gone", 39.5, "leaving")
+
+
+def test_log_is_written_whole_after_its_directory_is_replaced(tmp_path):
+    path = tmp_path / "gateways" / "page.sqlite"
+    log = SightingLog(path)
+    log.record_views([create_view(0, "ana", state="gone", last_heard_s=950)], speed=3)
+    shutil.rmtree(path.parent)
+    log.record_views([create_view(1, "ben")], speed=3)
+    assert SightingLog(path).sightings == log.sightings
+    assert len(log.sightings) == 2
+
+
+def test_gone_radio_that_is_heard_again_is_catching_up(tmp_path, monkeypatch):
+    def record_view(now, last_heard_s):
+        monkeypatch.setattr(time, "time", lambda: now)
+        log.record_views([remove_cells(create_view(0, "ana"), "gone", last_heard_s)], speed=1)
+        return log.sightings[0].state
+
+    log = SightingLog(tmp_path / "page.sqlite")
+    assert record_view(1000, 5) == "gone"
+    assert record_view(1030, 5) == "gone"  # It was repeating its shutdown notice.
+    assert record_view(1200, 60) == "catching_up"
+    assert record_view(1400, 260) == "gone"
+
+
+def test_speed_is_kept_while_node_is_down(stub_node):
+    stub_node.speed = 3
+    with run_gateway("web", stub_node.data_directory, "base"):
+        pass
+    stub_node.stop()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        assert get_json(gateway, "/api/radios")["speed"] == 3
+
+
+def test_inbox_entry_is_no_evidence_of_contact(stub_node):
+    for view in stub_node.views[1:]:
+        stub_node.set_view(create_view(view.address, view.name, last_heard_s=420))
+    stub_node.deliver_gap(1, 1, 2)  # The node's own timer causes these.
+    stub_node.deliver_message(1, "#all", "held behind the gap", delay_s=420)
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        wait_until(lambda: len(get_json(gateway, "/api/messages")["entries"]) == 2)
+        assert get_json(gateway, "/api/radios")["silence_s"] >= 420
+
+
+def test_gpx_names_the_radios_that_it_omits(stub_node):
+    stub_node.set_view(create_view(1, "ana", position=None, state="gone"))
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        document = gpxpy.parse(send_request(gateway, "/export.gpx")[1])
+    assert document.description == "No known position, and so no waypoint: ana (gone)"
+
+
+def test_messages_that_the_node_has_lost_are_marked(gateway, stub_node):
+    def get_states():
+        entries = get_json(gateway, "/api/messages")["entries"]
+        return list({entry["key"]: entry["state"] for entry in entries}.values())
+
+    for recipient in ("#all", "ben", "ben", "#all", "ben"):
+        body = json.dumps({"recipient": recipient, "text": "pull back"})
+        assert send_request(gateway, "/api/messages", JSON_HEADERS, body)[0] == 200
+    for index, state in ((2, "acknowledged"), (3, "acknowledged"), (4, "delivered")):
+        stub_node.set_message_state(index, state)
+    wait_until(lambda: "delivered" in get_states())
+    stub_node.stop()
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+    del stub_node.sent_messages[1:]
+    stub_node.start()
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
+    assert get_states() == ["pending", "lost", "lost", "acknowledged", "delivered"]
+
+
+def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
+    manifest_path = stub_node.data_directory / "mesh.json"
+    manifest = json.loads(manifest_path.read_bytes())
+    (stub_node.data_directory / "new.json").write_text(json.dumps(manifest | {"mesh_id": "new"}))
+    (stub_node.data_directory / "new.json").replace(manifest_path)
+    stub_node.stop()
+    stub_node.start()
+    assert send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)[0] == 503
+    wait_until(lambda: "another mesh" in str(get_json(gateway, "/api/radios")["connection_error"]))

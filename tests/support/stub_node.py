@@ -62,7 +62,7 @@ class StubNode:
         directory = DataDirectory(data_directory)
         directory.socket_directory.mkdir(parents=True)
         names = tuple(view.name for view in views)
-        manifest = Manifest(FORMAT_VERSION, "stub", "stub", "cells", {}, 0, 1, names)
+        manifest = Manifest(FORMAT_VERSION, f"stub-{self.name}", "stub", "cells", {}, 0, 1, names)
         directory.manifest_path.write_bytes(msgspec.json.encode(manifest))
         self._socket_path = directory.get_node_socket_path(0)
 
@@ -148,7 +148,11 @@ class StubNode:
             for line in stream:
                 request = msgspec.json.decode(line, type=requests.NodeRequest)
                 with self._lock:
-                    self._send_line(connection, {"result": self._get_result(request)})
+                    try:
+                        response = {"result": self._get_result(request)}
+                    except IndexError:
+                        response = {"error": requests.Error("refused", f"no record: {request}")}
+                    self._send_line(connection, response)
                     if isinstance(request, requests.Subscribe):
                         self._topics_by_subscriber[connection] = request.topics
                         for item in self.inbox[request.after_cursor :]:
@@ -164,6 +168,8 @@ class StubNode:
                 return self.views
             case requests.GetNode(name=name):
                 return next(view for view in self.views if view.name == name)
+            case requests.ReadInbox(after_cursor=after_cursor, limit=limit):
+                return self.inbox[after_cursor:][:limit]
             case requests.ListSentMessages():
                 return self.sent_messages
             case requests.GetSentMessage(message_id=message_id):

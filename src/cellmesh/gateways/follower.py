@@ -7,11 +7,21 @@ import time
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
-from cellmesh.client import NodeClient, RequestRefusedError, Subscription
+import msgspec
+
+from cellmesh.client import NodeClient, RequestRefusedError, Subscription, UnavailableError
 from cellmesh.client.directory import DataDirectory
-from cellmesh.client.model import Change, InboxGap, InboxMessage, NodeInfo, Topic
+from cellmesh.client.model import (
+    CellName,
+    Change,
+    InboxGap,
+    InboxMessage,
+    NodeInfo,
+    NodeView,
+    Topic,
+)
 from cellmesh.errors import InputError
 
 RECONNECT_INTERVAL_S = 0.25
@@ -29,7 +39,15 @@ class NodeLocator:
     node_names: tuple[str, ...]  # Of the whole mesh, by address.
 
     def connect(self) -> NodeClient:
-        return NodeClient(self.data_directory, self.node_name)
+        """Raise `UnavailableError` for another mesh, whose addresses stand for other radios."""
+        with contextlib.ExitStack() as stack:
+            node = stack.enter_context(NodeClient(self.data_directory, self.node_name))
+            if DataDirectory(self.data_directory).read_manifest().mesh_id != self.mesh_id:
+                raise UnavailableError(
+                    f"{self.data_directory} now holds another mesh; restart the gateway"
+                )
+            stack.pop_all()
+        return node
 
     def get_state_path(self, prefix: str, extension: str) -> Path:
         """Return the path of a file that a gateway keeps for this node."""
@@ -78,8 +96,8 @@ class NodeFollower(ABC):
         """Return at once; the thread ends within `TIMER_INTERVAL_S`."""
         self._stop_event.set()
 
-    def is_running(self) -> bool:
-        return self._thread.is_alive()
+    def is_started(self) -> bool:
+        return self._thread.ident is not None
 
     def get_start_position(self) -> InboxPosition:
         """Called once, after `start_delay_s`."""
@@ -91,6 +109,13 @@ class NodeFollower(ABC):
 
     @abstractmethod
     def handle_change(self, node: NodeClient, change: Change) -> None: ...
+
+    @abstractmethod
+    def handle_final_view(self, view: NodeView) -> None:
+        """Called before `handle_change` gets a gone report.
+
+        `view` is gone, but has the owner's last cells, which a read of the node no longer returns.
+        """
 
     def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
         """Called every `TIMER_INTERVAL_S` while connected."""
@@ -125,11 +150,14 @@ class NodeFollower(ABC):
         info = node.get_info()
         with self._resume_subscription(node, info) as subscription:
             self.handle_connection(node, info)
+            readable_views: dict[int, NodeView] = {}  # The newest in the stream, by address.
             deadline_s = time.monotonic() + TIMER_INTERVAL_S
             while True:
                 change = subscription.read_change(max(0.0, deadline_s - time.monotonic()))
                 if self._stop_event.is_set():
                     return
+                if isinstance(change, NodeView):
+                    self._track_view(node, change, readable_views)
                 if change is not None:
                     self.handle_change(node, change)
                     if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
@@ -141,3 +169,23 @@ class NodeFollower(ABC):
                 if time.monotonic() >= deadline_s:
                     self.handle_timer(node)
                     deadline_s = time.monotonic() + TIMER_INTERVAL_S
+
+    def _track_view(
+        self, node: NodeClient, view: NodeView, readable_views: dict[int, NodeView]
+    ) -> None:
+        if view.state == "alive":
+            readable_views[view.address] = view
+        elif view.state == "gone" and (final_view := readable_views.pop(view.address, None)):
+            current_view = node.get_node(view.name)
+            if current_view.state == "gone":  # Otherwise newer cells are readable.
+                self.handle_final_view(_copy_cells(final_view, current_view))
+
+
+def _copy_cells(source: NodeView, target: NodeView) -> NodeView:
+    """Return `target` with the cells of `source`, whose ages are out of date and so unknown."""
+    cells = {
+        name: msgspec.structs.replace(cell, age_s=None)
+        for name in get_args(CellName)
+        if (cell := getattr(source, name))
+    }
+    return msgspec.structs.replace(target, **cells)

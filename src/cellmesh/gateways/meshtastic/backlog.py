@@ -1,15 +1,16 @@
 """The inbox entries and expiry notices that no Meshtastic client is known to have read."""
 
+import contextlib
 import logging
 import threading
-from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from cellmesh.client.model import NodeInfo
-from cellmesh.gateways.follower import INBOX_START, InboxPosition
-from cellmesh.storage.files import create_private_directory, write_private_file
+from cellmesh.client import RequestRefusedError, UnavailableError
+from cellmesh.errors import InputError
+from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
+from cellmesh.gateways.meshtastic.state_file import write_state_file
 
 logger = logging.getLogger(__name__)
 
@@ -23,33 +24,43 @@ class ReadState(msgspec.Struct, frozen=True):
 class Backlog:
     """Whatever `read_state` lacks. Sessions share one, and it survives the gateway's restarts."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, locator: NodeLocator) -> None:
+        self._locator = locator
+        self._path = path = locator.get_state_path("meshtastic", "json")
         self._lock = threading.Lock()
         self.closing_lock = threading.Lock()  # Held while a session finds out what its client read.
         self.read_state = ReadState()
-        self._is_initialized = path.exists()
-        if self._is_initialized:
-            try:
-                self.read_state = msgspec.json.decode(path.read_bytes(), type=ReadState)
-            except (OSError, msgspec.DecodeError) as error:
-                logger.warning("Cannot read %s; forwarding the whole inbox: %s", path, error)
-
-    def initialize_position(self, info: NodeInfo) -> None:
-        """Skip the entries from before a gateway first reached this node."""
-        with self._lock:
-            if not self._is_initialized:
-                self._is_initialized = True
-                self._store_state(ReadState(InboxPosition(info.inbox_id, info.inbox_cursor)))
+        try:
+            self.read_state = msgspec.json.decode(path.read_bytes(), type=ReadState)
+        except FileNotFoundError:
+            self.set_state(ReadState(_read_start_position(locator, None)))
+        except (OSError, msgspec.DecodeError) as error:
+            logger.warning("Cannot read %s; forwarding the whole inbox: %s", path, error)
+        position = self.read_state.position
+        if position.cursor and position.received_at is None:  # As earlier releases stored it.
+            position = _read_start_position(locator, position)
+            self.set_state(msgspec.structs.replace(self.read_state, position=position))
 
     def set_state(self, state: ReadState) -> None:
         with self._lock:
-            self._store_state(state)
+            self.read_state = state
+            write_state_file(self._path, state)
 
-    def _store_state(self, state: ReadState) -> None:
-        self.read_state = state
-        try:
-            create_private_directory(self._path.parent)
-            write_private_file(self._path, msgspec.json.encode(state))
-        except OSError as error:
-            logger.warning("Cannot write %s: %s", self._path, error)
+    def replace_missing_file(self) -> None:
+        """After a restore of the data directory, the next gateway must not act as the first."""
+        if not self._path.exists():
+            with contextlib.suppress(InputError), self._locator.connect(), self._lock:
+                write_state_file(self._path, self.read_state)
+
+
+def _read_start_position(locator: NodeLocator, position: InboxPosition | None) -> InboxPosition:
+    """Return `position`, by default the newest, with the `received_at` that detects a restore.
+
+    If the node is down, its earlier entries cannot be told from later ones, so none is skipped.
+    """
+    with contextlib.suppress(UnavailableError, RequestRefusedError), locator.connect() as node:
+        info = node.get_info()
+        inbox_id, cursor, _ = position or InboxPosition(info.inbox_id, info.inbox_cursor)
+        if cursor and (items := node.read_inbox(cursor - 1)):
+            return InboxPosition(inbox_id, cursor, items[0].received_at)
+    return INBOX_START

@@ -10,7 +10,6 @@ from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import CellWrite, SentMessage
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
-    ConfigType,
     PortNumber,
     RoutingError,
     decode_message,
@@ -92,7 +91,7 @@ def _execute_admin_message(node: NodeClient, packet: Any) -> CellWrite | None:
         return node.set_display_name(message.set_owner.long_name)
     if message.remove_fixed_position:
         node.release_cell("position")
-    elif message.get_config_request != ConfigType.SESSIONKEY_CONFIG:  # Clients need no reply.
+    else:
         raise PacketRefusedError(
             RoutingError.BAD_REQUEST,
             "the only supported settings are the fixed position and the owner's long name",

@@ -1,10 +1,15 @@
-"""Answers the packets that phone apps send on connecting, none of which changes the node."""
+"""Answers the packets that clients send on connecting, none of which changes the node."""
 
 import time
 from typing import Any
 
 from cellmesh.client import NodeClient
-from cellmesh.gateways.meshtastic.schema import PortNumber, decode_message, encode_message
+from cellmesh.gateways.meshtastic.schema import (
+    ConfigType,
+    PortNumber,
+    decode_message,
+    encode_message,
+)
 from cellmesh.gateways.meshtastic.translation import Translator, get_metrics_fields
 
 
@@ -29,8 +34,11 @@ def _answer_admin_query(
     if message.get_owner_request:
         user = translator.get_user_fields(node.get_node(node.get_info().name))
         payload = encode_message("AdminMessage", get_owner_response=user)
-        return [translator.encode_response(packet.id, PortNumber.ADMIN_APP, payload)]
-    return None
+    elif message.get_config_request == ConfigType.SESSIONKEY_CONFIG:  # Settings need no key.
+        payload = encode_message("AdminMessage", get_config_response={"sessionkey": {}})
+    else:
+        return None
+    return [translator.encode_response(packet.id, PortNumber.ADMIN_APP, payload)]
 
 
 def _answer_telemetry_query(

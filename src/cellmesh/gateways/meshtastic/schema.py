@@ -93,6 +93,7 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "get_owner_request": (3, "bool"),
         "get_owner_response": (4, "User"),
         "get_config_request": (5, "uint32"),
+        "get_config_response": (6, "Config"),
         "set_owner": (32, "User"),
         "set_fixed_position": (41, "Position"),
         "remove_fixed_position": (42, "bool"),
@@ -100,7 +101,8 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
     },
     "Channel": {"index": (1, "int32"), "settings": (2, "ChannelSettings"), "role": (3, "uint32")},
     "ChannelSettings": {"name": (3, "string")},
-    "Config": {"lora": (6, "LoRaConfig")},
+    "Config": {"lora": (6, "LoRaConfig"), "sessionkey": (9, "SessionkeyConfig")},
+    "SessionkeyConfig": {},
     "LoRaConfig": {"use_preset": (1, "bool"), "region": (7, "uint32"), "tx_enabled": (9, "bool")},
     "DeviceMetadata": {"firmware_version": (1, "string"), "hw_model": (9, "uint32")},
     "ClientNotification": {"reply_id": (1, "uint32"), "message": (4, "string")},
@@ -110,6 +112,7 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
 class PortNumber(IntEnum):
     TEXT_MESSAGE_APP = 1
     POSITION_APP = 3
+    NODEINFO_APP = 4
     ROUTING_APP = 5
     ADMIN_APP = 6
     TELEMETRY_APP = 67

@@ -1,21 +1,23 @@
 """The TCP server. Each client has its own threads and node connections, so none stalls another."""
 
-import contextlib
 import logging
 import socketserver
+import threading
 
 from google.protobuf.message import DecodeError
 
-from cellmesh.client import UnavailableError
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.meshtastic.backlog import Backlog
 from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.framing import FramingError, read_payloads
 from cellmesh.gateways.meshtastic.session import Session
+from cellmesh.gateways.meshtastic.waiting_clients import WaitingClients
 
 # The Meshtastic protocol cannot carry a token, so no other address is offered.
 LISTEN_ADDRESS = "127.0.0.1"
+# Each client takes up to three of the node's 256 connections, which other programs need too.
+MAX_CLIENT_COUNT = 32
 
 logger = logging.getLogger(__name__)
 
@@ -27,13 +29,16 @@ class MeshtasticServer(socketserver.ThreadingTCPServer):
 
     def __init__(self, locator: NodeLocator, port: int) -> None:
         self.locator = locator
-        self.backlog = Backlog(locator.get_state_path("meshtastic", "json"))
-        with contextlib.suppress(UnavailableError), locator.connect() as node:
-            self.backlog.initialize_position(node.get_info())
+        self.backlog = Backlog(locator)
+        self.waiting_clients = WaitingClients(locator.get_state_path("meshtastic-waiting", "json"))
+        self.client_semaphore = threading.Semaphore(MAX_CLIENT_COUNT)
         try:
             super().__init__((LISTEN_ADDRESS, port), ConnectionHandler)
         except OSError as error:
             raise InputError(f"cannot listen on port={port}: {error.strerror}") from error
+
+    def service_actions(self) -> None:
+        self.backlog.replace_missing_file()
 
 
 class ConnectionHandler(socketserver.StreamRequestHandler):
@@ -41,15 +46,20 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
     server: MeshtasticServer
 
     def handle(self) -> None:
-        # If the node is down during the handshake, closing makes the official client retry.
+        if not self.server.client_semaphore.acquire(blocking=False):
+            logger.warning("Closed a connection: max_client_count=%d is reached", MAX_CLIENT_COUNT)
+            return
+        server, connection = self.server, ClientConnection(self.connection)
         try:
             self._run_session(
-                Session(self.server.locator, self.server.backlog, ClientConnection(self.connection))
+                Session(server.locator, server.backlog, server.waiting_clients, connection)
             )
         except (InputError, FramingError) as error:
             logger.warning("Closed a connection: %s", error)
         except ConnectionError:
             pass  # The client closed its socket with unread data.
+        finally:
+            self.server.client_semaphore.release()
 
     def _run_session(self, session: Session) -> None:
         try:
@@ -59,5 +69,5 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
                 except DecodeError as error:
                     logger.warning("Dropped a frame: %s", error)
         finally:
-            session.stop()
+            session.close()
         session.advance_backlog()

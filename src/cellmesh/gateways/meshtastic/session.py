@@ -1,17 +1,21 @@
 """The state of one client connection."""
 
+import contextlib
 import logging
-import math
 import threading
-import time
-from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.model import CellWrite, Change, NodeInfo, NodeView, SentMessage
-from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
+from cellmesh.errors import InputError
+from cellmesh.gateways.follower import (
+    RECONNECT_INTERVAL_S,
+    InboxPosition,
+    NodeFollower,
+    NodeLocator,
+)
 from cellmesh.gateways.meshtastic.backlog import Backlog, ReadState
 from cellmesh.gateways.meshtastic.commands import (
     PacketRefusedError,
@@ -21,18 +25,23 @@ from cellmesh.gateways.meshtastic.commands import (
 )
 from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.queries import answer_query
+from cellmesh.gateways.meshtastic.read_tracker import ReadTracker
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     ONLY_NODES_CONFIG_ID,
+    WITHOUT_NODES_CONFIG_ID,
+    PortNumber,
     RoutingError,
     decode_message,
 )
 from cellmesh.gateways.meshtastic.short_names import assign_short_names
 from cellmesh.gateways.meshtastic.translation import Translator, encode_queue_status
+from cellmesh.gateways.meshtastic.waiting_clients import (
+    UnacknowledgedPacket,
+    WaitingClients,
+    WaitState,
+)
 
-# The backlog advances only for a client that stays this long after its handshake and its last
-# acknowledgement, because `meshtastic --info` and `--sendtext --ack` print no received messages.
-MIN_READER_DURATION_S = 5.0
 # From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
 # thread handles a text while it prints the node list.
 FORWARDING_DELAY_S = 2.0
@@ -40,46 +49,48 @@ FORWARDING_DELAY_S = 2.0
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
-class UnacknowledgedPacket:
-    packet_id: int
-    recipient: int  # A node number.
-    write: Write
-
-
 class Session(NodeFollower):
     """The server's thread calls `handle_payload`. The follower starts at the first handshake."""
 
     def __init__(
-        self, locator: NodeLocator, backlog: Backlog, connection: ClientConnection
+        self,
+        locator: NodeLocator,
+        backlog: Backlog,
+        waiting_clients: WaitingClients,
+        connection: ClientConnection,
     ) -> None:
         super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
-        self._reader_deadline_s = math.inf
-        self._is_phone_app = False
+        self._waiting_clients = waiting_clients
         self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
-        self._read_state: ReadState | None = None  # Valid unless the connection is reset.
-        self._short_names = assign_short_names(locator.node_names)
         self._connection = connection
+        self._is_closed = False
+        self._wait_state_lock = threading.Lock()  # `_lock` may be held during a blocked send.
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
-        with locator.connect() as node:
-            self._translator = Translator(node.get_info(), self._short_names)
+        self._translator = Translator(locator.address, assign_short_names(locator.node_names))
+        self._read_tracker = ReadTracker()
+        self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
-        self._unacknowledged_packets: list[UnacknowledgedPacket] = []
+        inherited_state = waiting_clients.get_inherited_state()
+        self._unacknowledged_packets = list(inherited_state.packets)
+        self._read_tracker.has_sent_command = inherited_state.has_sent_command
 
     def handle_payload(self, payload: bytes) -> None:
         """Handle one `ToRadio` message. A disconnection notice needs no action."""
         message = decode_message("ToRadio", payload)
         with self._lock:
-            self._update_read_state()
+            if not self._unacknowledged_packets:
+                self._read_tracker.record_frame(self._get_forwarded_state())
             if message.HasField("want_config_id"):
-                self._send_handshake(message.want_config_id)
+                self._handle_config_request(message.want_config_id)
             elif message.HasField("packet"):
                 # A client that has seen one queue status waits for one after each packet.
                 self._connection.send_payloads([encode_queue_status(message.packet.id)])
                 self._handle_packet(message.packet)
+                self._read_tracker.renew_deadline()
             elif message.HasField("heartbeat"):
                 self._connection.send_payloads([encode_queue_status()])
+            self._store_wait_state()
 
     def get_start_position(self) -> InboxPosition:
         with self._backlog.closing_lock:
@@ -87,12 +98,17 @@ class Session(NodeFollower):
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         with self._lock:
-            self._translator = Translator(info, self._short_names)
+            self._translator.set_info(info)
             for view in node.list_nodes():
                 self._report_view(view)
             self._send_acknowledgements(node)
             for message in node.list_sent_messages():
-                self._report_expiry(message)
+                self._report_expiry(node, message)
+
+    def handle_final_view(self, view: NodeView) -> None:
+        if not self._connection.has_ended():
+            with self._lock:
+                self._report_view(view)
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
         if self._connection.has_ended():  # A write would turn the orderly close into a reset.
@@ -101,48 +117,88 @@ class Session(NodeFollower):
         with self._lock:
             if isinstance(change, NodeView):
                 # `change` can be older than the last handshake, and clients accept any position.
-                self._report_view(node.get_node(change.name))
+                view = node.get_node(change.name)
+                if view.state != "gone" or change.state == "gone":  # After the final view.
+                    self._report_view(view)
             elif isinstance(change, SentMessage | CellWrite):
                 self._send_acknowledgements(node)
                 if isinstance(change, SentMessage):
-                    self._report_expiry(change)
+                    self._report_expiry(node, change)
             else:
-                payloads = [self._translator.encode_inbox_item(change)]
-                # Clients take a text's arrival as `last_heard`, although its sender may be gone.
-                if sender_view := self._reported_views.get(change.sender_address):
-                    sender_view = node.get_node(sender_view.name)
-                    payloads.append(self._translator.encode_node_info(sender_view))
-                self._connection.send_payloads(payloads)
+                payload = self._translator.encode_inbox_item(change)
+                self._forward_text(node, payload, change.sender_address)
 
-    def stop(self) -> None:
-        super().stop()
-        # A phone is behind a port forwarder, which reads and closes in order even if the app hangs.
-        if not self._is_phone_app:
-            self._update_read_state()
+    def close(self) -> None:
+        """Call when the client's stream has ended."""
+        self.stop()
+        if not self._unacknowledged_packets:
+            self._read_tracker.record_close(self._get_forwarded_state())
+        self._is_closed = True
+        self._store_wait_state()
 
     def advance_backlog(self) -> None:
-        """Call after `stop`. A client that left any data unread consumes nothing."""
-        if self._read_state is not None:
+        """Call after `close`. A client that left any data unread consumes nothing."""
+        if (read_state := self._read_tracker.read_state) is not None:
             with self._backlog.closing_lock:
                 if not self._connection.wait_for_reset():
-                    self._backlog.set_state(self._read_state)
+                    self._backlog.set_state(read_state)
 
-    def _update_read_state(self) -> None:
-        if time.monotonic() >= self._reader_deadline_s and not self._unacknowledged_packets:
-            self._read_state = ReadState(self.inbox_position, self._expired_message_ids)
+    def _store_wait_state(self) -> None:
+        tracker = self._read_tracker
+        state = WaitState(
+            tuple(self._unacknowledged_packets),
+            tracker.has_sent_command and not tracker.is_phone_app,
+        )
+        with self._wait_state_lock:
+            self._waiting_clients.set_state(self, WaitState() if self._is_closed else state)
+
+    def _get_forwarded_state(self) -> ReadState:
+        return ReadState(self.inbox_position, self._expired_message_ids)
+
+    def _forward_text(self, node: NodeClient, payload: bytes, sender_address: int) -> None:
+        payloads = [payload]
+        # Clients take a text's arrival as `last_heard`, although its sender may be gone.
+        if sender_view := self._reported_views.get(sender_address):
+            payloads += self._translator.encode_last_heard(node.get_node(sender_view.name))
+        self._read_tracker.record_text(self._get_forwarded_state())
+        self._connection.send_payloads(payloads)
+
+    def _handle_config_request(self, config_id: int) -> None:
+        # Until its second stage, a phone app cannot be told from `meshtastic --no-nodes`.
+        if config_id in (WITHOUT_NODES_CONFIG_ID, ONLY_NODES_CONFIG_ID):
+            self._read_tracker.is_phone_app = True
+        if self._pending_config_id is not None:
+            self._pending_config_id = config_id
+            return
+        try:
+            self._send_handshake(config_id)
+        except InputError as error:
+            # The official client often fails if its connection is closed during the handshake.
+            logger.warning("A handshake waits for the node: %s", error)
+            self._pending_config_id = config_id
+            threading.Thread(target=self._retry_handshake, daemon=True).start()
+
+    def _retry_handshake(self) -> None:
+        while not self._stop_event.wait(RECONNECT_INTERVAL_S):
+            with self._lock, contextlib.suppress(InputError):
+                assert self._pending_config_id is not None
+                self._send_handshake(self._pending_config_id)
+                self._pending_config_id = None
+                return
 
     def _send_handshake(self, config_id: int) -> None:
         with self.locator.connect() as node:
             info, views = node.get_info(), node.list_nodes()
-        self._backlog.initialize_position(info)
+        self._translator.set_info(info)
         self._reported_views = {view.address: view for view in views}
-        self._is_phone_app |= config_id == ONLY_NODES_CONFIG_ID
         self._connection.send_payloads(self._translator.encode_handshake(config_id, views))
-        if not self.is_running():
-            self._reader_deadline_s = time.monotonic() + MIN_READER_DURATION_S
+        if not self.is_started():
+            self._read_tracker.renew_deadline()
             self.start()
 
     def _handle_packet(self, packet: Any) -> None:
+        if packet.decoded.portnum != PortNumber.TEXT_MESSAGE_APP:
+            self._read_tracker.has_sent_command = True
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
                 responses = answer_query(node, self._translator, packet)
@@ -156,7 +212,11 @@ class Session(NodeFollower):
         if responses:
             self._connection.send_payloads(responses)
         elif write is not None:
-            self._acknowledge_or_retain(UnacknowledgedPacket(packet.id, packet.to, write), write)
+            unacknowledged_packet = UnacknowledgedPacket(packet.id, packet.to, write)
+            if payloads := self._encode_reply(unacknowledged_packet, write):
+                self._connection.send_payloads(payloads)
+            else:
+                self._unacknowledged_packets.append(unacknowledged_packet)
 
     def _report_view(self, view: NodeView) -> None:
         previous = self._reported_views.get(view.address)
@@ -164,43 +224,43 @@ class Session(NodeFollower):
             self._connection.send_payloads(self._translator.encode_node_update(previous, view))
             self._reported_views[view.address] = view
 
-    def _report_expiry(self, message: SentMessage) -> None:
+    def _report_expiry(self, node: NodeClient, message: SentMessage) -> None:
         if not message.is_expired or message.message_id in self._expired_message_ids:
             return
         if message.message_id not in self._backlog.read_state.expired_message_ids:
             address = self.locator.node_names.index(message.recipient)
-            self._connection.send_payloads(
-                [self._translator.encode_expiry_notice(message, address)]
+            self._forward_text(
+                node, self._translator.encode_expiry_notice(message, address), address
             )
         self._expired_message_ids |= {message.message_id}
 
     def _send_acknowledgements(self, node: NodeClient) -> None:
-        # All reads come first, so that a disconnection leaves the list complete.
-        updates = [(p, _refresh_write(node, p.write)) for p in self._unacknowledged_packets]
-        self._unacknowledged_packets = []
-        for packet, write in updates:
-            if write is not None:
-                self._acknowledge_or_retain(packet, write)
+        for packet in list(self._unacknowledged_packets):
+            if payloads := self._encode_reply(packet, _refresh_write(node, packet.write)):
+                self._read_tracker.renew_deadline()
+                self._unacknowledged_packets.remove(packet)
+                self._connection.send_payloads(payloads)
+        self._store_wait_state()
 
-    def _acknowledge_or_retain(self, packet: UnacknowledgedPacket, write: Write) -> None:
+    def _encode_reply(self, packet: UnacknowledgedPacket, write: Write | None) -> list[bytes]:
         """Clients use only the first acknowledgement, so a direct message gets none until it is
         delivered. Any other write gets the local node's, which clients do not report as delivery.
         """
         is_direct = isinstance(write, SentMessage) and packet.recipient != BROADCAST_NODE_NUMBER
-        if write.state == ("delivered" if is_direct else "acknowledged"):
-            self._reader_deadline_s = time.monotonic() + MIN_READER_DURATION_S
+        if write is None:
+            reason = "the node has lost its record of this write, which may not arrive"
+        elif write.state == ("delivered" if is_direct else "acknowledged"):
             sender = packet.recipient if is_direct else self._translator.node_number
-            self._connection.send_payloads(
-                [self._translator.encode_acknowledgement(packet.packet_id, sender)]
-            )
+            return [self._translator.encode_acknowledgement(packet.packet_id, sender)]
         elif isinstance(write, SentMessage) and write.is_expired:
             reason = f"the message to {write.recipient} expired without a receipt"
-            error = RoutingError.MAX_RETRANSMIT
-            self._connection.send_payloads(
-                self._translator.encode_refusal(packet.packet_id, error, reason)
-            )
-        elif write.state != "superseded":
-            self._unacknowledged_packets.append(packet)
+        elif write.state == "superseded":
+            reason = "a newer value replaced this one before another node held it"
+        else:
+            return []
+        return self._translator.encode_refusal(
+            packet.packet_id, RoutingError.MAX_RETRANSMIT, reason
+        )
 
 
 def _refresh_write(node: NodeClient, write: Write) -> Write | None:

@@ -54,12 +54,16 @@ def encode_queue_status(packet_id: int | None = None) -> bytes:
 
 
 class Translator:
-    """The device that stands for the node in `info`."""
+    """The device that stands for the node at `address`. Only replies may precede `set_info`."""
 
-    def __init__(self, info: NodeInfo, short_names: Sequence[str]) -> None:
-        self._info = info
+    _info: NodeInfo
+
+    def __init__(self, address: int, short_names: Sequence[str]) -> None:
         self._short_names = short_names  # By address.
-        self.node_number = get_node_number(info.address)
+        self.node_number = get_node_number(address)
+
+    def set_info(self, info: NodeInfo) -> None:
+        self._info = info
 
     def encode_handshake(self, config_id: int, views: list[NodeView]) -> list[bytes]:
         # Clients expect the local node first, and need a primary channel for direct messages too.
@@ -100,6 +104,17 @@ class Translator:
                 "device_metrics": get_metrics_fields(view)["device_metrics"],
             },
         )
+
+    def encode_last_heard(self, view: NodeView) -> list[bytes]:
+        """Return the payloads that reset a client's `last_heard` to that of `view`."""
+        payloads = [self.encode_node_info(view)]
+        if view.last_heard_s is None:  # Only a packet without `rx_time` erases the value.
+            user = encode_message("User", **self.get_user_fields(view))
+            sender, port_number = get_node_number(view.address), PortNumber.NODEINFO_APP
+            payloads.append(
+                _encode_packet(sender, BROADCAST_NODE_NUMBER, port_number, user, timestamp=0)
+            )
+        return payloads
 
     def encode_node_update(self, previous: NodeView | None, view: NodeView) -> list[bytes]:
         """Return a packet for each cell with a new version, then the node's list entry."""

@@ -1,6 +1,6 @@
 """The last known positions as GeoJSON (RFC 7946) and as GPX 1.1 waypoints."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from xml.etree import ElementTree
 
@@ -11,19 +11,25 @@ from cellmesh.gateways.web.mirror import RadioSnapshot
 from cellmesh.gateways.web.sightings import Sighting
 
 GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
+DEFAULT_OVERDUE_THRESHOLD_S = 600
 
 
-def list_exported_sightings(snapshot: RadioSnapshot) -> list[Sighting]:
-    """While the node is down or cut off, no radio is known to be alive."""
-    return [
-        msgspec.structs.replace(sighting, state="unknown")
-        if sighting.state == "alive" and not snapshot.is_live()
-        else sighting
-        for sighting in snapshot.radios
-    ]
+def list_exported_sightings(snapshot: RadioSnapshot, overdue_threshold_s: float) -> list[Sighting]:
+    """Give each radio the state that static/radios.js derives from the same snapshot."""
+
+    def get_state(sighting: Sighting) -> str:
+        age_s = (snapshot.now - (sighting.heard_at or snapshot.now)) * snapshot.speed
+        if sighting.state != "gone" and age_s > overdue_threshold_s:
+            return "overdue"
+        is_beyond_outage = snapshot.partial_outage and age_s > snapshot.partial_outage.max_silence_s
+        if sighting.state == "alive" and (is_beyond_outage or not snapshot.is_live()):
+            return "unknown"
+        return sighting.state
+
+    return [msgspec.structs.replace(each, state=get_state(each)) for each in snapshot.radios]
 
 
-def encode_geojson(sightings: Iterable[Sighting]) -> bytes:
+def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
     """A radio without a known position is a feature with a null geometry."""
     features = [
         {
@@ -50,8 +56,14 @@ def encode_geojson(sightings: Iterable[Sighting]) -> bytes:
     return msgspec.json.encode({"type": "FeatureCollection", "features": features})
 
 
-def encode_gpx(sightings: Iterable[Sighting]) -> bytes:
+def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
+    """A waypoint needs a position, so the file's description lists the radios without one."""
     root = ElementTree.Element("gpx", xmlns=GPX_NAMESPACE, version="1.1", creator="cellmesh")
+    if omitted := [f"{each.name} ({each.state})" for each in sightings if each.latitude is None]:
+        description = ElementTree.SubElement(ElementTree.SubElement(root, "metadata"), "desc")
+        description.text = replace_control_characters(
+            f"No known position, and so no waypoint: {', '.join(omitted)}"
+        )
     for sighting in sightings:
         if sighting.latitude is None:
             continue

@@ -6,6 +6,7 @@ import time
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cellmesh.client import NodeClient
 from cellmesh.client.model import (
@@ -14,21 +15,30 @@ from cellmesh.client.model import (
     InboxMessage,
     MessageState,
     NodeInfo,
+    NodeView,
     SentMessage,
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
-from cellmesh.gateways.web.sightings import Sighting, SightingLog
+from cellmesh.gateways.web.sightings import MAX_SILENCE_S, Sighting, SightingLog
 
-# In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
-MAX_SILENCE_S = 180
+# A node that has heard a smaller share of the other alive radios is cut off with a few of them.
+MIN_HEARD_RATIO = 0.25
+
+
+class PartialOutage(Struct):
+    heard_count: int  # Of the other alive radios, within `max_silence_s`.
+    radio_count: int
+    max_silence_s: float = MAX_SILENCE_S
 
 
 class RadioSnapshot(Struct):
+    node_id: str  # See `NodeMirror.node_id`.
     mesh_id: str
     node_name: str
     connection_error: str | None
     silence_s: float | None  # Since any other radio was heard, if over `MAX_SILENCE_S`.
+    partial_outage: PartialOutage | None
     speed: float
     now: float  # The real Unix time; browsers compute ages from it, not from their own clocks.
     radios: list[Sighting]
@@ -43,7 +53,7 @@ class MessageEntry(Struct, frozen=True):
     sender: str
     recipient: str
     text: str
-    state: MessageState | Literal["expired", "received", "gap", "reset"]
+    state: MessageState | Literal["expired", "lost", "received", "gap", "reset"]
     sent_at: float | None = None
     delay_warning: str | None = None
     idempotency_key: str | None = None
@@ -52,16 +62,18 @@ class MessageEntry(Struct, frozen=True):
 class MessagePage(Struct):
     mirror_id: str  # Indexes are valid for one `mirror_id`.
     next_index: int
+    is_complete: bool  # The node is connected, and the mirror has read all its messages.
     entries: list[MessageEntry]
 
 
 class NodeMirror(NodeFollower):
     def __init__(self, locator: NodeLocator, sighting_log: SightingLog) -> None:
-        super().__init__(locator, ("inbox", "writes"))
+        super().__init__(locator, ("nodes", "inbox", "writes"))
+        self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
-        self._speed = 1.0
+        self._initial_cursor = 0  # The newest when the connection started.
         self._boot_timestamp = time.time()
         self._mirror_id = secrets.token_hex(8)
         self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
@@ -69,17 +81,23 @@ class NodeMirror(NodeFollower):
 
     def get_radio_snapshot(self) -> RadioSnapshot:
         now, sightings = time.time(), list(self._sighting_log.sightings.values())
+        speed = self._sighting_log.speed
+        others = [s for s in sightings if s.address != self.locator.address]
         last_heard_at = max(
-            (s.heard_at for s in sightings if s.heard_at and s.address != self.locator.address),
-            default=self._boot_timestamp,
+            (s.heard_at for s in others if s.heard_at), default=self._boot_timestamp
         )
-        silence_s = (now - max(last_heard_at, self.inbox_position.received_at or 0)) * self._speed
+        silence_s = (now - last_heard_at) * speed
+        ages_s = [(now - s.heard_at) * speed for s in others if s.heard_at and s.state == "alive"]
+        heard_count = sum(age_s <= MAX_SILENCE_S for age_s in ages_s)
+        is_partial_outage = heard_count < MIN_HEARD_RATIO * len(ages_s)
         return RadioSnapshot(
+            self.node_id,
             self.locator.mesh_id,
             self.locator.node_name,
             self._connection_error,
             silence_s if silence_s > MAX_SILENCE_S else None,
-            self._speed,
+            PartialOutage(heard_count, len(ages_s)) if is_partial_outage else None,
+            speed,
             now,
             sightings,
         )
@@ -88,21 +106,27 @@ class NodeMirror(NodeFollower):
         """Return the entries from `start_index`, or all of them if `mirror_id` is another's."""
         if mirror_id != self._mirror_id:
             start_index = 0
+        is_complete = (
+            self._connection_error is None and self.inbox_position.cursor >= self._initial_cursor
+        )
         end_index = len(self._entries)
-        return MessagePage(self._mirror_id, end_index, self._entries[start_index:end_index])
+        entries = self._entries[start_index:end_index]
+        return MessagePage(self._mirror_id, end_index, is_complete, entries)
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
-        self._speed = info.speed
+        self._initial_cursor = info.inbox_cursor
         self._boot_timestamp = time.time() - info.uptime_s / info.speed
-        for message in node.list_sent_messages():
-            self.handle_change(node, message)
-        # Polling, because the time since a radio was last heard changes without a notification.
-        self.handle_timer(node)
+        self._reconcile_sent_messages(node.list_sent_messages())
+        self._sighting_log.record_views(node.list_nodes(), info.speed)
         self._connection_error = None
         self.first_attempt_event.set()
 
     def handle_timer(self, node: NodeClient) -> None:
-        self._sighting_log.record_views(node.list_nodes(), self._speed)
+        # Polling, because the time since a radio was last heard changes without a notification.
+        self._sighting_log.record_views(node.list_nodes(), self._sighting_log.speed)
+
+    def handle_final_view(self, view: NodeView) -> None:
+        self._sighting_log.record_final_view(view)
 
     def handle_disconnection(self, error: Exception) -> None:
         self._connection_error = str(error)
@@ -110,10 +134,25 @@ class NodeMirror(NodeFollower):
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
         if isinstance(change, SentMessage | InboxMessage | InboxGap):
-            entry = create_entry(change, self.locator.node_name)
-            if entry != self._entries_by_key.get(entry.key):
-                self._entries_by_key[entry.key] = entry
-                self._entries.append(entry)
+            self._add_entry(create_entry(change, self.locator.node_name))
+
+    def _reconcile_sent_messages(self, messages: list[SentMessage]) -> None:
+        """A node whose disk was replaced neither sends nor follows the messages that it lacks."""
+        message_ids = {message.message_id for message in messages}
+        for entry in list(self._entries_by_key.values()):
+            is_direct = not entry.recipient.startswith("#")
+            is_unfinished = entry.state == "pending" or (
+                entry.state == "acknowledged" and is_direct
+            )
+            if is_unfinished and entry.key not in message_ids:
+                self._add_entry(replace(entry, state="lost"))
+        for message in messages:
+            self._add_entry(create_entry(message, self.locator.node_name))
+
+    def _add_entry(self, entry: MessageEntry) -> None:
+        if entry != self._entries_by_key.get(entry.key):
+            self._entries_by_key[entry.key] = entry
+            self._entries.append(entry)
 
 
 def create_entry(item: SentMessage | InboxMessage | InboxGap, node_name: str) -> MessageEntry:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from yarl import URL
 
 from cellmesh.client import UnavailableError
@@ -18,7 +19,12 @@ from cellmesh.gateways.web.access import (
     add_security_headers,
     create_access_middleware,
 )
-from cellmesh.gateways.web.export import encode_geojson, encode_gpx, list_exported_sightings
+from cellmesh.gateways.web.export import (
+    DEFAULT_OVERDUE_THRESHOLD_S,
+    encode_geojson,
+    encode_gpx,
+    list_exported_sightings,
+)
 from cellmesh.gateways.web.mirror import NodeMirror
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
@@ -28,6 +34,7 @@ EXPORT_FORMATS = {
     "gpx": ("application/gpx+xml", encode_gpx),
 }
 MIRROR_KEY = web.AppKey("mirror", NodeMirror)
+NODE_ID_HEADER = "Cellmesh-Node-Id"
 
 
 class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -61,7 +68,8 @@ async def serve_page(
 
 def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Application:
     application = web.Application(
-        middlewares=[create_access_middleware(policy)], client_max_size=MAX_REQUEST_SIZE_BYTES
+        middlewares=[create_access_middleware(policy), check_node_id],
+        client_max_size=MAX_REQUEST_SIZE_BYTES,
     )
     application[MIRROR_KEY] = mirror
     application.on_response_prepare.append(add_security_headers)
@@ -78,6 +86,19 @@ def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Applicat
     return application
 
 
+@web.middleware
+async def check_node_id(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Refuse a page that another node's gateway served on this port."""
+    mirror = request.app[MIRROR_KEY]
+    node_id = request.headers.get(NODE_ID_HEADER) or request.query.get("node_id")
+    if node_id and node_id != mirror.node_id:
+        raise web.HTTPConflict(
+            text=f"this address now serves {mirror.locator.node_name!r}, which is another radio "
+            "or another mesh's; reload the page to see it"
+        )
+    return await handler(request)
+
+
 async def get_page(request: web.Request) -> web.FileResponse:
     return web.FileResponse(STATIC_DIRECTORY / "index.html")
 
@@ -87,10 +108,7 @@ async def get_radios(request: web.Request) -> web.Response:
 
 
 async def get_messages(request: web.Request) -> web.Response:
-    try:
-        start_index = int(request.query.get("start_index", "0"))
-    except ValueError as error:
-        raise web.HTTPBadRequest(text="start_index must be an integer") from error
+    start_index = _get_integer(request, "start_index", 0)
     mirror_id = request.query.get("mirror_id", "")
     return _create_json_response(request.app[MIRROR_KEY].get_message_page(mirror_id, start_index))
 
@@ -116,14 +134,22 @@ async def send_message(request: web.Request) -> web.Response:
 async def export_positions(request: web.Request) -> web.Response:
     extension = request.match_info["extension"]
     content_type, encode_sightings = EXPORT_FORMATS[extension]
+    threshold_s = _get_integer(request, "overdue_threshold_s", DEFAULT_OVERDUE_THRESHOLD_S)
     file_name = f"radios-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.{extension}"
     return web.Response(
         body=encode_sightings(
-            list_exported_sightings(request.app[MIRROR_KEY].get_radio_snapshot())
+            list_exported_sightings(request.app[MIRROR_KEY].get_radio_snapshot(), threshold_s)
         ),
         content_type=content_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name}"'},
     )
+
+
+def _get_integer(request: web.Request, name: str, default: int) -> int:
+    try:
+        return int(request.query.get(name, default))
+    except ValueError as error:
+        raise web.HTTPBadRequest(text=f"{name} must be an integer") from error
 
 
 def _create_json_response(value: msgspec.Struct) -> web.Response:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import sqlite3
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,9 @@ from cellmesh.gateways.presentation import convert_age_to_timestamp
 
 FORMAT_VERSION = 1
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
+MAX_SHUTDOWN_DURATION_S = 30  # In mesh time. A radio may transmit this long after its notice.
+# In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
+MAX_SILENCE_S = 180
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +50,11 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
         sighting.heard_at = _merge_timestamp(previous.heard_at, view.last_heard_s, speed)
     if (previous.state, view.state) == ("gone", "catching_up") and view.last_heard_s is None:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
-    if view.state == "alive":  # Nothing on the page shows the age of these two values.
-        sighting.display_name = view.display_name.value if view.display_name else None
-        sighting.status = view.status.value if view.status else None
+    # After its boot, a node shows an owner as alive before it can vouch for every cell.
+    if view.display_name:
+        sighting.display_name = view.display_name.value
+    if view.status:
+        sighting.status = view.status.value
     if view.position:
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
@@ -70,18 +76,22 @@ def _merge_timestamp(previous: float | None, age_s: float, speed: float) -> floa
 
 
 class SightingLog:
-    """One thread calls `record_views`. Any thread may read `sightings`, which is never mutated."""
+    """One thread records. Any thread may read `speed` and `sightings`, which is never mutated."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._gone_timestamps: dict[int, float] = {}  # Of the gone reports, by address.
         try:
-            path.parent.mkdir(mode=0o700, exist_ok=True)
-            self.sightings = self._load_sightings()
+            with self._open_database() as database:
+                records, self.speed = _read_tables(database)
+            self.sightings = {
+                address: msgspec.json.decode(record, type=Sighting)
+                for address, record in records.items()
+            }
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(
                 f"cannot read the page's log {path}: {error}; move it to start an empty one"
             ) from error
-        self._stored_sightings = self.sightings
 
     def record_views(self, views: list[NodeView], speed: float) -> None:
         # A restarted node does not list a walk-in radio until it hears from it again.
@@ -91,17 +101,39 @@ class SightingLog:
             else msgspec.structs.replace(sighting, state="catching_up")
             for address, sighting in self.sightings.items()
         }
+        self.speed = speed
+        self._merge_views(sightings, views)
+
+    def record_final_view(self, view: NodeView) -> None:
+        self._merge_views(dict(self.sightings), [view])
+
+    def _merge_views(self, sightings: dict[int, Sighting], views: list[NodeView]) -> None:
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            sightings[view.address] = merge_view(previous, view, speed)
+            sightings[view.address] = sighting = merge_view(previous, view, self.speed)
+            if view.state != "gone":
+                self._gone_timestamps.pop(view.address, None)
+            elif self._is_returning(sighting):
+                sighting.state = "catching_up"
         self.sightings = sightings
         try:
-            self._store_sightings()
-        except sqlite3.Error as error:
+            self._store_log()
+        except (OSError, sqlite3.Error) as error:
             logger.warning("Cannot write %s; retrying at the next update: %s", self._path, error)
 
-    def _load_sightings(self) -> dict[int, Sighting]:
-        with contextlib.closing(sqlite3.connect(self._path)) as database:
+    def _is_returning(self, sighting: Sighting) -> bool:
+        """Return whether a gone radio is heard again. The node calls it gone until it has cells."""
+        now = time.time()
+        gone_at = self._gone_timestamps.setdefault(sighting.address, now)
+        return sighting.heard_at is not None and sighting.heard_at > max(
+            gone_at + MAX_SHUTDOWN_DURATION_S / self.speed, now - MAX_SILENCE_S / self.speed
+        )
+
+    @contextlib.contextmanager
+    def _open_database(self) -> Iterator[sqlite3.Connection]:
+        """Create whatever is missing: a restore of the data directory may replace the file."""
+        self._path.parent.mkdir(mode=0o700, exist_ok=True)
+        with contextlib.closing(sqlite3.connect(self._path, timeout=1)) as database, database:
             (version,) = database.execute("PRAGMA user_version").fetchone()
             if version not in (0, FORMAT_VERSION):
                 raise InputError(
@@ -111,18 +143,25 @@ class SightingLog:
             database.execute(
                 "CREATE TABLE IF NOT EXISTS sightings (address INTEGER PRIMARY KEY, json TEXT)"
             )
-            database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-            return {
-                address: msgspec.json.decode(record, type=Sighting)
-                for address, record in database.execute("SELECT address, json FROM sightings")
-            }
+            database.execute("CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value)")
+            if version == 0:
+                database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+            yield database
 
-    def _store_sightings(self) -> None:
-        rows = [
-            (address, msgspec.json.encode(sighting).decode())
-            for address, sighting in self.sightings.items()
-            if sighting != self._stored_sightings.get(address)
-        ]
-        with contextlib.closing(sqlite3.connect(self._path, timeout=1)) as database, database:
-            database.executemany("REPLACE INTO sightings VALUES (?, ?)", rows)
-        self._stored_sightings = self.sightings
+    def _store_log(self) -> None:
+        with self._open_database() as database:
+            stored_records, stored_speed = _read_tables(database)
+            records = {
+                address: msgspec.json.encode(sighting).decode()
+                for address, sighting in self.sightings.items()
+            }
+            changed_rows = records.items() - stored_records.items()
+            database.executemany("REPLACE INTO sightings VALUES (?, ?)", changed_rows)
+            if self.speed != stored_speed:
+                database.execute("REPLACE INTO settings VALUES ('speed', ?)", (self.speed,))
+
+
+def _read_tables(database: sqlite3.Connection) -> tuple[dict[int, str], float]:
+    """Return the encoded sightings by address, and the mesh's speed when they were stored."""
+    settings = dict(database.execute("SELECT name, value FROM settings"))
+    return dict(database.execute("SELECT address, json FROM sightings")), settings.get("speed", 1.0)

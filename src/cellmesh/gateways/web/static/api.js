@@ -2,10 +2,18 @@
 
 const REQUEST_TIMEOUT_MS = 15000;
 
+const commonHeaders = {};
+
+/** Make any other node's gateway refuse the later requests, if it takes over this port. */
+export function setNodeId(nodeId) {
+  commonHeaders["Cellmesh-Node-Id"] = nodeId;
+}
+
 /** Return the JSON response. An error has the HTTP `status` if the gateway answered. */
 export async function requestJson(path, options = {}) {
   const response = await fetch(path, {
     ...options,
+    headers: { ...commonHeaders, ...options.headers },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   if (!response.ok) {

@@ -2,7 +2,7 @@
 
 import { requestJson } from "./api.js";
 import { listOtherChannels, listOwnChannels } from "./conversations.js";
-import { getElement, renderList, renderText } from "./dom.js";
+import { addButtonListener, createElement, getElement, renderList, renderText } from "./dom.js";
 import { StoredValue } from "./stored-value.js";
 
 const MAX_MESSAGE_SIZE_BYTES = 200;
@@ -10,32 +10,50 @@ const MAX_MESSAGE_SIZE_BYTES = 200;
 // `crypto.randomUUID` is undefined on plain HTTP, except on loopback.
 const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 const isSameRecipient = (a, b) => a.toLowerCase() === b.toLowerCase();
+const normalizeSpaces = (text) => text.trim().replace(/\s+/g, " ");
 const matchesDraft = (draft) => (other) =>
-  isSameRecipient(other.recipient, draft.recipient) && other.text === draft.text;
+  isSameRecipient(other.recipient, draft.recipient) &&
+  normalizeSpaces(other.text) === normalizeSpaces(draft.text);
 const readForm = () => ({
   recipient: getElement("recipient").value.trim(),
   text: getElement("text").value,
 });
 
-function removeDraft(storedDrafts, draft) {
-  storedDrafts.value = storedDrafts.value.filter((other) => !matchesDraft(draft)(other));
+function createUnconfirmedRow({ key, recipient, text, isDisabled }) {
+  const createButton = (name, label) =>
+    createElement("button", { name, value: key, disabled: isDisabled }, label);
+  return createElement(
+    "li",
+    {},
+    createElement("b", {}, `Not confirmed, to ${recipient}`),
+    createElement("p", { dir: "auto" }, text),
+    createButton("retry", "Retry"),
+    createButton("discard", "Discard"),
+  );
 }
 
 export class Composer {
-  #draft; // The form's { recipient, text }.
+  #draft; // The form's { recipient, text } in this tab, and its unconfirmed `request`, if any.
   #otherDrafts; // Those that a change of conversation replaced.
   #unconfirmedRequests; // The node may have stored these, so a retry needs the same key.
   #otherChannels = [];
   #isSending = false;
   #errorText = "";
+  #isRefused = false; // Whether `#errorText` proves that the message was not stored.
   #handleSent;
 
   constructor(storagePrefix, handleSent) {
     this.#handleSent = handleSent;
+    const renderForm = () => this.#renderForm();
     // There is no default recipient, so an answer never goes to a channel by omission.
     this.#draft = new StoredValue(`${storagePrefix}/draft`, { recipient: "", text: "" });
-    this.#otherDrafts = new StoredValue(`${storagePrefix}/other-drafts`, []);
-    this.#unconfirmedRequests = new StoredValue(`${storagePrefix}/unconfirmed`, []);
+    this.#otherDrafts = new StoredValue(`${storagePrefix}/other-drafts`, [], renderForm);
+    this.#unconfirmedRequests = new StoredValue(`${storagePrefix}/unconfirmed`, [], renderForm);
+    addButtonListener("unconfirmed-list", ({ name, value: key }) => {
+      const request = this.#findRequest(key);
+      if (name === "retry") this.#sendRequest(request, true);
+      else this.#removeRequest(request);
+    });
     getElement("composer").addEventListener("input", () => this.#handleEdit());
     getElement("text").addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -70,13 +88,41 @@ export class Composer {
     this.#fillForm({ recipient, text: selected?.text ?? "" });
   }
 
+  hasOtherDraft(recipient) {
+    return this.#otherDrafts.value.some((draft) => isSameRecipient(draft.recipient, recipient));
+  }
+
+  /** Empty an unused form's recipient, unless it is `recipient` or is being typed. */
+  clearOtherRecipient(recipient) {
+    const draft = readForm();
+    const isInUse = draft.text || document.activeElement === getElement("recipient");
+    if (isInUse || isSameRecipient(draft.recipient, recipient)) return;
+    this.#fillForm({ recipient: "", text: "" });
+  }
+
   /** The node has the message with this key, so an equal text from now on is a new message. */
   confirmRequest(key) {
-    const request = this.#unconfirmedRequests.value.find((other) => other.idempotency_key === key);
+    const request = this.#findRequest(key);
     if (!request) return;
     if (matchesDraft(request)(readForm())) getElement("text").value = "";
-    removeDraft(this.#otherDrafts, request);
-    removeDraft(this.#unconfirmedRequests, request);
+    this.#removeRequest(request);
+  }
+
+  /** Another tab removes a request from the shared list before this one has cleared its form. */
+  #listRequests() {
+    return [this.#draft.value.request, ...this.#unconfirmedRequests.value].filter(Boolean);
+  }
+
+  #findRequest(key) {
+    return this.#listRequests().find((request) => request.idempotency_key === key);
+  }
+
+  #removeRequest(request) {
+    this.#otherDrafts.value = this.#otherDrafts.value.filter((d) => !matchesDraft(request)(d));
+    this.#unconfirmedRequests.value = this.#unconfirmedRequests.value.filter(
+      (other) => other.idempotency_key !== request.idempotency_key,
+    );
+    if (matchesDraft(request)(this.#draft.value)) this.#draft.value = readForm();
     this.#handleEdit();
   }
 
@@ -87,13 +133,20 @@ export class Composer {
   }
 
   #handleEdit() {
-    this.#draft.value = readForm();
     this.#errorText = "";
     this.#renderForm();
   }
 
   #renderForm() {
     const draft = readForm();
+    const request = this.#listRequests().find(matchesDraft(draft));
+    if (JSON.stringify({ ...draft, request }) !== JSON.stringify(this.#draft.value)) {
+      this.#draft.value = { ...draft, request };
+    }
+    const models = this.#unconfirmedRequests.value
+      .filter((other) => !matchesDraft(draft)(other))
+      .map((other) => ({ ...other, key: other.idempotency_key, isDisabled: this.#isSending }));
+    renderList(getElement("unconfirmed-list"), models, createUnconfirmedRow);
     const sizeBytes = new TextEncoder().encode(draft.text).length;
     const isTooLong = sizeBytes > MAX_MESSAGE_SIZE_BYTES;
     Object.assign(getElement("text-size"), {
@@ -102,13 +155,16 @@ export class Composer {
     });
     getElement("text").readOnly = getElement("recipient").readOnly = this.#isSending;
     getElement("send").disabled = isTooLong || this.#isSending || !draft.text.trim();
-    const isRetry = !this.#isSending && this.#unconfirmedRequests.value.some(matchesDraft(draft));
+    const isRetry = !this.#isSending && request;
     const verb = isRetry ? "Retry" : "Send";
     renderText("send", draft.recipient ? `${verb} to ${draft.recipient}` : verb);
     const reason = this.#errorText && `: ${this.#errorText}`;
+    const isUnconfirmed = isRetry || (reason && !this.#isRefused);
     renderText(
       "send-error",
-      isRetry ? `Not confirmed${reason}. A retry never sends it twice.` : reason && `Not sent${reason}`,
+      isUnconfirmed
+        ? `Not confirmed${reason}. A retry never sends it twice.`
+        : reason && `Not sent${reason}`,
     );
     const channel = this.#otherChannels.find((name) => isSameRecipient(name, draft.recipient));
     renderText(
@@ -119,13 +175,16 @@ export class Composer {
     );
   }
 
-  async #sendMessage() {
-    const draft = readForm();
-    const earlierRequest = this.#unconfirmedRequests.value.find(matchesDraft(draft));
-    const request = earlierRequest ?? { ...draft, idempotency_key: createIdempotencyKey() };
+  #sendMessage() {
+    const earlierRequest = this.#draft.value.request;
+    const request = earlierRequest ?? { ...readForm(), idempotency_key: createIdempotencyKey() };
     if (!earlierRequest) {
       this.#unconfirmedRequests.value = [...this.#unconfirmedRequests.value, request];
     }
+    this.#sendRequest(request, Boolean(earlierRequest));
+  }
+
+  async #sendRequest(request, isRetry) {
     this.#isSending = true;
     this.#handleEdit();
     try {
@@ -138,11 +197,12 @@ export class Composer {
       this.#handleSent(message);
     } catch (error) {
       // Polling may have confirmed the request meanwhile.
-      if (this.#unconfirmedRequests.value.includes(request)) {
+      if (this.#findRequest(request.idempotency_key)) {
+        // A refusal says nothing about an earlier attempt.
+        this.#isRefused = error.status < 500 && !isRetry;
+        if (this.#isRefused) this.#removeRequest(request);
         this.#errorText = error.status ? error.message : "the gateway does not respond";
       }
-      // A refusal says nothing about an earlier attempt.
-      if (error.status < 500 && !earlierRequest) removeDraft(this.#unconfirmedRequests, draft);
     }
     this.#isSending = false;
     this.#renderForm();

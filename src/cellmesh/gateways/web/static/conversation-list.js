@@ -25,7 +25,7 @@ function createUnreadButton({ key, count }) {
   return createElement("li", {}, button);
 }
 
-export function renderConversations(entries, unreadEntries, radios, selectedId) {
+export function renderConversations(entries, unreadEntries, radios, selectedId, draftIds) {
   const unreadCounts = new Map();
   for (const id of unreadEntries.map(getPrimaryConversationId)) {
     unreadCounts.set(id, (unreadCounts.get(id) ?? 0) + 1);
@@ -36,7 +36,7 @@ export function renderConversations(entries, unreadEntries, radios, selectedId) 
       ids.map((key) => ({ key, count: unreadCounts.get(key) })),
       createRow,
     );
-  const activeIds = new Set([...entries.map(getPrimaryConversationId), selectedId]);
+  const activeIds = new Set([...entries.map(getPrimaryConversationId), selectedId, ...draftIds]);
   renderIds("general-conversations", Object.keys(GENERAL_LABELS), createOption);
   renderIds("radio-conversations", [...activeIds].filter(isRadioConversation).sort(), createOption);
   renderIds("channel-conversations", listOwnChannels(radios), createOption);

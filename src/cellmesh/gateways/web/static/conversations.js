@@ -11,7 +11,10 @@ export const isRadioConversation = (id) => id.startsWith("@");
 export const isInboxNotice = ({ state }) => state === "gap" || state === "reset";
 export const isOutgoing = (entry) => entry.state !== "received" && !isInboxNotice(entry);
 export const isIncomingDirect = (entry) => entry.state === "received" && !isChannel(entry.recipient);
-const isNotice = (entry) => isInboxNotice(entry) || entry.state === "expired";
+export const isAbandoned = ({ state }) => state === "expired" || state === "lost";
+export const isUnfinished = ({ state, recipient }) =>
+  state === "pending" || (state === "acknowledged" && !isChannel(recipient));
+const isNotice = (entry) => isInboxNotice(entry) || isAbandoned(entry);
 const getPeerName = (entry) => (isOutgoing(entry) ? entry.recipient : entry.sender);
 
 export const getConversationId = (recipient) => (isChannel(recipient) ? recipient : `@${recipient}`);

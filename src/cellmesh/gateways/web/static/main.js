@@ -1,6 +1,6 @@
 // Holds the page's state, polls the gateway and connects the panels.
 
-import { requestJson, startPolling } from "./api.js";
+import { requestJson, setNodeId, startPolling } from "./api.js";
 import { addButtonListener, getElement, renderText } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { RadioMap } from "./map.js";
@@ -12,16 +12,19 @@ import {
   renderSummary,
 } from "./radio-panel.js";
 import { deriveRadios, filterRadios } from "./radios.js";
+import { StoredValue } from "./stored-value.js";
 
 const RADIO_POLL_INTERVAL_MS = 2000;
 const MESSAGE_POLL_INTERVAL_MS = 400;
 
 const state = { tabName: "rollCall", query: "", selectedName: null };
-let snapshot = { node_name: "", silence_s: null, speed: 1, radios: [] };
+let snapshot = { node_id: "", node_name: "", silence_s: null, speed: 1, radios: [] };
 let clockOffsetS = 0; // The gateway's clock minus the browser's.
 let radios = [];
 let messagePanel = null; // Created from the first snapshot, which identifies the node.
 
+const thresholdMenu = getElement("overdue-threshold");
+const overdueThreshold = new StoredValue("cellmesh/1/overdue-threshold", thresholdMenu.value);
 const radioMap = new RadioMap((selectedName) => updateState({ selectedName }));
 
 function updateState(changes) {
@@ -40,14 +43,21 @@ function showPanel(panelId) {
   }
 }
 
-function describeOutage({ connection_error, silence_s }) {
+function describeOutage({ connection_error, silence_s, partial_outage }) {
   if (connection_error !== null) {
     return `Not live: ${connection_error}. Showing the last known state; reconnecting…`;
   }
-  return (
-    silence_s !== null &&
-    `Cut off: your radio has heard no other for ${formatDuration(silence_s)}. ` +
+  if (silence_s !== null) {
+    return (
+      `Cut off: your radio has heard no other for ${formatDuration(silence_s)}. ` +
       "Showing the last known state; your messages wait."
+    );
+  }
+  if (!partial_outage) return null;
+  const { heard_count, radio_count, max_silence_s } = partial_outage;
+  return (
+    `Cut off from most radios: yours has heard ${heard_count} of ${radio_count} in the last ` +
+    `${formatDuration(max_silence_s)}. Showing the last known state of the others.`
   );
 }
 
@@ -59,7 +69,11 @@ function showRadio(name) {
 }
 
 function renderSnapshot() {
-  radios = deriveRadios(snapshot, Number(getElement("overdue-threshold").value));
+  radios = deriveRadios(snapshot, Number(thresholdMenu.value));
+  const query = { node_id: snapshot.node_id, overdue_threshold_s: thresholdMenu.value };
+  for (const link of getElement("exports").querySelectorAll("a")) {
+    link.search = new URLSearchParams(query);
+  }
   getElement("node-name").textContent = snapshot.node_name;
   getElement("speed").textContent =
     snapshot.speed === 1 ? "" : ` · time runs at ${snapshot.speed}×`;
@@ -78,6 +92,7 @@ async function fetchRadios() {
     snapshot.now = Date.now() / 1000 + clockOffsetS; // Ages continue to grow.
   }
   if (!messagePanel && snapshot.node_name) {
+    setNodeId(snapshot.node_id);
     messagePanel = new MessagePanel(snapshot.mesh_id, snapshot.node_name, showRadio);
     startPolling(() => messagePanel.fetchMessages(), MESSAGE_POLL_INTERVAL_MS);
   }
@@ -97,12 +112,16 @@ getElement("search").addEventListener("input", ({ target: { value: query } }) =>
   updateState({ query, tabName, selectedName: null });
   radioMap.fitMatches();
 });
-getElement("overdue-threshold").addEventListener("change", renderSnapshot);
+thresholdMenu.addEventListener("change", () => {
+  overdueThreshold.value = thresholdMenu.value;
+  renderSnapshot();
+});
 getElement("details-close").addEventListener("click", () => updateState({ selectedName: null }));
 getElement("details-message").addEventListener("click", () => {
   showPanel("message-panel");
   messagePanel.composeMessage(state.selectedName);
 });
 
+thresholdMenu.value = overdueThreshold.value;
 showPanel("map-panel");
 startPolling(fetchRadios, RADIO_POLL_INTERVAL_MS);

@@ -9,6 +9,7 @@ import {
   getRecipient,
   isChannel,
   isIncomingDirect,
+  isUnfinished,
 } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
 import { createMessageRow } from "./message-row.js";
@@ -18,6 +19,7 @@ import { StoredValue } from "./stored-value.js";
 
 const PAGE_SIZE = 100;
 const END_TOLERANCE_PX = 40;
+const MAX_KEY_SCROLL_DURATION_MS = 1000;
 
 export class MessagePanel {
   #scroller = getElement("message-scroll");
@@ -29,6 +31,8 @@ export class MessagePanel {
   #radios = [];
   #mirrorId = "";
   #nextIndex = 0;
+  #isComplete = false; // Whether the gateway has all the node's messages.
+  #unverifiedKeys = new Set(); // Of entries that only an earlier gateway process has reported.
   #nodeName;
   #conversationId;
   #readMarks;
@@ -65,6 +69,7 @@ export class MessagePanel {
     for (const type of ["wheel", "touchend"]) {
       this.#scroller.addEventListener(type, () => this.#markVisibleRead(), { passive: true });
     }
+    this.#observeScrollInput();
     getElement("text").addEventListener("input", () => this.#markVisibleRead());
     this.#observeScrolling();
   }
@@ -74,14 +79,19 @@ export class MessagePanel {
     // The request for the radios reports an unreachable gateway.
     const page = await requestJson(`/api/messages?${query}`).catch(() => null);
     if (!page) return;
+    if (page.mirror_id !== this.#mirrorId) this.#unverifiedKeys = new Set(this.#entries.keys());
+    else if (!page.entries.length && page.is_complete === this.#isComplete) return;
     this.#mirrorId = page.mirror_id;
     this.#nextIndex = page.next_index;
-    if (!page.entries.length) return;
+    this.#isComplete = page.is_complete;
     const addedEntries = page.entries.filter((entry) => !this.#entries.has(entry.key));
     for (const entry of page.entries) {
       this.#entries.set(entry.key, entry);
+      this.#unverifiedKeys.delete(entry.key);
       this.#composer.confirmRequest(entry.idempotency_key);
     }
+    if (page.is_complete) this.#markLostEntries();
+    if (addedEntries.some(isIncomingDirect)) this.#clearStaleRecipient();
     const addedCount = addedEntries.filter(this.#createListFilter()).length;
     if (addedCount && !this.#isFollowingEnd) {
       this.#rowCount += addedCount;
@@ -103,6 +113,22 @@ export class MessagePanel {
     getElement("text").focus();
   }
 
+  /** The node's disk was replaced while no gateway ran, so it lacks the unverified entries. */
+  #markLostEntries() {
+    for (const key of this.#unverifiedKeys) {
+      const entry = this.#entries.get(key);
+      if (isUnfinished(entry)) this.#entries.set(key, { ...entry, state: "lost" });
+    }
+    this.#unverifiedKeys.clear();
+  }
+
+  /** In a list of several senders, the next text may answer the newest direct message. */
+  #clearStaleRecipient() {
+    if (!["all", "direct"].includes(this.#conversationId.value)) return;
+    const sender = this.#listEntries().findLast(isIncomingDirect)?.sender;
+    if (sender) this.#composer.clearOtherRecipient(sender);
+  }
+
   /** Address the composer to the conversation, and show it from its first unread entry. */
   #openConversation(id) {
     this.#conversationId.value = id;
@@ -111,6 +137,7 @@ export class MessagePanel {
     const entries = this.#listedEntries;
     const lastSender = id === "direct" ? entries.findLast(isIncomingDirect)?.sender : null;
     this.#composer.selectRecipient(getRecipient(id) ?? lastSender ?? "");
+    this.#renderMessages(); // The menu lists the replaced draft's recipient.
     if (id === "all") return;
     const [firstUnread] = this.#readMarks.filterUnread(entries);
     if (!firstUnread) return;
@@ -126,6 +153,7 @@ export class MessagePanel {
     if (this.#conversationId.value === "all" && isChannel(message.recipient)) {
       this.#composer.selectRecipient("");
     }
+    this.#clearStaleRecipient();
     if (this.#createListFilter()(message)) this.#showNewest();
     else this.#openConversation(getConversationId(message.recipient));
   }
@@ -134,6 +162,23 @@ export class MessagePanel {
     this.#rowCount = PAGE_SIZE;
     this.#isFollowingEnd = true;
     this.#renderMessages();
+  }
+
+  /** The keyboard and the scroll bar move the list after their events, and without a wheel's. */
+  #observeScrollInput() {
+    let inputDeadlineMs = 0;
+    this.#scroller.addEventListener("keydown", () => {
+      inputDeadlineMs = performance.now() + MAX_KEY_SCROLL_DURATION_MS;
+    });
+    this.#scroller.addEventListener("scrollend", () => {
+      if (performance.now() < inputDeadlineMs) this.#markVisibleRead();
+    });
+    this.#scroller.addEventListener("keyup", ({ key }) => {
+      if (/^(Arrow|Page|Home|End| )/.test(key)) this.#markVisibleRead();
+    });
+    this.#scroller.addEventListener("mouseup", ({ target }) => {
+      if (target === this.#scroller) this.#markVisibleRead();
+    });
   }
 
   #observeScrolling() {
@@ -185,10 +230,17 @@ export class MessagePanel {
     return ({ sender, recipient, text }) => isMatch([sender, recipient, text]);
   }
 
+  #listEntries() {
+    return [...this.#entries.values()].sort((a, b) => a.timestamp - b.timestamp);
+  }
+
   #renderMessages() {
-    const entries = [...this.#entries.values()].sort((a, b) => a.timestamp - b.timestamp);
+    const entries = this.#listEntries();
     const unreadEntries = this.#readMarks.filterUnread(entries);
-    renderConversations(entries, unreadEntries, this.#radios, this.#conversationId.value);
+    const draftIds = this.#radios
+      .filter(({ name }) => this.#composer.hasOtherDraft(name))
+      .map(({ name }) => getConversationId(name));
+    renderConversations(entries, unreadEntries, this.#radios, this.#conversationId.value, draftIds);
     renderUnreadTotal(unreadEntries, this.#nodeName);
 
     this.#listedEntries = entries.filter(this.#createListFilter());
@@ -201,7 +253,8 @@ export class MessagePanel {
     getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;
     const isSearching = getElement("message-search").value;
     const emptyText = isSearching ? "No message matches the search." : "No messages yet.";
-    renderText("message-list-empty", !models.length && emptyText);
+    const text = this.#isComplete ? emptyText : "Waiting for your radio, which may have messages.";
+    renderText("message-list-empty", !models.length && text);
     this.#followEnd();
   }
 }

@@ -16,6 +16,8 @@ function createStateBadge({ state, recipient, delay_warning }) {
       return createBadge("✓ Delivered", "success");
     case "expired":
       return createBadge("Expired: no receipt, and your radio has stopped trying", "danger");
+    case "lost":
+      return createBadge("Lost from your radio's disk: send it again if it matters", "danger");
     case "gap":
     case "reset":
       return createBadge("Ask the sender to repeat", "warning");

@@ -25,6 +25,7 @@ export const getAgeColour = (ageS) =>
 
 const isLive = (snapshot) => snapshot.connection_error === null && snapshot.silence_s === null;
 
+/** export.py gives the exports the same states. */
 function getCondition(state, isCurrent, heardAgeS, overdueThresholdS) {
   if (state === "gone") return "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
@@ -37,7 +38,8 @@ export function deriveRadios(snapshot, overdueThresholdS) {
     timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed;
   return snapshot.radios.map((radio) => {
     const heardAgeS = getAge(radio.heard_at);
-    const isCurrent = radio.state === "alive" && isLive(snapshot);
+    const isBeyondOutage = heardAgeS > (snapshot.partial_outage?.max_silence_s ?? Infinity);
+    const isCurrent = radio.state === "alive" && isLive(snapshot) && !isBeyondOutage;
     const isRenamed = radio.display_name && radio.display_name !== radio.name;
     return {
       ...radio,
@@ -54,9 +56,11 @@ export function deriveRadios(snapshot, overdueThresholdS) {
 
 export function filterRadios(radios, query) {
   const isMatch = createMatcher(query);
-  return radios.filter(({ name, display_name, status, kind, condition, channels }) =>
-    isMatch([name, display_name, status, kind, CONDITIONS[condition].label, ...channels]),
-  );
+  return radios.filter(({ name, display_name, status, kind, condition, channels }) => {
+    const numberedKind = `${kind} ${name.match(/\d+/) ?? ""}`; // "repeater 3" finds rpt-03.
+    const state = CONDITIONS[condition].label;
+    return isMatch([name, display_name, status, numberedKind, state, ...channels]);
+  });
 }
 
 export const hasLowBattery = (radio) =>

@@ -1,9 +1,9 @@
 // Which entries the user of this browser has read.
 
-import { isOutgoing } from "./conversations.js";
+import { isAbandoned, isOutgoing } from "./conversations.js";
 import { StoredValue } from "./stored-value.js";
 
-const needsReading = (entry) => !isOutgoing(entry) || entry.state === "expired";
+const needsReading = (entry) => !isOutgoing(entry) || isAbandoned(entry);
 
 export class ReadMarks {
   #readKeys;

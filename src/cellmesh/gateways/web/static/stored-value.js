@@ -1,16 +1,39 @@
-// A JSON value in `localStorage`. If the browser denies storage, it lasts until the page closes.
+// JSON values in the browser's storage. If it denies storage, they last until the page closes.
+
+function loadValue(storageName, key) {
+  try {
+    return JSON.parse(window[storageName].getItem(key));
+  } catch {
+    return null;
+  }
+}
+
+function storeValue(storageName, key, value) {
+  try {
+    window[storageName].setItem(key, JSON.stringify(value));
+  } catch (error) {
+    console.warn(`Cannot store key=${key}`, error);
+  }
+}
 
 export class StoredValue {
   #key;
   #value;
+  #storageNames;
 
-  /** With `handleChange`, the value also follows the writes of other tabs. */
+  /**
+   * With `handleChange`, all tabs share the value. Without it each tab has its own, and a new tab
+   * starts with the one that was written last.
+   */
   constructor(key, defaultValue, handleChange = null) {
     this.#key = key;
-    this.#value = this.#loadValue() ?? defaultValue;
+    this.#storageNames = handleChange ? ["localStorage"] : ["sessionStorage", "localStorage"];
+    const values = this.#storageNames.map((name) => loadValue(name, key));
+    this.#value = values.find((value) => value !== null) ?? defaultValue;
+    if (!handleChange) storeValue("sessionStorage", key, this.#value);
     addEventListener("storage", (event) => {
       if (!handleChange || event.key !== key) return;
-      this.#value = this.#loadValue() ?? defaultValue;
+      this.#value = loadValue("localStorage", key) ?? defaultValue;
       handleChange();
     });
   }
@@ -21,18 +44,6 @@ export class StoredValue {
 
   set value(value) {
     this.#value = value;
-    try {
-      localStorage.setItem(this.#key, JSON.stringify(value));
-    } catch (error) {
-      console.warn(`Cannot store key=${this.#key}`, error);
-    }
-  }
-
-  #loadValue() {
-    try {
-      return JSON.parse(localStorage.getItem(this.#key));
-    } catch {
-      return null;
-    }
+    for (const name of this.#storageNames) storeValue(name, this.#key, value);
   }
 }

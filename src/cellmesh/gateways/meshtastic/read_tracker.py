@@ -1,0 +1,57 @@
+"""Decides which of the texts that one connection forwarded count as read by its client."""
+
+import math
+import time
+from collections import deque
+
+from cellmesh.gateways.meshtastic.backlog import ReadState
+
+# The backlog advances only for a client that stays this long after its handshake and its last
+# reply, because `meshtastic --info` and `--sendtext --ack` print no received messages.
+MIN_READER_DURATION_S = 5.0
+# A phone's frame that arrives sooner after a text may have been sent before the text reached it.
+MAX_ROUND_TRIP_S = 5.0
+
+
+class ReadTracker:
+    """Each `state` parameter covers all that the connection has forwarded so far."""
+
+    def __init__(self) -> None:
+        self.read_state: ReadState | None = None  # Valid unless the connection is reset.
+        self.is_phone_app = False
+        self.has_sent_command = False  # A packet other than a text.
+        self._deadline_s = math.inf
+        # For each text of the last `MAX_ROUND_TRIP_S`: its time, and the state without it.
+        self._recent_texts: deque[tuple[float, ReadState]] = deque()
+
+    def renew_deadline(self) -> None:
+        self._deadline_s = time.monotonic() + MIN_READER_DURATION_S
+
+    def record_text(self, state: ReadState) -> None:
+        """Call before a text is forwarded."""
+        self._discard_old_texts()
+        self._recent_texts.append((time.monotonic(), state))
+
+    def record_frame(self, state: ReadState) -> None:
+        """Call when a frame arrives from a client that waits for no acknowledgement."""
+        self._discard_old_texts()
+        is_in_flight = self.is_phone_app and self._recent_texts
+        self._update_read_state(self._recent_texts[0][1] if is_in_flight else state)
+
+    def record_close(self, state: ReadState) -> None:
+        """Call when the stream of a client that waits for no acknowledgement ends."""
+        # A phone is behind a port forwarder, which reads and closes in order even if the app hangs.
+        if not self.is_phone_app:
+            self._update_read_state(state)
+
+    def _update_read_state(self, state: ReadState) -> None:
+        # After a command, the official CLI may ignore the reply and stay until its own timeout.
+        is_reader = self.is_phone_app or not self.has_sent_command
+        if is_reader and time.monotonic() >= self._deadline_s:
+            self.read_state = state
+
+    def _discard_old_texts(self) -> None:
+        while (
+            self._recent_texts and self._recent_texts[0][0] <= time.monotonic() - MAX_ROUND_TRIP_S
+        ):
+            self._recent_texts.popleft()

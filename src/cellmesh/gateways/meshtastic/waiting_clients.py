@@ -1,0 +1,63 @@
+"""What connected clients wait for, kept for those that reconnect after the gateway's restart.
+
+The official library reconnects without repeating its packets, and then looks like a listener.
+"""
+
+import logging
+import threading
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from cellmesh.gateways.meshtastic.commands import Write
+from cellmesh.gateways.meshtastic.state_file import write_state_file
+
+# From the gateway's start. Any client that connects sooner may be one of the previous process.
+RECONNECTION_TIMEOUT_S = 30
+
+logger = logging.getLogger(__name__)
+
+
+class UnacknowledgedPacket(msgspec.Struct, frozen=True):
+    packet_id: int
+    recipient: int  # A node number.
+    write: Write
+
+
+class WaitState(msgspec.Struct, frozen=True):
+    packets: tuple[UnacknowledgedPacket, ...] = ()
+    has_sent_command: bool = False  # See `ReadTracker`.
+    format_version: Literal[1] = 1
+
+
+class WaitingClients:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self._states: dict[object, WaitState] = {}  # By session.
+        self._deadline_s = time.monotonic() + RECONNECTION_TIMEOUT_S
+        self._inherited_state = WaitState()
+        try:
+            self._inherited_state = msgspec.json.decode(path.read_bytes(), type=WaitState)
+        except FileNotFoundError:
+            pass
+        except (OSError, msgspec.DecodeError) as error:
+            logger.warning("Cannot read %s; earlier packets get no reply: %s", path, error)
+
+    def get_inherited_state(self) -> WaitState:
+        """Return what a client that connects now may be waiting for."""
+        return self._inherited_state if time.monotonic() < self._deadline_s else WaitState()
+
+    def set_state(self, session: object, state: WaitState) -> None:
+        """An empty `state` removes `session`."""
+        with self._lock:
+            previous_state = self._states.pop(session, WaitState())
+            if state != WaitState():
+                self._states[session] = state
+            if state != previous_state:
+                states = self._states.values()
+                packets = {packet.packet_id: packet for each in states for packet in each.packets}
+                has_sent_command = any(each.has_sent_command for each in states)
+                write_state_file(self._path, WaitState(tuple(packets.values()), has_sent_command))
