@@ -20,6 +20,7 @@ MAX_SENT_MESSAGE_COUNT = 1000
 _API_PREFIX = "client-api/"  # The protocol is not given these records.
 _SETTINGS_KEY = f"{_API_PREFIX}settings"
 _SENT_PREFIX = f"{_API_PREFIX}sent/"
+_CELL_PREFIX = f"{_API_PREFIX}cell/"
 _MESSAGE_STATES = get_args(MessageState)
 
 _logger = logging.getLogger(__name__)
@@ -38,6 +39,7 @@ class NodeStore(SqliteStore):
 
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
+    cell_records: dict[str, bytes]  # Those of `write_cell_record`, as `open` found them.
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     _sent_indexes: dict[str, int]
     _watermark: InboxWatermark
@@ -63,6 +65,11 @@ class NodeStore(SqliteStore):
             self._write_value(_SETTINGS_KEY, self.settings)
             self.sync()
         self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
+        self.cell_records = {
+            key.removeprefix(_CELL_PREFIX): value
+            for key, value in records.items()
+            if key.startswith(_CELL_PREFIX)
+        }
         self.sent_messages, self._sent_indexes = {}, {}
         for key, value in records.items():
             if key.startswith(_SENT_PREFIX):
@@ -93,6 +100,10 @@ class NodeStore(SqliteStore):
         if is_manual != (cell in self.settings.manual_cells):
             self.settings.manual_cells ^= {cell}
             self._write_value(_SETTINGS_KEY, self.settings)
+
+    def write_cell_record(self, key: str, value: bytes | None) -> None:
+        """Store a record of `CellStates`. None deletes it."""
+        self.write([StoreRecord(f"{_CELL_PREFIX}{key}", value)])
 
     def find_sent_message(self, idempotency_key: str) -> SentMessage | None:
         messages = self.sent_messages.values()
