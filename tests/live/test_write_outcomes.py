@@ -1,6 +1,7 @@
 """What a client is told about its writes when the node, the link or the client itself fails."""
 
 import functools
+import shutil
 import signal
 import subprocess
 
@@ -90,8 +91,7 @@ def test_released_position_of_a_repeater_returns_to_its_site(live_mesh):
     with live_mesh.connect(REPEATER) as ridge:
         wait_until(get_latitude)
         ridge.set_position(39.45, -121.02)
-    live_mesh.run_drill("kill", REPEATER)
-    live_mesh.run_drill("start", REPEATER)
+    restart_node(live_mesh, REPEATER)
     with live_mesh.connect(REPEATER) as ridge:
         message = ridge.send_message("ben", "the boot is complete")
         ridge.wait_for_message(message.message_id, "acknowledged", TIMEOUT_S)
@@ -123,3 +123,31 @@ def test_suggested_recipient_has_the_typed_number(tmp_path):
         with pytest.raises(RequestRefusedError, match=r"unknown node 'crew03-1'$"):
             base.send_message("crew03-1", "hello")
         assert base.send_message("CREW02-1", "hello").recipient == "crew02-1"
+
+
+def restart_node(mesh, name):
+    mesh.run_drill("kill", name)
+    mesh.run_drill("start", name)
+
+
+def test_states_of_writes_survive_restarts(live_mesh):
+    with live_mesh.connect("ana") as ana:
+        acknowledged = ana.wait_for_cell(ana.set_status("on scene"), TIMEOUT_S)
+        live_mesh.run_drill("partition", "ana")
+        replaced, current = ana.set_status("resting"), ana.set_status("need help")
+    for _ in range(2):
+        restart_node(live_mesh, "ana")
+    with live_mesh.connect("ana") as ana:
+        states = [ana.get_cell_state(write) for write in (acknowledged, replaced, current)]
+        assert states == ["acknowledged", "superseded", "pending"]
+        live_mesh.run_drill("heal")
+        assert ana.wait_for_cell(current, TIMEOUT_S).state == "acknowledged"
+    live_mesh.run_drill("kill", "ana")
+    shutil.rmtree(live_mesh.data_directory / "nodes" / "1")
+    live_mesh.run_drill("partition", "ana")
+    live_mesh.run_drill("start", "ana")
+    with live_mesh.connect("ana") as ana:
+        assert ana.get_cell_state(acknowledged) == "unknown"
+        position = ana.set_position(39.4, -121.05)
+        live_mesh.run_drill("heal")
+        assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"

@@ -218,7 +218,7 @@ def set_command(
     if waits and write.state == "pending":
         exit_with_timeout("acknowledged", timeout_s)
     if waits and write.state != "acknowledged":
-        exit_unconfirmed("not acknowledged: another write replaced the value")
+        exit_unconfirmed("another write replaced the value, and no acknowledgement is known")
 
 
 def write_cell(client: NodeClient, cell: str, values: tuple[str, ...]) -> CellWrite:

@@ -13,7 +13,7 @@ API_VERSION = 1
 T = TypeVar("T")
 
 CellName = Literal["display_name", "position", "telemetry", "status"]
-CellState = Literal["pending", "acknowledged", "superseded"]
+CellState = Literal["pending", "acknowledged", "superseded", "unknown"]
 MessageState = Literal["pending", "acknowledged", "delivered"]
 Topic = Literal["nodes", "inbox", "writes"]
 

@@ -117,7 +117,7 @@ class NodeClient(_ConnectionOwner):
         return cast(CellState, self._connection.send_request(request, CellState))
 
     def wait_for_cell(self, write: CellWrite, timeout_s: float | None) -> CellWrite:
-        """Return `write` once it is acknowledged or superseded, or as pending at the timeout."""
+        """Return `write` once it is no longer pending, or as it is at the timeout."""
         return self._wait_for_write(
             lambda: msgspec.structs.replace(write, state=self.get_cell_state(write)),
             lambda current: current.state != "pending",

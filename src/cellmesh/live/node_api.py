@@ -65,7 +65,7 @@ class NodeApi:
         self._store = store
         self._manifest = manifest
         self._member = driver.host.provisioning.member
-        self._cell_states = CellStates()
+        self._cell_states = CellStates(store)
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
         self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
@@ -115,9 +115,11 @@ class NodeApi:
                 # A repeater gets its position from the scenario only once, after its boot.
                 if cell == "position" and self._site_write:
                     await self._write(self._site_write)
-                self._set_cell_manual(cell, False)
+                self._store.set_cell_manual(cell, False)
+                self._store.sync()
                 return None
             case requests.GetCellState(cell, version):
+                self._store.sync()  # So that a crash cannot undo an acknowledgement once told.
                 return self._cell_states.get_state(cell, version)
             case requests.GetSentMessage(message_id):
                 if message_id not in self._store.sent_messages:
@@ -220,7 +222,8 @@ class NodeApi:
         if isinstance(result, MessageId):
             return self._store.sent_messages[views.format_message_id(result)]
         if cell := _PERIODIC_CELLS.get(type(write)):
-            self._set_cell_manual(cell, True)
+            self._store.set_cell_manual(cell, True)
+        self._store.sync()  # Of the setting, and of the record in `_cell_states`.
         return self._cell_states.describe_write(result)
 
     def _submit_write(self, write: writes.Write, callback: Callable[[WriteResult], None]) -> None:
@@ -231,10 +234,6 @@ class NodeApi:
 
         self._host.write(self._driver.advance_to_now(), write, handle_result)
         self._driver.update_timer()
-
-    def _set_cell_manual(self, cell: str, is_manual: bool) -> None:
-        self._store.set_cell_manual(cell, is_manual)
-        self._store.sync()
 
     async def _generate_changes(self, subscriber: Subscriber) -> AsyncGenerator[list[Change], None]:
         self._subscribers.add(subscriber)

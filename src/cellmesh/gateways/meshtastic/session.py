@@ -247,7 +247,7 @@ class Session(NodeFollower):
         delivered. Any other write gets the local node's, which clients do not report as delivery.
         """
         is_direct = isinstance(write, SentMessage) and packet.recipient != BROADCAST_NODE_NUMBER
-        if write is None:
+        if write is None or write.state == "unknown":
             reason = "the node has lost its record of this write, which may not arrive"
         elif write.state == ("delivered" if is_direct else "acknowledged"):
             sender = packet.recipient if is_direct else self._translator.node_number
