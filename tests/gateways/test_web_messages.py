@@ -5,6 +5,7 @@ import re
 import time
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from tests.support.browser import open_page
@@ -314,3 +315,22 @@ def test_open_page_neither_shows_nor_uses_another_radio_on_its_port(browser, stu
             assert other_node.sent_messages == []
             page.reload()
             expect_texts(page, ["for cho"])
+
+
+def test_order_survives_a_clock_step_and_a_replaced_disk(page, stub_node):
+    stub_node.deliver_message(1, "#all", "hold the ridge")
+    first = stub_node.inbox[0]
+    second = replace(first, cursor=2, message_id="second", text="cancel that", received_at=1000)
+    stub_node.inbox.append(second)
+    stub_node.publish_change("inbox", second)
+    expect_texts(page, ["hold the ridge", "cancel that"])
+    stub_node.deliver_message(1, "base", "evacuate")
+    expect_texts(page, ["hold the ridge", "cancel that", "evacuate"])
+
+    stub_node.stop()
+    stub_node.inbox, stub_node.inbox_id = [replace(first, received_at=time.time())], "second-disk"
+    stub_node.deliver_message(2, "#all", "copy")
+    stub_node.start()
+    for _ in range(2):
+        expect_texts(page, ["hold the ridge", "cancel that", "evacuate", "copy"])
+        page.reload()

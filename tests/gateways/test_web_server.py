@@ -309,3 +309,17 @@ def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
     stub_node.start()
     assert send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)[0] == 503
     wait_until(lambda: "another mesh" in str(get_json(gateway, "/api/radios")["connection_error"]))
+
+
+def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
+    path, read_time = tmp_path / "page.sqlite", time.time
+    log = SightingLog(path)
+    view = create_view(0, "ana", fix_age_s=300, last_heard_s=200)
+    log.record_views([view], speed=1)
+    monkeypatch.setattr(time, "time", lambda: read_time() - 600)
+    assert SightingLog(path).sightings[0].fix_at is None  # It did not see the step.
+    assert 300 <= time.time() - log.sightings[0].fix_at < 600
+    log.record_views([remove_cells(view, "gone", None)], speed=1)
+    for sighting in (log.sightings[0], SightingLog(path).sightings[0]):
+        assert 300 <= time.time() - sighting.fix_at < 600
+        assert 200 <= time.time() - sighting.heard_at < 500

@@ -12,6 +12,7 @@ from cellmesh.client import NodeClient
 from cellmesh.client.model import (
     Change,
     InboxGap,
+    InboxItem,
     InboxMessage,
     MessageState,
     NodeInfo,
@@ -57,6 +58,7 @@ class MessageEntry(Struct, frozen=True):
     sent_at: float | None = None
     delay_warning: str | None = None
     idempotency_key: str | None = None
+    sort_key: float = 0  # `timestamp`, unless a step of the clock would reorder the entries.
 
 
 class MessagePage(Struct):
@@ -74,18 +76,18 @@ class NodeMirror(NodeFollower):
         self._sighting_log = sighting_log
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
-        self._boot_timestamp = time.time()
+        self._boot_monotonic_s = time.monotonic()
         self._mirror_id = secrets.token_hex(8)
         self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
         self._entries_by_key: dict[str, MessageEntry] = {}
+        self._inbox_sort_key = self._sent_sort_key = 0.0  # The highest of each kind of entry.
 
     def get_radio_snapshot(self) -> RadioSnapshot:
         now, sightings = time.time(), list(self._sighting_log.sightings.values())
         speed = self._sighting_log.speed
         others = [s for s in sightings if s.address != self.locator.address]
-        last_heard_at = max(
-            (s.heard_at for s in others if s.heard_at), default=self._boot_timestamp
-        )
+        boot_timestamp = now - (time.monotonic() - self._boot_monotonic_s)
+        last_heard_at = max((s.heard_at for s in others if s.heard_at), default=boot_timestamp)
         silence_s = (now - last_heard_at) * speed
         ages_s = [(now - s.heard_at) * speed for s in others if s.heard_at and s.state == "alive"]
         heard_count = sum(age_s <= MAX_SILENCE_S for age_s in ages_s)
@@ -115,7 +117,7 @@ class NodeMirror(NodeFollower):
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         self._initial_cursor = info.inbox_cursor
-        self._boot_timestamp = time.time() - info.uptime_s / info.speed
+        self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
         self._sighting_log.record_views(node.list_nodes(), info.speed)
         self._connection_error = None
@@ -133,8 +135,26 @@ class NodeMirror(NodeFollower):
         self.first_attempt_event.set()
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
-        if isinstance(change, SentMessage | InboxMessage | InboxGap):
-            self._add_entry(create_entry(change, self.locator.node_name))
+        newest_sort_key = max(self._inbox_sort_key, self._sent_sort_key)
+        if isinstance(change, SentMessage):
+            self._add_sent_message(change, newest_sort_key)
+        elif isinstance(change, InboxMessage | InboxGap):
+            is_new = change.cursor > self._initial_cursor
+            self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
+
+    def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
+        entry = create_entry(item, self.locator.node_name)
+        if entry.key not in self._entries_by_key:  # A replaced disk gets some entries again.
+            self._inbox_sort_key = max(entry.timestamp, min_sort_key)
+            self._add_entry(replace(entry, sort_key=self._inbox_sort_key))
+
+    def _add_sent_message(self, message: SentMessage, min_sort_key: float) -> None:
+        entry = create_entry(message, self.locator.node_name)
+        if previous := self._entries_by_key.get(entry.key):
+            sort_key = previous.sort_key
+        else:
+            sort_key = self._sent_sort_key = max(entry.timestamp, min_sort_key)
+        self._add_entry(replace(entry, sort_key=sort_key))
 
     def _reconcile_sent_messages(self, messages: list[SentMessage]) -> None:
         """A node whose disk was replaced neither sends nor follows the messages that it lacks."""
@@ -147,7 +167,7 @@ class NodeMirror(NodeFollower):
             if is_unfinished and entry.key not in message_ids:
                 self._add_entry(replace(entry, state="lost"))
         for message in messages:
-            self._add_entry(create_entry(message, self.locator.node_name))
+            self._add_sent_message(message, self._sent_sort_key)
 
     def _add_entry(self, entry: MessageEntry) -> None:
         if entry != self._entries_by_key.get(entry.key):

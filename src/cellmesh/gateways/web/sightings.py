@@ -4,7 +4,7 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -16,6 +16,7 @@ from cellmesh.gateways.presentation import convert_age_to_timestamp
 
 FORMAT_VERSION = 1
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
+MIN_CLOCK_STEP_S = 1
 MAX_SHUTDOWN_DURATION_S = 30  # In mesh time. A radio may transmit this long after its notice.
 # In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
 MAX_SILENCE_S = 180
@@ -75,6 +76,15 @@ def _merge_timestamp(previous: float | None, age_s: float, speed: float) -> floa
     return timestamp if timestamp > previous + MAX_REQUEST_LATENCY_S else previous
 
 
+def _convert_timestamps(sighting: Sighting, convert: Callable[[float], float | None]) -> Sighting:
+    heard_at, fix_at = (each and convert(each) for each in (sighting.heard_at, sighting.fix_at))
+    return msgspec.structs.replace(sighting, heard_at=heard_at, fix_at=fix_at)
+
+
+def _read_clock_offset_s() -> float:
+    return time.time() - time.monotonic()
+
+
 class SightingLog:
     """One thread records. Any thread may read `speed` and `sightings`, which is never mutated."""
 
@@ -84,14 +94,31 @@ class SightingLog:
         try:
             with self._open_database() as database:
                 records, self.speed = _read_tables(database)
-            self.sightings = {
-                address: msgspec.json.decode(record, type=Sighting)
+            # A timestamp in the future is from before the clock was set back by an unknown step.
+            sightings = {
+                address: _convert_timestamps(
+                    msgspec.json.decode(record, type=Sighting),
+                    lambda timestamp: timestamp if timestamp <= time.time() else None,
+                )
                 for address, record in records.items()
             }
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(
                 f"cannot read the page's log {path}: {error}; move it to start an empty one"
             ) from error
+        self._state = sightings, _read_clock_offset_s()
+
+    @property
+    def sightings(self) -> dict[int, Sighting]:
+        """By address. Ages continue if the clock is set back; a step forward only adds to them."""
+        sightings, clock_offset_s = self._state
+        step_s = _read_clock_offset_s() - clock_offset_s
+        if step_s > -MIN_CLOCK_STEP_S:
+            return sightings
+        return {
+            address: _convert_timestamps(sighting, lambda timestamp: timestamp + step_s)
+            for address, sighting in sightings.items()
+        }
 
     def record_views(self, views: list[NodeView], speed: float) -> None:
         # A restarted node does not list a walk-in radio until it hears from it again.
@@ -115,7 +142,7 @@ class SightingLog:
                 self._gone_timestamps.pop(view.address, None)
             elif self._is_returning(sighting):
                 sighting.state = "catching_up"
-        self.sightings = sightings
+        self._state = sightings, _read_clock_offset_s()
         try:
             self._store_log()
         except (OSError, sqlite3.Error) as error:

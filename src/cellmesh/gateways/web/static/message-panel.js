@@ -86,7 +86,8 @@ export class MessagePanel {
     this.#isComplete = page.is_complete;
     const addedEntries = page.entries.filter((entry) => !this.#entries.has(entry.key));
     for (const entry of page.entries) {
-      this.#entries.set(entry.key, entry);
+      const { sort_key } = this.#entries.get(entry.key) ?? entry; // A row never moves.
+      this.#entries.set(entry.key, { ...entry, sort_key });
       this.#unverifiedKeys.delete(entry.key);
       this.#composer.confirmRequest(entry.idempotency_key);
     }
@@ -231,7 +232,7 @@ export class MessagePanel {
   }
 
   #listEntries() {
-    return [...this.#entries.values()].sort((a, b) => a.timestamp - b.timestamp);
+    return [...this.#entries.values()].sort((a, b) => a.sort_key - b.sort_key);
   }
 
   #renderMessages() {
