@@ -13,7 +13,12 @@ from meshtastic.protobuf.portnums_pb2 import PortNum
 from cellmesh.client import NodeClient
 from cellmesh.gateways.follower import TIMER_INTERVAL_S
 from cellmesh.gateways.meshtastic.read_tracker import MIN_READER_DURATION_S
-from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
+from tests.support.gateways import (
+    read_line_containing,
+    run_gateway,
+    run_meshtastic_cli,
+    start_meshtastic_cli,
+)
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
 from tests.support.meshtastic_client import BASE, BEN, Error, create_admin_packet, open_client
 
@@ -272,3 +277,12 @@ def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file
             with open_reader(gateway) as client:
                 assert client.read_text().endswith("first after the restore")
             wait_until(state_path.exists)  # Without it, the next gateway would skip both texts.
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a slow `--nodes` sends the same bytes as a listener")
+def test_node_list_that_stays_connected_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        run_meshtastic_cli(gateway, "--nodes", "--wait-to-disconnect", "15")
+        assert read_backlog(gateway, stub_node) == ["not printed"]

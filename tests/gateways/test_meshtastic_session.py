@@ -312,3 +312,21 @@ def test_clients_beyond_the_limit_are_refused(connect_client):
 
     clients[0].close()
     wait_until(is_accepted)
+
+
+def test_response_that_is_read_late_makes_no_node_fresher(connect_client, stub_node):
+    def delay_response():
+        request_times.append(time.time())
+        time.sleep(2)
+
+    request_times, stub_node.handle_list_request = [], delay_response
+    messages = connect_client().read_handshake()
+    assert messages[2].node_info.last_heard <= request_times[0] - 5
+
+
+def test_old_text_of_an_unheard_node_dates_it_to_the_send_time(client, stub_node):
+    stub_node.set_view(remove_cells(stub_node.views[2], "gone", None))
+    stub_node.deliver_message(2, "base", "need help", sent_at=1_700_000_000, delay_s=1000)
+    client.read_text()
+    packet = client.read_packet(PortNum.NODEINFO_APP)
+    assert (getattr(packet, "from"), packet.rx_time) == (BEN, 1_700_000_000)

@@ -323,3 +323,15 @@ def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
     for sighting in (log.sightings[0], SightingLog(path).sightings[0]):
         assert 300 <= time.time() - sighting.fix_at < 600
         assert 200 <= time.time() - sighting.heard_at < 500
+
+
+def test_response_that_is_read_late_makes_no_radio_fresher(stub_node):
+    def delay_response():
+        request_times.append(time.time())
+        time.sleep(1)
+
+    request_times, stub_node.handle_list_request = [], delay_response
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        radio = read_page_radios(gateway)["ana"]
+        assert radio["heard_at"] <= request_times[-1] - 5
+        assert radio["fix_at"] <= request_times[-1] - 20

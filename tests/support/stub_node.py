@@ -55,6 +55,7 @@ class StubNode:
         self.inbox_id = "first-disk"
         self.inbox = []
         self.sent_messages = []
+        self.handle_list_request = lambda: None  # Runs before the response is sent.
         self._lock = threading.RLock()
         self._connections = []
         self._topics_by_subscriber = {}
@@ -165,6 +166,7 @@ class StubNode:
                 identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
                 return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
             case requests.ListNodes():
+                self.handle_list_request()
                 return self.views
             case requests.GetNode(name=name):
                 return next(view for view in self.views if view.name == name)

@@ -182,10 +182,10 @@ class NodeFollower(ABC):
 
 
 def _copy_cells(source: NodeView, target: NodeView) -> NodeView:
-    """Return `target` with the cells of `source`, whose ages are out of date and so unknown."""
+    """Return `target` with the cells of `source`, and no ages: those are out of date."""
     cells = {
         name: msgspec.structs.replace(cell, age_s=None)
         for name in get_args(CellName)
         if (cell := getattr(source, name))
     }
-    return msgspec.structs.replace(target, **cells)
+    return msgspec.structs.replace(target, last_heard_s=None, **cells)

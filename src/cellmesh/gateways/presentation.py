@@ -18,9 +18,12 @@ def truncate_text(text: str, max_size_bytes: int) -> str:
     return text.encode()[:max_size_bytes].decode(errors="ignore")
 
 
-def convert_age_to_timestamp(age_s: float | None, speed: float) -> float | None:
-    """Return the real Unix time of an event that is `age_s` mesh seconds old."""
-    return None if age_s is None else time.time() - age_s / speed
+def convert_age_to_timestamp(age_s: float, speed: float, request_time_s: float) -> float:
+    """Return the earliest real Unix time of an event that was `age_s` mesh seconds old.
+
+    `request_time_s` is from `time.monotonic`. This process may have been paused since.
+    """
+    return time.time() - (time.monotonic() - request_time_s) - age_s / speed
 
 
 def get_inbox_key(item: InboxItem) -> str:

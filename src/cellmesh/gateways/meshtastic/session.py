@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError
-from cellmesh.client.model import CellWrite, Change, NodeInfo, NodeView, SentMessage
+from cellmesh.client.model import CellWrite, Change, InboxMessage, NodeInfo, NodeView, SentMessage
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import (
     RECONNECT_INTERVAL_S,
@@ -99,6 +99,7 @@ class Session(NodeFollower):
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         with self._lock:
             self._translator.set_info(info)
+            self._translator.record_request()
             for view in node.list_nodes():
                 self._report_view(view)
             self._send_acknowledgements(node)
@@ -117,7 +118,7 @@ class Session(NodeFollower):
         with self._lock:
             if isinstance(change, NodeView):
                 # `change` can be older than the last handshake, and clients accept any position.
-                view = node.get_node(change.name)
+                view = self._read_view(node, change.name)
                 if view.state != "gone" or change.state == "gone":  # After the final view.
                     self._report_view(view)
             elif isinstance(change, SentMessage | CellWrite):
@@ -126,7 +127,8 @@ class Session(NodeFollower):
                     self._report_expiry(node, change)
             else:
                 payload = self._translator.encode_inbox_item(change)
-                self._forward_text(node, payload, change.sender_address)
+                sent_at = change.sent_at if isinstance(change, InboxMessage) else None
+                self._forward_text(node, payload, change.sender_address, sent_at)
 
     def close(self) -> None:
         """Call when the client's stream has ended."""
@@ -155,11 +157,18 @@ class Session(NodeFollower):
     def _get_forwarded_state(self) -> ReadState:
         return ReadState(self.inbox_position, self._expired_message_ids)
 
-    def _forward_text(self, node: NodeClient, payload: bytes, sender_address: int) -> None:
+    def _read_view(self, node: NodeClient, name: str) -> NodeView:
+        self._translator.record_request()
+        return node.get_node(name)
+
+    def _forward_text(
+        self, node: NodeClient, payload: bytes, sender_address: int, sent_at: float | None = None
+    ) -> None:
         payloads = [payload]
         # Clients take a text's arrival as `last_heard`, although its sender may be gone.
         if sender_view := self._reported_views.get(sender_address):
-            payloads += self._translator.encode_last_heard(node.get_node(sender_view.name))
+            sender_view = self._read_view(node, sender_view.name)
+            payloads += self._translator.encode_last_heard(sender_view, sent_at)
         self._read_tracker.record_text(self._get_forwarded_state())
         self._connection.send_payloads(payloads)
 
@@ -187,6 +196,7 @@ class Session(NodeFollower):
                 return
 
     def _send_handshake(self, config_id: int) -> None:
+        self._translator.record_request()
         with self.locator.connect() as node:
             info, views = node.get_info(), node.list_nodes()
         self._translator.set_info(info)

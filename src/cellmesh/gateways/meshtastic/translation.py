@@ -61,9 +61,14 @@ class Translator:
     def __init__(self, address: int, short_names: Sequence[str]) -> None:
         self._short_names = short_names  # By address.
         self.node_number = get_node_number(address)
+        self._request_time_s = time.monotonic()
 
     def set_info(self, info: NodeInfo) -> None:
         self._info = info
+
+    def record_request(self) -> None:
+        """Call before each read of views, whose ages count from then."""
+        self._request_time_s = time.monotonic()
 
     def encode_handshake(self, config_id: int, views: list[NodeView]) -> list[bytes]:
         # Clients expect the local node first, and need a primary channel for direct messages too.
@@ -105,15 +110,13 @@ class Translator:
             },
         )
 
-    def encode_last_heard(self, view: NodeView) -> list[bytes]:
-        """Return the payloads that reset a client's `last_heard` to that of `view`."""
+    def encode_last_heard(self, view: NodeView, sent_at: float | None) -> list[bytes]:
+        """Return the payloads that set a client's `last_heard` to that of `view`, or `sent_at`."""
         payloads = [self.encode_node_info(view)]
-        if view.last_heard_s is None:  # Only a packet without `rx_time` erases the value.
+        if view.last_heard_s is None:  # Only a packet, with an `rx_time` of 0, erases the value.
             user = encode_message("User", **self.get_user_fields(view))
-            sender, port_number = get_node_number(view.address), PortNumber.NODEINFO_APP
-            payloads.append(
-                _encode_packet(sender, BROADCAST_NODE_NUMBER, port_number, user, timestamp=0)
-            )
+            header = (get_node_number(view.address), BROADCAST_NODE_NUMBER, PortNumber.NODEINFO_APP)
+            payloads.append(_encode_packet(*header, user, timestamp=sent_at or 0))
         return payloads
 
     def encode_node_update(self, previous: NodeView | None, view: NodeView) -> list[bytes]:
@@ -222,8 +225,9 @@ class Translator:
         }
 
     def _get_timestamp(self, age_s: float | None) -> int | None:
-        timestamp = convert_age_to_timestamp(age_s, self._info.speed)
-        return None if timestamp is None else int(timestamp)
+        if age_s is None:
+            return None
+        return int(convert_age_to_timestamp(age_s, self._info.speed, self._request_time_s))
 
 
 def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:

@@ -119,13 +119,13 @@ class NodeMirror(NodeFollower):
         self._initial_cursor = info.inbox_cursor
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
-        self._sighting_log.record_views(node.list_nodes(), info.speed)
+        self._poll_views(node, info.speed)
         self._connection_error = None
         self.first_attempt_event.set()
 
     def handle_timer(self, node: NodeClient) -> None:
         # Polling, because the time since a radio was last heard changes without a notification.
-        self._sighting_log.record_views(node.list_nodes(), self._sighting_log.speed)
+        self._poll_views(node, self._sighting_log.speed)
 
     def handle_final_view(self, view: NodeView) -> None:
         self._sighting_log.record_final_view(view)
@@ -141,6 +141,10 @@ class NodeMirror(NodeFollower):
         elif isinstance(change, InboxMessage | InboxGap):
             is_new = change.cursor > self._initial_cursor
             self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
+
+    def _poll_views(self, node: NodeClient, speed: float) -> None:
+        request_time_s = time.monotonic()
+        self._sighting_log.record_views(node.list_nodes(), speed, request_time_s)
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         entry = create_entry(item, self.locator.node_name)

@@ -42,13 +42,17 @@ class Sighting(Struct):
     status: str | None = None
 
 
-def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
+def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s: float) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
+
+    def merge_age(timestamp: float | None, age_s: float) -> float:
+        return _merge_timestamps(timestamp, convert_age_to_timestamp(age_s, speed, request_time_s))
+
     sighting = msgspec.structs.replace(
         previous, kind=view.kind, channels=view.channels, state=view.state
     )
     if view.last_heard_s is not None:
-        sighting.heard_at = _merge_timestamp(previous.heard_at, view.last_heard_s, speed)
+        sighting.heard_at = merge_age(previous.heard_at, view.last_heard_s)
     if (previous.state, view.state) == ("gone", "catching_up") and view.last_heard_s is None:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
     # After its boot, a node shows an owner as alive before it can vouch for every cell.
@@ -61,17 +65,16 @@ def merge_view(previous: Sighting, view: NodeView, speed: float) -> Sighting:
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
             sighting.fix_at = None
         if view.position.age_s is not None:
-            sighting.fix_at = _merge_timestamp(sighting.fix_at, view.position.age_s, speed)
+            sighting.fix_at = merge_age(sighting.fix_at, view.position.age_s)
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
     return sighting
 
 
-def _merge_timestamp(previous: float | None, age_s: float, speed: float) -> float | None:
+def _merge_timestamps(previous: float | None, timestamp: float) -> float:
     """Return the later timestamp: an age is an upper bound, and is looser after a restart."""
-    timestamp = convert_age_to_timestamp(age_s, speed)
-    if previous is None or timestamp is None or previous > time.time():  # The clock was set back.
+    if previous is None:
         return timestamp
     return timestamp if timestamp > previous + MAX_REQUEST_LATENCY_S else previous
 
@@ -120,7 +123,10 @@ class SightingLog:
             for address, sighting in sightings.items()
         }
 
-    def record_views(self, views: list[NodeView], speed: float) -> None:
+    def record_views(
+        self, views: list[NodeView], speed: float, request_time_s: float | None = None
+    ) -> None:
+        """The ages count from `request_time_s`, of `time.monotonic`; by default from now."""
         # A restarted node does not list a walk-in radio until it hears from it again.
         sightings = {
             address: sighting
@@ -129,15 +135,19 @@ class SightingLog:
             for address, sighting in self.sightings.items()
         }
         self.speed = speed
-        self._merge_views(sightings, views)
+        self._merge_views(sightings, views, request_time_s or time.monotonic())
 
     def record_final_view(self, view: NodeView) -> None:
-        self._merge_views(dict(self.sightings), [view])
+        self._merge_views(dict(self.sightings), [view], time.monotonic())
 
-    def _merge_views(self, sightings: dict[int, Sighting], views: list[NodeView]) -> None:
+    def _merge_views(
+        self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
+    ) -> None:
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            sightings[view.address] = sighting = merge_view(previous, view, self.speed)
+            sightings[view.address] = sighting = merge_view(
+                previous, view, self.speed, request_time_s
+            )
             if view.state != "gone":
                 self._gone_timestamps.pop(view.address, None)
             elif self._is_returning(sighting):
