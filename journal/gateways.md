@@ -149,3 +149,22 @@ reached the sending step:
 
 In each failure the nodes' own inboxes and message states agreed with what the gateways reported.
 The test was left as it is.
+
+### With slotted gossip
+
+At `5bce3e4` all ten runs, up to four at a time, failed after 185 to 188 s in the wait for the receipt. A replay of the
+test's steps in virtual time fails too, so machine load is not the cause. It shows two causes:
+
+- **The receipt cannot be opened.** The reader sends it in extra reports with a short header, which needs its
+  session, and a pending receipt keeps the session's announcement out of those reports. In two replays no
+  repeater held the receipt after 480 s.
+- **Walk-ins stop spreading.** Each reaches 3 to 40 of the 40 repeaters, and most counts then stay flat for 400 s.
+  The sender listed 635 and 638 nodes 900 s after the restart.
+
+None of these was kept. Each includes the ones above it.
+
+| Trial | Receipt, limit 180 s | All 640 listed, limit 420 s |
+|---|---|---|
+| A receipt uses the window until the session is acknowledged | In time in 2 of 3 live runs; 153 s in a replay | Missed in both; the replay has 7 of 15 walk-ins |
+| An exposure limit of 3.3 for receipts and walk-ins, old ones too | 132 s in two replays | 10 and 11 of 15 walk-ins |
+| A new relay spreads its stored walk-ins again | In time in 1 of 4 live runs; in two, the message itself had not arrived | Missed in that run |

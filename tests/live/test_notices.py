@@ -117,3 +117,9 @@ def test_large_epoch_passes_through_api(mesh):
         write = ana.set_status("on scene")
         assert write.version.epoch == EPOCH_OFFSET + 1
         assert ana.get_cell_state(write) == "pending"
+
+
+def test_sender_whose_name_was_not_heard_has_its_provisioned_name(mesh):
+    with mesh.connect("ana") as ana:
+        ana.send_message("ben", "emit unnamed sender")
+        assert [(item.sender, item.text) for item in ana.read_inbox()] == [("cho", "mayday")]

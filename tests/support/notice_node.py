@@ -45,6 +45,8 @@ class NoticeNode(OneHopNode):
         elif text == "emit wall clock":
             reading = str(self._boot_wall_clock_s + now_us / 1e6)
             events.append(MessageDelivered(MessageId(2, 7, 5), "ben", "#all", reading))
+        elif text == "emit unnamed sender":
+            events.append(MessageDelivered(MessageId(3, 7, 1), "address-3", "#all", "mayday"))
         elif text == "emit reset":
             events.append(HistoryReset(2, "ben", 8))
         elif text == "emit last status and gone":

@@ -7,6 +7,8 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import Copy, MessageKey
 from cellmesh.client import requests
@@ -192,7 +194,10 @@ class NodeApi:
 
     def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
         self._store.publish_newest_cursor()
-        return list(map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit)))
+        items = map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit))
+        # The protocol stores a placeholder for a walk-in whose name it has not heard yet.
+        names = self._manifest.node_names
+        return [replace(item, sender=names[item.sender_address]) for item in items]
 
     async def _send_message(
         self, recipient: str, text: str, idempotency_key: str | None
