@@ -122,6 +122,19 @@ def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
 
 
+def create_backup(mesh, path):
+    mesh.stop()
+    shutil.copytree(mesh.data_directory, path, ignore=shutil.ignore_patterns("*.sock"))
+    mesh.start()
+
+
+def restore_backup(mesh, path):
+    mesh.stop()
+    shutil.rmtree(mesh.data_directory)
+    path.rename(mesh.data_directory)
+    mesh.start()
+
+
 def test_text_that_reuses_a_read_cursor_after_restore_is_forwarded(tmp_path):
     def send_text(sender, text):
         with mesh.connect(sender) as node:
@@ -135,20 +148,13 @@ def test_text_that_reuses_a_read_cursor_after_restore_is_forwarded(tmp_path):
         LiveMesh(tmp_path) as mesh,
         run_gateway("meshtastic", mesh.data_directory, "ana") as gateway,
     ):
-        mesh.stop()
-        shutil.copytree(
-            mesh.data_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock")
-        )
-        mesh.start()
+        create_backup(mesh, tmp_path / "backup")
         with open_reader(gateway, (69420, 69421)) as client:
             send_text("ben", "before the restore")
             assert client.read_text().endswith("before the restore")
             gateway.process.send_signal(signal.SIGSTOP)  # Until the new entry has the cursor.
             try:
-                mesh.stop()
-                shutil.rmtree(mesh.data_directory)
-                (tmp_path / "backup").rename(mesh.data_directory)
-                mesh.start()
+                restore_backup(mesh, tmp_path / "backup")
                 send_text("cho", "after the restore")
             finally:
                 gateway.process.send_signal(signal.SIGCONT)
@@ -256,11 +262,7 @@ def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file
 
     with LiveMesh(tmp_path) as mesh:
         state_path = mesh.data_directory / "gateways" / "meshtastic-1.json"
-        mesh.stop()
-        shutil.copytree(
-            mesh.data_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock")
-        )
-        mesh.start()
+        create_backup(mesh, tmp_path / "backup")
         deliver_texts("before the gateway")
         if has_released_file:  # As 5bce3e4 stored its first position.
             with mesh.connect("ana") as ana:
@@ -269,10 +271,7 @@ def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file
             state = {"position": position, "expired_message_ids": [], "format_version": 1}
             state_path.write_text(json.dumps(state))
         with run_gateway("meshtastic", mesh.data_directory, "ana") as gateway:
-            mesh.stop()
-            shutil.rmtree(mesh.data_directory)
-            (tmp_path / "backup").rename(mesh.data_directory)
-            mesh.start()
+            restore_backup(mesh, tmp_path / "backup")
             deliver_texts("first after the restore", "second after the restore")
             with open_reader(gateway) as client:
                 assert client.read_text().endswith("first after the restore")

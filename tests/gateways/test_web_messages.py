@@ -334,3 +334,14 @@ def test_order_survives_a_clock_step_and_a_replaced_disk(page, stub_node):
     for _ in range(2):
         expect_texts(page, ["hold the ridge", "cancel that", "evacuate", "copy"])
         page.reload()
+
+
+def test_message_that_is_refused_after_a_change_of_conversation_remains_a_draft(page):
+    routes = []
+    page.route("**/api/messages", lambda route: routes.append(route))
+    send_page_message(page, "ben", "pull back")
+    open_conversation(page, "#command")
+    wait_until(lambda: page.title() and routes)[0].fulfill(status=400, body="the ring is full")
+    expect(page.locator("#send-error")).to_have_text("Not sent: the ring is full")
+    open_conversation(page, "@ben")
+    expect_draft(page, "ben", "pull back")

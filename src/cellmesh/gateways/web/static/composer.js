@@ -52,7 +52,7 @@ export class Composer {
     addButtonListener("unconfirmed-list", ({ name, value: key }) => {
       const request = this.#findRequest(key);
       if (name === "retry") this.#sendRequest(request, true);
-      else this.#removeRequest(request);
+      else this.#discardRequest(request);
     });
     getElement("composer").addEventListener("input", () => this.#handleEdit());
     getElement("text").addEventListener("keydown", (event) => {
@@ -105,7 +105,7 @@ export class Composer {
     const request = this.#findRequest(key);
     if (!request) return;
     if (matchesDraft(request)(readForm())) getElement("text").value = "";
-    this.#removeRequest(request);
+    this.#discardRequest(request);
   }
 
   /** Another tab removes a request from the shared list before this one has cleared its form. */
@@ -117,8 +117,13 @@ export class Composer {
     return this.#listRequests().find((request) => request.idempotency_key === key);
   }
 
-  #removeRequest(request) {
+  #discardRequest(request) {
     this.#otherDrafts.value = this.#otherDrafts.value.filter((d) => !matchesDraft(request)(d));
+    this.#removeRequest(request);
+  }
+
+  /** Its text remains a draft. */
+  #removeRequest(request) {
     this.#unconfirmedRequests.value = this.#unconfirmedRequests.value.filter(
       (other) => other.idempotency_key !== request.idempotency_key,
     );
