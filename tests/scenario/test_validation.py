@@ -108,11 +108,12 @@ def test_node_limit_is_inclusive(create_directory):
     assert "nodes.csv:1026: the file exceeds the limit of 1,024 rows" in message
 
 
-def test_oversized_file_is_refused(create_directory):
+@pytest.mark.parametrize(("name", "limit_mib"), [("messages.csv", 64), ("tracks.csv", 160)])
+def test_oversized_file_is_refused(name, limit_mib, create_directory):
     directory = create_directory()
-    with (directory / "tracks.csv").open("wb") as file:
-        file.truncate(limits.MAX_FILE_SIZE_BYTES + 1)
-    assert "exceeds the limit of 64 MiB" in get_error_message(directory)
+    with (directory / name).open("wb") as file:
+        file.truncate((limit_mib << 20) + 1)
+    assert f"exceeds the limit of {limit_mib} MiB" in get_error_message(directory)
 
 
 def test_all_errors_of_a_node_list_are_reported_together(create_directory):

@@ -7,7 +7,6 @@ from typing import Any
 import click
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.generator import (
     GeneratorSettings,
     Shape,
@@ -59,12 +58,11 @@ def create_from_nodes(source: str, options: dict[str, Any]) -> Scenario:
     for parameter, option in LAYOUT_OPTIONS.items():
         if parameter in options:
             raise InputError(f"{option} cannot be combined with --nodes, which gives the layout")
-    scenario = load_scenario(source)
+    scenario = load_scenario(source, options.get("duration_s"))
     if scenario.messages and "messages_per_hour" in options:
         raise InputError(f"--messages-per-hour does not apply: {source} has its own messages")
     settings = apply_timing_options(scenario.settings, options)
-    scenario = truncate_scenario(replace(scenario, settings=settings), settings.duration_s)
-    return populate_scenario(scenario, **options)
+    return populate_scenario(replace(scenario, settings=settings), **options)
 
 
 @click.command()

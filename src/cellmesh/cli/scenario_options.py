@@ -34,11 +34,16 @@ def load_edited_scenario(
     name_lists: tuple[str, ...],
     duration_s: float | None = None,
 ) -> "Scenario":
-    from cellmesh.scenario.editing import remove_nodes, truncate_scenario
+    from cellmesh.scenario.editing import remove_nodes
     from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
     from cellmesh.scenario.loading import load_scenario
 
-    scenario = load_scenario(source)
+    if duration_s is not None and not 1 <= duration_s <= MAX_DURATION_S:
+        raise InputError(f"--duration {duration_s:g} is outside 1 to {MAX_DURATION_S} s")
+    scenario = load_scenario(source, duration_s)
+    settings = scenario.settings
+    if settings.warmup_s >= settings.duration_s:
+        scenario = replace(scenario, settings=replace(settings, warmup_s=settings.duration_s / 2))
     if seed is not None:
         if seed > MAX_SEED:
             raise InputError(f"--seed {seed} exceeds {MAX_SEED}")
@@ -50,11 +55,4 @@ def load_edited_scenario(
             for name in ([text] if text in scenario.node_index_by_name else text.split(","))
         ]
         scenario = remove_nodes(scenario, names)
-    if duration_s is not None:
-        if not 0 < duration_s <= MAX_DURATION_S:
-            raise InputError(f"--duration {duration_s:g} is outside 0 to {MAX_DURATION_S} s")
-        if scenario.settings.warmup_s >= duration_s:
-            settings = replace(scenario.settings, warmup_s=duration_s / 2)
-            scenario = replace(scenario, settings=settings)
-        scenario = truncate_scenario(scenario, duration_s)
     return scenario

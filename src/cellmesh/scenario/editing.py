@@ -1,17 +1,24 @@
 """Scenarios derived from another one."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.model import Action, Link, Scenario
+from cellmesh.scenario.model import Action, Link, Node, Scenario
 from cellmesh.scenario.names import NodeLookup
+
+
+def count_addresses(nodes: Sequence[Node]) -> Counter[str]:
+    """Return how many of `nodes` each node name and each channel addresses."""
+    return Counter(address for node in nodes for address in (node.name, *node.channels))
 
 
 def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
     """Remove nodes, their events, and the messages that lose their sender or every recipient.
 
-    The remaining nodes are renumbered.
+    The remaining nodes are renumbered. A message to a channel in which only its sender remains
+    is still sent, but counts in `removed_message_count`.
     """
     lookup = NodeLookup(scenario.nodes)
     removed_indexes = set()
@@ -25,11 +32,16 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
         raise InputError("cannot remove every node of the scenario")
     new_indexes = {index: new_index for new_index, index in enumerate(kept_indexes)}
     nodes = tuple(scenario.nodes[index] for index in kept_indexes)
-    recipients = {recipient for node in nodes for recipient in (node.name, *node.channels)}
+    recipients, previous_recipients = count_addresses(nodes), count_addresses(scenario.nodes)
     messages = tuple(
         replace(message, sender=new_indexes[message.sender])
         for message in scenario.messages
         if message.sender in new_indexes and message.recipient in recipients
+    )
+    unaddressed_count = sum(
+        message.recipient in nodes[message.sender].channels
+        and recipients[message.recipient] == 1 < previous_recipients[message.recipient]
+        for message in messages
     )
     events = []
     for event in scenario.events:
@@ -48,7 +60,7 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
         events=tuple(events),
         links=links,
         removed_nodes=tuple(scenario.nodes[index].name for index in sorted(removed_indexes)),
-        removed_message_count=len(scenario.messages) - len(messages),
+        removed_message_count=len(scenario.messages) - len(messages) + unaddressed_count,
     )
 
 

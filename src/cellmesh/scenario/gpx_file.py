@@ -11,7 +11,13 @@ from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.formats.xml_document import locate_element, parse_xml
 from cellmesh.scenario.model import Waypoint
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.recordings import TrackFile, WaypointEntry, parse_timestamp
+from cellmesh.scenario.recordings import (
+    TrackFile,
+    WaypointEntry,
+    get_time_s,
+    parse_timestamp,
+    skip_unset_clock,
+)
 from cellmesh.scenario.source import Location, quote_value, read_bytes, warn_of_skipped
 
 
@@ -55,13 +61,18 @@ def read_gpx_file(path: Path, lookup: NodeLookup) -> TrackFile:
             if not time_text:
                 without_time.append(location)
                 continue
-            time_s = errors.try_call(0, parse_timestamp, location, time_text)
+            time_s = errors.try_call(None, parse_timestamp, location, time_text)
             latitude, longitude = (
                 errors.try_call(None, parse_angle, location, point, attribute, limit)
                 for attribute, limit in (("lat", limits.MAX_ABSOLUTE_LATITUDE), ("lon", 180))
             )
-            if node_index is not None and latitude is not None and longitude is not None:
-                waypoint = Waypoint(time_s, latitude, longitude)
-                entries.append(WaypointEntry(location, node_index, waypoint))
+            if node_index is None or time_s is None or latitude is None or longitude is None:
+                continue
+            entries.append(
+                WaypointEntry(location, node_index, Waypoint(time_s, latitude, longitude))
+            )
     warn_of_skipped(without_time, "point", "without <time>")
+    # A track that lies wholly in 1970 has relative times, as a planning tool writes them.
+    if any(get_time_s(entry) > limits.MAX_TIME_S for entry in entries):
+        entries = skip_unset_clock(entries)
     return TrackFile(entries, errors, has_unix_times=True)

@@ -9,12 +9,15 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cellmesh.scenario.error_log import ErrorLog
+from cellmesh.scenario.limits import MAX_FILE_SIZE_BYTES
 from cellmesh.scenario.numbers import LENGTH_UNITS_M
 from cellmesh.scenario.source import Location, quote_value
 
 MAX_TITLE_LINE_COUNT = 50
+MIN_HEADER_COLUMN_COUNT = 3  # A title or a data row may contain fewer column names.
 ABBREVIATIONS = {"lat": "latitude", "lon": "longitude", "lng": "longitude", "long": "longitude"}
 LENGTH_SUFFIX = "_m"
+NUMBER_START_PATTERN = re.compile(r"\s*-?\d")
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +32,12 @@ class Schema:
     # Column -> other names, in order of preference. They apply only if the column is absent.
     synonyms: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
     is_export: bool = False  # A program wrote the header, so other columns are not misspellings.
+    max_size_bytes: int = MAX_FILE_SIZE_BYTES  # Of a CSV file.
+
+    @property
+    def required_columns(self) -> list[str]:
+        first_columns = self.columns[: self.required_column_count]
+        return [name for name in first_columns if name not in self.optional_columns]
 
 
 class Column(NamedTuple):
@@ -67,6 +76,13 @@ def match_columns(schema: Schema, header: Sequence[str]) -> dict[str, Column]:
     return columns
 
 
+def is_header(schema: Schema, cells: Sequence[str]) -> bool:
+    # Nearly every data row has a number, which spares it the slower matching.
+    return not any(map(NUMBER_START_PATTERN.match, cells)) and (
+        len(match_columns(schema, cells)) >= MIN_HEADER_COLUMN_COUNT
+    )
+
+
 def index_columns(
     schema: Schema, location: Location, header: Sequence[str], errors: ErrorLog
 ) -> dict[str, Column]:
@@ -93,8 +109,8 @@ def index_columns(
             columns[matches[0]] = Column(index, unit)
         else:
             ignored_keywords.append(quote_value(keyword))
-    for name in schema.columns[: schema.required_column_count]:
-        if name not in columns and name not in schema.optional_columns:
+    for name in schema.required_columns:
+        if name not in columns:
             errors.add_error(location, describe_missing_column(name))
     if ignored_keywords:
         logger.warning("warning: %s: ignored columns: %s", location, ", ".join(ignored_keywords))

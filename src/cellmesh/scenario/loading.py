@@ -1,6 +1,7 @@
 """Combining a scenario's files into a validated `Scenario`."""
 
 import logging
+import os
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -24,10 +25,11 @@ from cellmesh.scenario.track_file import read_tracks
 logger = logging.getLogger(__name__)
 
 
-def load_scenario(source: str | Path | None = None) -> Scenario:
+def load_scenario(source: str | Path | None = None, duration_s: float | None = None) -> Scenario:
     """Load a directory, a single node list, or a bundled example by name; by default Millbrook.
 
     An existing path takes precedence over a bundled name. Invalid input raises `InputError`.
+    `duration_s` replaces the scenario's own; the caller keeps `warmup_s` below it.
     """
     path = EXAMPLES_DIRECTORY / DEFAULT_SCENARIO_NAME if source is None else Path(source)
     try:
@@ -39,25 +41,46 @@ def load_scenario(source: str | Path | None = None) -> Scenario:
                 )
             path = EXAMPLES_DIRECTORY / path
         if path.is_dir():
-            return load_directory(path)
+            return load_directory(path, duration_s)
         if path.name.lower() == "scenario.toml":
-            return load_directory(path.parent)
+            return load_directory(path.parent, duration_s)
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
     if is_scenario_file(path) and any(
         path.with_name(name).exists() for stem, name in FILE_NAMES.items() if stem != "nodes"
     ):
         logger.warning("warning: only %s is read; pass its directory to read the other files", path)
-    return Scenario(path.stem, Settings(), tuple(read_nodes(path)))
+    settings = Settings() if duration_s is None else Settings(duration_s=duration_s)
+    return Scenario(decode_file_name(path.stem), settings, tuple(read_nodes(path)))
 
 
-def read_files(name: str, files: ScenarioFiles) -> Scenario:
-    """Raise the errors of all files together. The other files need a valid node list."""
+def load_written_scenario(directory: Path) -> Scenario:
+    """Load what `write_scenario` wrote, without repeating the warnings about its content."""
+    try:
+        scenario, _ = read_files(directory.name, find_files(directory), None)
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from error
+    return truncate_scenario(scenario, scenario.settings.duration_s)
+
+
+def decode_file_name(name: str) -> str:
+    """Replace the bytes that are not UTF-8, which no output format can hold."""
+    return os.fsencode(name).decode(errors="replace")
+
+
+def read_files(name: str, files: ScenarioFiles, duration_s: float | None) -> tuple[Scenario, bool]:
+    """Raise the errors of all files together. The other files need a valid node list.
+
+    Also return whether `duration_s` shortens the scenario.
+    """
     paths, errors = files.paths, FileErrors()
     scenario = Scenario(name, Settings(), ())
     if "scenario" in paths:
         with errors.capture_error():
             scenario = replace(scenario, settings=read_settings(paths["scenario"]))
+    duration_s = scenario.settings.duration_s if duration_s is None else duration_s
+    is_shortened = duration_s < scenario.settings.duration_s
+    scenario = replace(scenario, settings=replace(scenario.settings, duration_s=duration_s))
     with errors.capture_error():
         lookup = NodeLookup(read_nodes(paths["nodes"]))
         readers: dict[str, Callable[[Path, NodeLookup], Any]] = {
@@ -66,17 +89,18 @@ def read_files(name: str, files: ScenarioFiles) -> Scenario:
             "events": read_events,
         }
         with errors.capture_error():
-            scenario = replace(scenario, nodes=read_tracks(files.track_paths, lookup))
+            scenario = replace(scenario, nodes=read_tracks(files.track_paths, lookup, duration_s))
         for stem, read_rows in readers.items():
             if stem in paths:
                 with errors.capture_error():
                     scenario = replace(scenario, **{stem: read_rows(paths[stem], lookup)})
     errors.raise_errors()
-    return scenario
+    return scenario, is_shortened
 
 
-def load_directory(directory: Path) -> Scenario:
-    scenario = read_files(directory.resolve().name, find_files(directory))
+def load_directory(directory: Path, duration_s: float | None) -> Scenario:
+    name = decode_file_name(directory.resolve().name)
+    scenario, is_shortened = read_files(name, find_files(directory), duration_s)
     settings = scenario.settings
     surveyed_nodes = [scenario.nodes[index] for index in sorted(scenario.surveyed_nodes)]
     if moving_names := [node.name for node in surveyed_nodes if node.track]:
@@ -85,11 +109,18 @@ def load_directory(directory: Path) -> Scenario:
             *(directory, ", ".join(moving_names)),
         )
     truncated = truncate_scenario(scenario, settings.duration_s)
+    if is_shortened:  # The caller asked to omit the rest.
+        return truncated
     message_count = len(scenario.messages) - len(truncated.messages)
     event_count = len(scenario.events) - len(truncated.events)
     if message_count or event_count:
         logger.warning(
             "warning: %s: %d messages and %d status writes after duration_s=%g are ignored",
             *(directory, message_count, event_count, settings.duration_s),
+        )
+    if late_count := sum(event.time_s > settings.end_s for event in truncated.events):
+        logger.warning(
+            "warning: %s: a simulated run ends at %g s, and omits the later events: %d",
+            *(directory, settings.end_s, late_count),
         )
     return truncated

@@ -1,6 +1,7 @@
 """Parsing of a node list."""
 
 import logging
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -29,7 +30,7 @@ from cellmesh.scenario.source import (
     quote_value,
     warn_of_skipped,
 )
-from cellmesh.scenario.table import Row
+from cellmesh.scenario.table import ErrorCell, Row
 
 NODE_SCHEMA = Schema(
     columns=(
@@ -53,6 +54,8 @@ NODE_SCHEMA = Schema(
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 SITE_HEIGHT_RANGE_M = (0, 3000)
 TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
+# As a sheet saved as CSV spells them, in any language: #N/A, #REF!, #NAME?, #N/D, #NV, #WERT!.
+SPREADSHEET_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NV|[¡¿]?[A-Z/]+0?[!?])")
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +67,8 @@ class NodeEntry(NamedTuple):
 
 def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
     text = normalize_name(row.get_text("channels").replace(",", " ").replace(";", " "))
+    if SPREADSHEET_ERROR_PATTERN.fullmatch(text):
+        raise row.create_error(f"channels={quote_value(text)} {ErrorCell.cause}")
     channels = tuple(dict.fromkeys(text.lower().split()))
     if len(channels) > limits.MAX_CHANNELS_PER_NODE:
         raise row.create_error(

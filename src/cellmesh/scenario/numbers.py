@@ -3,13 +3,14 @@
 import re
 from collections.abc import Iterable
 
+GROUP_MARKS = {".": ",", ",": "."}  # By decimal mark.
 # Decimal mark -> pattern. Digit groups are separated by the other mark, a space or an apostrophe.
 NUMBER_PATTERNS = {
     mark: re.compile(
         rf"[+-]?(?:(?:\d+|[1-9]\d{{0,2}}(?:[{group_mark}\s'\u2019]\d{{3}})+)(?:[{mark}]\d*)?"
         rf"|[{mark}]\d+)(?:[eE][+-]?\d+)?"
     )
-    for mark, group_mark in (".,", ",.")
+    for mark, group_mark in GROUP_MARKS.items()
 }
 LENGTH_UNITS_M = {
     **dict.fromkeys(("m", "metre", "metres", "meter", "meters"), 1.0),
@@ -34,21 +35,21 @@ def parse_compass_angle(text: str, hemispheres: str) -> float | None:
     return angle if hemisphere == hemispheres[0] else -angle
 
 
-def list_readings(text: str) -> dict[str, float]:
+def list_readings(text: str, allows_grouping: bool) -> dict[str, float]:
     """Return the value of `text` under each decimal mark with which it is a number."""
     text = text.replace("\N{MINUS SIGN}", "-")
     return {
         mark: float(re.sub(rf"[^\deE+\-{mark}]", "", text).replace(",", "."))
         for mark, pattern in NUMBER_PATTERNS.items()
-        if pattern.fullmatch(text)
+        if pattern.fullmatch(text) and (allows_grouping or GROUP_MARKS[mark] not in text)
     }
 
 
-def find_decimal_marks(texts: Iterable[str]) -> set[str]:
+def find_decimal_marks(texts: Iterable[str], allows_grouping: bool) -> set[str]:
     """Return the marks of those `texts` that are a number under exactly one decimal mark."""
     marks: set[str] = set()
     for text in texts:
-        readings = list_readings(text)
+        readings = list_readings(text, allows_grouping)
         if len(readings) == 1:
             marks.update(readings)
     return marks

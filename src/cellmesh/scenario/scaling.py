@@ -105,7 +105,11 @@ def remove_radios(rng: random.Random, scenario: Scenario, counts: dict[int, int]
             recipient = names[second if first == message.sender else first]
             message = replace(message, recipient=recipient)
         messages.append(message)
-    return remove_nodes(replace_messages(scenario, messages), removed_names)
+    return replace(  # A run reports what `--without` removed.
+        remove_nodes(replace_messages(scenario, messages), removed_names),
+        removed_nodes=scenario.removed_nodes,
+        removed_message_count=scenario.removed_message_count,
+    )
 
 
 def displace_node(rng: random.Random, node: Node, projection: Projection) -> Node:

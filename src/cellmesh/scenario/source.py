@@ -68,19 +68,19 @@ def format_suggestion(text: str, candidates: Iterable[str]) -> str:
     return f"; did you mean {matches[0]!r}?" if matches else ""
 
 
-def read_bytes(path: Path) -> bytes:
+def read_bytes(path: Path, max_size_bytes: int = MAX_FILE_SIZE_BYTES) -> bytes:
     try:
         with path.open("rb") as file:
-            content = file.read(MAX_FILE_SIZE_BYTES + 1)
+            content = file.read(max_size_bytes + 1)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
-    if len(content) > MAX_FILE_SIZE_BYTES:
-        raise InputError(f"{path}: the file exceeds the limit of {MAX_FILE_SIZE_BYTES >> 20} MiB")
+    if len(content) > max_size_bytes:
+        raise InputError(f"{path}: the file exceeds the limit of {max_size_bytes >> 20} MiB")
     return content
 
 
-def read_text(path: Path) -> str:
-    content = read_bytes(path)
+def read_text(path: Path, max_size_bytes: int = MAX_FILE_SIZE_BYTES) -> str:
+    content = read_bytes(path, max_size_bytes)
     try:
         return io.StringIO(content.decode("utf-8-sig"), newline=None).read()
     except UnicodeDecodeError as error:

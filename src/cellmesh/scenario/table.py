@@ -1,21 +1,24 @@
 """The rows of a table from any file format, and the parsing of their cells."""
 
 import itertools
+import logging
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.header import (
     LENGTH_SUFFIX,
+    Column,
     Schema,
     describe_missing_column,
     index_columns,
+    is_header,
     match_columns,
     normalize_keyword,
 )
@@ -40,9 +43,33 @@ COLUMN_UNITS = {
     "time_s": "s",
 }
 PLAIN_NUMBER_PATTERN = re.compile(r"-?\d+(?:\.(?:\d{1,2}|\d{4,}))?")  # One reading only.
+# A number or an angle, with an optional unit or hemisphere.
+NUMERIC_CELL_PATTERN = re.compile(r"[NSEW]?\W*\d[\d\W]*[a-zA-Z]{0,3}")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
+TIMESTAMP_COLUMNS = ("date", "time")
 
 Choice = TypeVar("Choice")
+
+logger = logging.getLogger(__name__)
+
+
+class UnreadableCell(str):
+    """The text of a workbook cell whose value is not what its author meant as text."""
+
+    cause = "is a formula without a stored result; open and save the workbook in a spreadsheet"
+
+
+class ErrorCell(UnreadableCell):
+    cause = "is a spreadsheet error; correct its formula"
+
+
+class TimestampCell(UnreadableCell):
+    cause = "is a date or a time; format the cell as text, and enter it again"
+
+
+def allows_grouping(column: str) -> bool:
+    """Angles and decibels never reach 1,000, so a mark in them is a decimal mark."""
+    return column in ("time_s", "value") or column.endswith(LENGTH_SUFFIX)
 
 
 def escape_formula(text: str) -> str:
@@ -65,10 +92,18 @@ class Grid:
     header: list[str]
     iterate_rows: Callable[[], Iterable[tuple[int, list[str]]]]
     delimiter: str | None = None  # None for a format whose own numbers have a decimal point.
+    sheet_title: str = ""
+
+
+class Header(NamedTuple):
+    location: Location
+    cells: list[str]
+    columns: dict[str, Column]
+    column_count: int  # Without the empty cells at the end.
 
 
 class Table:
-    """The data rows of one file. Blank rows and repeated headers are skipped.
+    """The data rows of one file. Blank rows are skipped, and a header applies until the next one.
 
     The caller adds its own errors to `errors`, and then raises them all.
     """
@@ -77,42 +112,89 @@ class Table:
         self.grid = grid
         self.schema = schema
         self.errors = ErrorLog()
-        self.columns = index_columns(schema, grid.header_location, grid.header, self.errors)
+        header = self._index_header(grid.header_location, grid.header)
+        self.columns = header.columns  # Those of the first header.
         # The first pass keeps no rows, so that an oversized file is refused quickly.
-        for row in itertools.islice(self._iterate_rows(), schema.max_row_count, None):
-            raise row.create_error(f"the file exceeds the limit of {schema.max_row_count:,} rows")
-        column_count = max(
-            (number for number, cell in enumerate(grid.header, 1) if cell.strip()), default=0
-        )
+        data_rows = (row for row in self._iterate_rows() if not self._is_header(row[1]))
+        for line_number, _ in itertools.islice(data_rows, schema.max_row_count, None):
+            raise self.locate_line(line_number).create_error(
+                f"the file exceeds the limit of {schema.max_row_count:,} rows"
+            )
         self.rows: list[Row] = []
-        for row in self._iterate_rows():
-            if grid.delimiter and "".join(row.cells[column_count:]).strip():
+        for line_number, cells in self._iterate_rows():
+            if self._is_header(cells):
+                if cells != header.cells:
+                    header = self._index_header(self.locate_line(line_number), cells)
+            elif grid.delimiter and "".join(cells[header.column_count :]).strip():
                 self.errors.add_error(
-                    row.location,
-                    f"the row has {len(row.cells)} fields, but the header has {column_count}; "
+                    self.locate_line(line_number),
+                    f"the row has {len(cells)} fields, but the header has {header.column_count}; "
                     f"enclose a value that contains {grid.delimiter!r} in double quotes",
                 )
             else:
-                self.rows.append(row)
+                self.rows.append(Row(self, header, line_number, cells))
+        if grid.sheet_title:
+            self._validate_workbook_cells()
+        if not schema.is_export:
+            self._warn_of_unnamed_columns()
 
     @cached_property
     def decimal_mark(self) -> str | None:
         """The decimal mark that the file's numbers establish, or None if they establish none."""
-        columns, delimiter = self.schema.numeric_columns, self.grid.delimiter
-        texts = {row.split_unit(column)[0] for row in self.rows for column in columns}
-        marks = find_decimal_marks(texts)
-        if delimiter is None or (delimiter == "," and not any("," in text for text in texts)):
+        marks, has_comma = set(), False
+        for column in self.schema.numeric_columns:
+            texts = {row.split_unit(column)[0] for row in self.rows}
+            marks |= find_decimal_marks(texts, allows_grouping(column))
+            has_comma |= any("," in text for text in texts)
+        if self.grid.delimiter is None or (self.grid.delimiter == "," and not has_comma):
             marks.add(".")
         return marks.pop() if len(marks) == 1 else None
 
-    def _iterate_rows(self) -> Iterator["Row"]:
-        for line_number, cells in self.grid.iterate_rows():
-            if cells != self.grid.header and "".join(cells).strip():
-                yield Row(self, line_number, cells)
+    def locate_line(self, line_number: int) -> Location:
+        path, _, item_noun = self.grid.header_location
+        return Location(path, line_number, item_noun)
+
+    def _index_header(self, location: Location, cells: list[str]) -> Header:
+        columns = index_columns(self.schema, location, cells, self.errors)
+        count = max((number for number, cell in enumerate(cells, 1) if cell.strip()), default=0)
+        return Header(location, cells, columns, count)
+
+    def _is_header(self, cells: list[str]) -> bool:
+        return cells == self.grid.header or is_header(self.schema, cells)
+
+    def _iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
+        return (row for row in self.grid.iterate_rows() if "".join(row[1]).strip())
+
+    def _validate_workbook_cells(self) -> None:
+        """Numbers and timestamps are left to their parsers."""
+        for row in self.rows:
+            for name, column in row.header.columns.items():
+                cell = row.cells[column.cell_index]
+                is_parsed = name in self.schema.numeric_columns or name in TIMESTAMP_COLUMNS
+                if isinstance(cell, UnreadableCell) and not is_parsed:
+                    self.errors.add_error(row.location, f"{name}={quote_value(cell)} {cell.cause}")
+
+    def _warn_of_unnamed_columns(self) -> None:
+        for header, group in itertools.groupby(self.rows, lambda row: row.header):
+            rows = list(group)
+            numbers = [
+                str(index + 1)
+                for index, heading in enumerate(header.cells)
+                if not heading.strip()
+                and any("".join(row.cells[index : index + 1]).strip() for row in rows)
+            ]
+            if numbers:
+                logger.warning(
+                    "warning: %s: ignored columns without a header: number %s",
+                    *(header.location, ", ".join(numbers)),
+                )
 
 
 def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -> Table:
-    """Use the grid and the schema that have the most columns in common; the first, of equals."""
+    """Use the sheet and the schema that have the most columns in common; the first, of equals.
+
+    The table starts at the sheet's first header. A data row above that is an error.
+    """
     best_count, best_pair = 0, None
     for schema, grid in itertools.product(schemas, grids):
         if (count := len(match_columns(schema, grid.header))) > best_count:
@@ -121,26 +203,58 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
         raise Location(path, 1).create_error(
             f"no header row; expected {','.join(schemas[0].columns)}"
         )
-    return Table(*best_pair)
+    best_grid, schema = best_pair
+
+    def list_grids_above(grid: Grid) -> list[Grid]:
+        return [
+            each
+            for each in grids
+            if each.sheet_title == grid.sheet_title and each.header_location < grid.header_location
+        ]
+
+    earlier_headers = (
+        each for each in list_grids_above(best_grid) if is_header(schema, each.header)
+    )
+    table = Table(next(earlier_headers, best_grid), schema)
+    for title in list_grids_above(table.grid):
+        if resembles_data_row(table, title.header):
+            table.errors.add_error(
+                title.header_location,
+                f"the row has data, but is above the header on line "
+                f"{table.grid.header_location.line_number}; move the header to the top",
+            )
+    return table
+
+
+def resembles_data_row(table: Table, cells: list[str]) -> bool:
+    """Return whether `cells` has a number, and a plausible value for each required column."""
+    schema, filled_columns = table.schema, set()
+    for name, column in table.columns.items():
+        text = cells[column.cell_index].strip() if column.cell_index < len(cells) else ""
+        if NUMERIC_CELL_PATTERN.fullmatch(text) if name in schema.numeric_columns else text:
+            filled_columns.add(name)
+    return filled_columns >= set(schema.required_columns) and not filled_columns.isdisjoint(
+        (*schema.numeric_columns, "blocked")
+    )
 
 
 @dataclass(slots=True)
 class Row:
     table: Table
+    header: Header
     line_number: int
     cells: list[str]
 
     @property
     def location(self) -> Location:
-        path, _, item_noun = self.table.grid.header_location
-        return Location(path, self.line_number, item_noun)
+        return self.table.locate_line(self.line_number)
 
     def create_error(self, cause: str) -> InputError:
         return self.location.create_error(cause)
 
     def get_text(self, column: str) -> str:
         """Return the trimmed cell, or "" if the column or the cell is absent."""
-        entry = self.table.columns.get(column)
+        entry = self.header.columns.get(column)
         if entry is None or entry.cell_index >= len(self.cells):
             return ""
         text = self.cells[entry.cell_index].strip()
@@ -155,8 +269,8 @@ class Row:
 
     def get_required_text(self, column: str, max_size_bytes: int | None = None) -> str:
         text = self.get_text(column)
-        if column not in self.table.columns:
-            raise self.table.grid.header_location.create_error(describe_missing_column(column))
+        if column not in self.header.columns:
+            raise self.header.location.create_error(describe_missing_column(column))
         if not text:
             raise self.create_error(f"{column} is empty")
         if max_size_bytes is not None:
@@ -189,7 +303,7 @@ class Row:
         """The cell's own unit takes precedence over that of the header."""
         if not self.get_text(column):
             return default
-        unit = self.split_unit(column)[1] or self.table.columns[column].length_unit
+        unit = self.split_unit(column)[1] or self.header.columns[column].length_unit
         if not unit:
             raise self.create_error(
                 f"{column.removesuffix(LENGTH_SUFFIX)} has no unit; "
@@ -209,19 +323,19 @@ class Row:
         text = self.get_required_text(column)
         if PLAIN_NUMBER_PATTERN.fullmatch(text) and minimum <= (value := float(text)) <= maximum:
             return value
-        readings = list_readings(self.split_unit(column)[0])
+        readings = list_readings(self.split_unit(column)[0], allows_grouping(column))
         if not readings:
             raise self.create_error(f"{column}={quote_value(text)} is not a decimal number")
-        values = {value for value in readings.values() if minimum <= value <= maximum}
-        if not values:
+        values = set(readings.values())
+        if len(values) > 1 and self.table.decimal_mark is not None:
+            values = {readings[self.table.decimal_mark]}
+        if not any(minimum <= value <= maximum for value in values):
             raise self.create_error(
                 f"{column}={quote_value(text)} is outside {minimum} to {maximum}"
             )
-        if len(values) == 1:
-            return values.pop()
-        if self.table.decimal_mark is None:
+        if len(values) > 1:
             raise self.create_error(
                 f"{column}={text!r} is ambiguous: {min(values):g} or {max(values):g}; "
                 "remove the thousands separator, or use other than three decimal places"
             )
-        return readings[self.table.decimal_mark]
+        return values.pop()

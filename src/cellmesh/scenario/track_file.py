@@ -15,7 +15,13 @@ from cellmesh.scenario.gpx_file import read_gpx_file
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.model import Node, NodeKind, Waypoint, compute_centre
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.recordings import TrackFile, WaypointEntry, align_recordings, parse_timestamp
+from cellmesh.scenario.recordings import (
+    TrackFile,
+    WaypointEntry,
+    align_recordings,
+    parse_timestamp,
+    skip_unset_clock,
+)
 from cellmesh.scenario.source import warn_of_skipped
 from cellmesh.scenario.table import Row
 
@@ -25,6 +31,7 @@ TRACK_SCHEMA = Schema(
     optional_columns=("name",),  # In a file that is named after a node.
     numeric_columns=("time_s", "latitude", "longitude"),
     max_row_count=limits.MAX_WAYPOINT_COUNT,
+    max_size_bytes=limits.MAX_TRACK_TABLE_SIZE_BYTES,
 )
 # The position log of Meshtastic's Android app, and of other GPS loggers.
 POSITION_LOG_SCHEMA = replace(
@@ -33,8 +40,6 @@ POSITION_LOG_SCHEMA = replace(
     required_column_count=4,
     is_export=True,
 )
-# A radio whose clock is not set reports Unix time 0, which a log shows in the local time zone.
-MAX_UNSET_CLOCK_S = 24 * 3600
 
 
 def parse_time_s(row: Row) -> float:
@@ -48,28 +53,27 @@ def read_track_table(path: Path, lookup: NodeLookup) -> TrackFile:
     table = read_table(path, TRACK_SCHEMA, POSITION_LOG_SCHEMA)
     errors = table.errors
     file_node_index = lookup.find_index(path.stem)
-    if file_node_index is None and "name" not in table.columns:
-        errors.add_error(
-            table.grid.header_location,
-            "add the column 'name', or name the file after a node: "
-            + lookup.describe_unknown_name(path.stem),
-        )
+    headers = {row.header.location: row.header.columns for row in table.rows}
+    for location, columns in ({table.grid.header_location: table.columns} | headers).items():
+        if file_node_index is None and "name" not in columns:
+            errors.add_error(
+                location,
+                "add the column 'name', or name the file after a node: "
+                + lookup.describe_unknown_name(path.stem),
+            )
     has_unix_times = table.schema is POSITION_LOG_SCHEMA
-    entries, without_clock = [], []
+    entries = []
     for row in table.rows:
         node_index = file_node_index
-        if row.get_text("name") or (node_index is None and "name" in table.columns):
+        if row.get_text("name") or (node_index is None and "name" in row.header.columns):
             node_index = errors.try_call(None, lookup.resolve_column, row, "name")
         time_s = errors.try_call(None, parse_time_s, row)
         coordinates = parse_fix(row)
-        if node_index is None or time_s is None or coordinates is None:
-            continue
-        if has_unix_times and time_s < MAX_UNSET_CLOCK_S:
-            without_clock.append(row.location)
-        else:
+        if node_index is not None and time_s is not None and coordinates is not None:
             entries.append(WaypointEntry(row.location, node_index, Waypoint(time_s, *coordinates)))
-    warn_of_skipped(without_clock, "point", "from a clock that was not set")
-    return TrackFile(entries, errors, has_unix_times)
+    return TrackFile(
+        skip_unset_clock(entries) if has_unix_times else entries, errors, has_unix_times
+    )
 
 
 class TrackBuilder:
@@ -92,9 +96,9 @@ class TrackBuilder:
         file.errors.raise_errors()
         warn_of_skipped(without_fix, "point", NO_FIX_CAUSE)
 
-    def attach_tracks(self) -> tuple[Node, ...]:
+    def attach_tracks(self, duration_s: float) -> tuple[Node, ...]:
         tracks = {index: list(entries.values()) for index, entries in self._tracks.items()}
-        for entry in align_recordings(self._recorded_entries):
+        for entry in align_recordings(self._recorded_entries, duration_s):
             track = tracks.setdefault(entry.node_index, [])
             if entry.node_index in self._tracks:
                 raise entry.location.create_error(
@@ -127,7 +131,7 @@ class TrackBuilder:
             )
 
 
-def read_tracks(paths: Iterable[Path], lookup: NodeLookup) -> tuple[Node, ...]:
+def read_tracks(paths: Iterable[Path], lookup: NodeLookup, duration_s: float) -> tuple[Node, ...]:
     """Return the nodes of `lookup` with their tracks."""
     builder = TrackBuilder(lookup.nodes)
     errors = FileErrors()
@@ -140,4 +144,4 @@ def read_tracks(paths: Iterable[Path], lookup: NodeLookup) -> tuple[Node, ...]:
                 f"{path}: the tracks exceed the limit of {limits.MAX_WAYPOINT_COUNT:,} waypoints"
             )
     errors.raise_errors()
-    return builder.attach_tracks()
+    return builder.attach_tracks(duration_s)

@@ -10,6 +10,7 @@ from cellmesh.errors import InputError
 from cellmesh.scenario.event_file import EVENT_SCHEMA
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.link_file import LINK_SCHEMA
+from cellmesh.scenario.loading import load_written_scenario
 from cellmesh.scenario.message_file import MESSAGE_SCHEMA
 from cellmesh.scenario.model import Scenario, Settings
 from cellmesh.scenario.node_file import NODE_SCHEMA
@@ -113,7 +114,10 @@ def write_files(scenario: Scenario, directory: Path) -> None:
 
 
 def write_scenario(scenario: Scenario, directory: Path) -> None:
-    """Create `directory` if needed. A directory that is not empty raises `InputError`."""
+    """Create `directory` if needed. A directory that is not empty raises `InputError`.
+
+    So does a generated or edited scenario that exceeds a limit, and would not load again.
+    """
     try:
         directory.mkdir(parents=True, exist_ok=True)
         if any(directory.iterdir()):
@@ -121,3 +125,11 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
         write_files(scenario, directory)
     except OSError as error:
         raise InputError(f"{error.filename or directory}: {error.strerror}") from error
+    try:
+        load_written_scenario(directory)
+    except InputError as error:
+        for path in directory.iterdir():
+            path.unlink()
+        raise InputError(
+            f"the resulting scenario would be invalid, so nothing was written:\n{error}"
+        ) from error

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME
 from cellmesh.errors import InputError
+from cellmesh.scenario.loading import decode_file_name
 from cellmesh.scenario.model import Scenario
 from cellmesh.scenario.writing import write_scenario
 
@@ -32,6 +33,8 @@ def create_default_output_directory(scenario_name: str) -> Path:
 
 def create_empty_directory(output_directory: Path) -> None:
     """Accept a new or empty directory, and raise `InputError` for any other."""
+    if (name := decode_file_name(str(output_directory))) != str(output_directory):
+        raise InputError(f"{name}: the output path is not UTF-8, which Parquet files need")
     try:
         output_directory.mkdir(parents=True, exist_ok=True)
         if any(output_directory.iterdir()):

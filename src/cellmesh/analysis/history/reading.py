@@ -28,7 +28,7 @@ from cellmesh.analysis.history.tables import (
     get_table_path,
 )
 from cellmesh.errors import InputError
-from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.loading import load_written_scenario
 from cellmesh.scenario.model import to_microseconds
 
 Columns = dict[str, NDArray[Any]]
@@ -129,7 +129,7 @@ class History:
                 f"{self.manifest.end_us / 1e6:g} s, so its history has no valid metrics"
             )
         self._schemas = SCHEMAS_BY_FORMAT_VERSION[self.manifest.format_version]
-        self.scenario = load_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
+        self.scenario = load_written_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
         self.node_count = len(self.scenario.nodes)
         self.end_us = self.manifest.end_us
         self.warmup_us = to_microseconds(self.scenario.settings.warmup_s)

@@ -17,7 +17,7 @@ from cellmesh.analysis.details import DETAILS_DIRECTORY_NAME
 from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME
 from cellmesh.analysis.verdicts import Outcome
 from cellmesh.errors import InputError
-from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.loading import load_written_scenario
 from cellmesh.scenario.model import Scenario
 from cellmesh.scenario.table import escape_formula
 
@@ -145,7 +145,7 @@ def load_results(output_directory: Path, results_directory: Path | None = None) 
                 check_run(output_directory, results_directory=Path(directory))
                 return load_results(output_directory, Path(directory))
         summary = msgspec.convert(fields, Summary)
-    scenario = load_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
+    scenario = load_written_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
     names = {escape_formula(node.name): node.name for node in scenario.nodes}
     names = {escaped: name for escaped, name in names.items() if escaped != name}
 

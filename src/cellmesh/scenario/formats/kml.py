@@ -1,7 +1,10 @@
 """The point placemarks of a KML or KMZ file as nodes. `ExtendedData` fields are columns."""
 
+import logging
+import posixpath
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import unquote
 
 from lxml import etree
 
@@ -11,18 +14,40 @@ from cellmesh.scenario.formats.records import Record, create_record
 from cellmesh.scenario.formats.xml_document import locate_element, parse_xml
 from cellmesh.scenario.header import normalize_keyword
 from cellmesh.scenario.kinds import KIND_COLUMN_SYNONYMS, KINDS
-from cellmesh.scenario.source import read_bytes, warn_of_skipped
+from cellmesh.scenario.source import Location, quote_value, read_bytes, warn_of_skipped
+
+logger = logging.getLogger(__name__)
+
+
+def get_link_target(link: etree._Element) -> str:
+    return link.findtext("*/{*}href", "").strip()
 
 
 def read_document(path: Path) -> etree._Element:
+    """In a KMZ, each `<NetworkLink>` to another member becomes a `<Folder>` with its content."""
     content = read_bytes(path)
-    if path.suffix.lower() == ".kmz":
-        with open_archive(path, content) as archive:
-            names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
-            if not names:
-                raise InputError(f"{path}: the archive holds no .kml file")
-            content = archive.read(names[0])
-    return parse_xml(path, content)
+    if path.suffix.lower() != ".kmz":
+        return parse_xml(path, content)
+    with open_archive(path, content) as archive:
+        unread_names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
+        if not unread_names:
+            raise InputError(f"{path}: the archive holds no .kml file")
+
+        def read_member(name: str) -> etree._Element:
+            unread_names.remove(name)
+            document = parse_xml(path / name, archive.read(name))
+            for link in list(document.iter("{*}NetworkLink")):
+                target = posixpath.join(posixpath.dirname(name), get_link_target(link))
+                for linked_name in map(posixpath.normpath, (target, unquote(target))):
+                    if linked_name in unread_names:
+                        link.tag = "Folder"
+                        link.append(read_member(linked_name))
+            return document
+
+        root = read_member(min(unread_names, key=lambda name: name.count("/")))
+    for name in unread_names:
+        logger.warning("warning: %s: %s is not read: no document links to it", path, name)
+    return root
 
 
 def iterate_fields(
@@ -50,8 +75,15 @@ def find_container_kind(placemark: etree._Element) -> str:
 
 def iterate_placemark_records(path: Path) -> Iterator[Record]:
     other_shapes = []
-    for placemark in read_document(path).iter("{*}Placemark"):
+    root = read_document(path)
+    for link in root.iter("{*}NetworkLink"):
+        target = quote_value(get_link_target(link))
+        logger.warning("warning: %s: the <NetworkLink> to %s is not read", path, target)
+    has_several_documents = root.find(".//{*}kml") is not None  # Their line numbers overlap.
+    for number, placemark in enumerate(root.iter("{*}Placemark"), 1):
         location = locate_element(path, placemark)
+        if has_several_documents:
+            location = Location(path, number, "placemark")
         points = placemark.findall(".//{*}Point")
         if len(points) != 1:
             other_shapes.append(location)

@@ -33,7 +33,7 @@ def read_table(path: Path, *schemas: Schema) -> Table:
         from cellmesh.scenario.formats.xlsx_table import read_xlsx_table  # openpyxl loads slowly.
 
         return read_xlsx_table(path, *schemas)
-    return parse_csv_table(path, read_text(path), *schemas)
+    return parse_csv_table(path, read_text(path, schemas[0].max_size_bytes), *schemas)
 
 
 def read_node_table(path: Path, schema: Schema) -> NodeTable:

@@ -8,6 +8,7 @@ import numpy as np
 
 from cellmesh.channel.mobility import Projection
 from cellmesh.scenario.geometry import Coordinates
+from cellmesh.scenario.limits import MAX_ABSOLUTE_LATITUDE
 
 COORDINATE_DECIMAL_PLACES = 6  # About 0.1 m.
 
@@ -53,4 +54,5 @@ def unproject_points(projection: Projection, points: Sequence[complex]) -> list[
     rows = np.round(
         projection.unproject(np.stack([array.real, array.imag])), COORDINATE_DECIMAL_PLACES
     )
+    rows[0] = rows[0].clip(-MAX_ABSOLUTE_LATITUDE, MAX_ABSOLUTE_LATITUDE)
     return list(zip(*rows.tolist(), strict=True))

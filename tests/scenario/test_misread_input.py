@@ -1,0 +1,214 @@
+"""Files that must give the right scenario or an error, and never another scenario."""
+
+import csv
+import zipfile
+from datetime import date
+
+import openpyxl
+import pytest
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.loading import load_scenario
+
+HEADER = ["Name", "Kind", "Lat", "Lon"]
+RADIO = ["anna", "handheld", 39.39, -120.98]
+
+
+def create_workbook(rows):
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    return workbook
+
+
+def load_workbook_nodes(tmp_path, workbook):
+    workbook.save(tmp_path / "a.xlsx")
+    return load_scenario(tmp_path / "a.xlsx").nodes
+
+
+def load_csv_nodes(tmp_path, rows, delimiter=","):
+    with (tmp_path / "a.csv").open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file, delimiter=delimiter).writerows(rows)
+    return load_scenario(tmp_path / "a.csv").nodes
+
+
+@pytest.fixture(params=["csv", "xlsx"])
+def load_nodes(request, tmp_path):
+    if request.param == "csv":
+        return lambda rows: load_csv_nodes(tmp_path, rows)
+    return lambda rows: load_workbook_nodes(tmp_path, create_workbook(rows))
+
+
+def test_each_header_applies_to_the_rows_below_it(load_nodes):
+    second_header = ["Kind", "Name", "Lon", "Lat", "Antenna height (m)"]
+    nodes = load_nodes([HEADER, RADIO, [], second_header, ["repeater", "ridge", -121, 39.4, 12]])
+    assert [(node.name, node.latitude, node.antenna_height_m) for node in nodes] == [
+        ("anna", 39.39, 1.5),
+        ("ridge", 39.4, 12),
+    ]
+
+
+@pytest.mark.parametrize("first_rows", [[RADIO], [["Name", "Typ", "Y", "X"], RADIO]])
+def test_data_above_the_header_is_refused(first_rows, load_nodes):
+    with pytest.raises(InputError, match=rf":{len(first_rows)}: the row has data, but is above"):
+        load_nodes([*first_rows, HEADER, ["ridge", "repeater", 39.4, -121]])
+
+
+def test_link_between_nodes_named_like_columns_is_no_header(create_directory):
+    files = {
+        "nodes.csv": "name,kind,lat,lon\nsender,base,39,-121\nreceiver,base,39.1,-121",
+        "links.csv": "from,to,blocked\nsender,receiver,yes",
+    }
+    assert len(load_scenario(create_directory(files)).links) == 1
+
+
+def test_column_without_a_header_gets_a_warning(load_nodes, caplog):
+    load_nodes([["Name", None, "Kind", "Lat", "Lon"], ["anna", 30, *RADIO[1:]]])
+    assert ":1: ignored columns without a header: number 2" in caplog.text
+
+
+@pytest.mark.parametrize("text", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV"])
+def test_spreadsheet_error_is_no_channel(text, load_nodes):
+    with pytest.raises(InputError, match=r":2: channels=.* is a spreadsheet error"):
+        load_nodes([[*HEADER, "Channels"], [*RADIO, text]])
+
+
+def test_stored_channel_that_resembles_an_error_is_read(tmp_path):
+    [node] = load_csv_nodes(tmp_path, [[*HEADER, "Channels"], [*RADIO, "#n/a"]])
+    assert node.channels == ("#n/a",)
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [(date(2026, 1, 2), "is a date"), ("=B2", "is a formula"), ("#REF!", "is a spreadsheet error")],
+)
+def test_workbook_cell_that_is_not_text_is_refused(value, expected, create_directory):
+    directory = create_directory()
+    rows = [["time_s", "sender", "recipient", "text", "notes"], [5, "anna", "#all", value, value]]
+    create_workbook(rows).save(directory / "messages.xlsx")
+    with pytest.raises(InputError, match=f"^[^\n]*xlsx:2: text=.* {expected}[^\n]*$"):
+        load_scenario(directory)
+
+
+@pytest.mark.parametrize(
+    ("number_format", "expected_m"),
+    [
+        *((each, 9.14) for each in ('0 "ft"', '#,##0.0" feet"', r"0\ \f\t", r"General\'")),
+        *((each, 30) for each in ('0 "m"', "#,##0.00_);(#,##0.00)", "0.0 ", "@")),
+    ],
+)
+def test_workbook_number_format_gives_the_unit(number_format, expected_m, tmp_path):
+    workbook = create_workbook([[*HEADER, "Antenna height (m)"], [*RADIO, 30]])
+    workbook.active["E2"].number_format = number_format
+    assert load_workbook_nodes(tmp_path, workbook)[0].antenna_height_m == expected_m
+
+
+def test_workbook_hidden_sheet_is_not_read(tmp_path, caplog):
+    workbook = create_workbook([[*HEADER, "Channels"], ["old", *RADIO[1:]]])
+    workbook.active.sheet_state = "hidden"
+    workbook.active = workbook.create_sheet("Current")
+    for row in (HEADER, RADIO):
+        workbook.active.append(row)
+    assert [node.name for node in load_workbook_nodes(tmp_path, workbook)] == ["anna"]
+    assert "the hidden sheet 'Sheet' is not read" in caplog.text
+
+
+@pytest.mark.parametrize("tag", ["mergeCell", "hyperlink"])
+def test_huge_range_is_refused_before_the_workbook_is_loaded(tag, tmp_path, monkeypatch):
+    with zipfile.ZipFile(tmp_path / "a.xlsx", "w") as archive:
+        archive.writestr("xl/worksheets/sheet1.xml", f'<sheet><{tag} ref="F1:Z1048576"/></sheet>')
+    monkeypatch.delattr(openpyxl, "load_workbook")
+    with pytest.raises(InputError, match="limit of 500,000 cells"):
+        load_scenario(tmp_path / "a.xlsx")
+
+
+@pytest.mark.parametrize(
+    ("position", "height", "expected"),
+    [
+        (["39.37", "-121"], "10,500", "is outside"),
+        (["39.375", "-121"], "10,500", "is outside"),
+        (["39,37", "-121"], "10.500", "is outside"),
+        (["39", "-121"], "10,500", "is ambiguous"),
+    ],
+)
+def test_grouped_height_is_not_read_as_a_fraction(position, height, expected, tmp_path):
+    rows = [[*HEADER, "Site height (ft)"], ["ridge", "repeater", *position, height]]
+    with pytest.raises(InputError, match=expected):
+        load_csv_nodes(tmp_path, rows, ";")
+
+
+def test_angle_with_three_decimal_places_establishes_the_decimal_mark(tmp_path):
+    rows = [[*HEADER, "Site height (m)"], ["ridge", "repeater", "39,375", "-121,125", "1.200"]]
+    [node] = load_csv_nodes(tmp_path, rows, ";")
+    assert (*node.coordinates, node.site_height_m) == (39.375, -121.125, 1200)
+
+
+def format_kml(name, *link_targets):
+    links = "".join(
+        f"<NetworkLink><name>Repeaters</name><Link><href>{target}</href></Link></NetworkLink>"
+        for target in link_targets
+    )
+    return (
+        f'<kml xmlns="http://www.opengis.net/kml/2.2"><Document><Placemark><name>{name}</name>'
+        f"<Point><coordinates>-121,39</coordinates></Point></Placemark>{links}</Document></kml>"
+    )
+
+
+def test_kmz_layers_are_read(tmp_path, caplog):
+    with zipfile.ZipFile(tmp_path / "a.kmz", "w") as archive:
+        archive.writestr("layers/high sites.kml", format_kml("ridge", "../doc.kml", "low.kml"))
+        archive.writestr("doc.kml", format_kml("hall", "layers/high%20sites.kml", "absent.kml"))
+        archive.writestr("layers/low.kml", format_kml("tower"))
+        archive.writestr("old.kml", format_kml("old"))
+    assert [(node.name, node.kind) for node in load_scenario(tmp_path / "a.kmz").nodes] == [
+        ("hall", "handheld"),
+        ("ridge", "repeater"),
+        ("tower", "repeater"),
+    ]
+    assert "<NetworkLink> to 'absent.kml' is not read" in caplog.text
+    assert "old.kml is not read" in caplog.text
+
+
+@pytest.mark.parametrize("time", ["10.45", "10,45", "10:45.5", "10.45+02:00"])
+def test_fraction_before_the_seconds_is_refused(time, create_directory):
+    text = f"date;time;lat;lon\n2026-08-01;10:00:00,5;39.3;-121\n2026-08-01;{time};39.4;-121"
+    with pytest.raises(InputError, match=r"anna.csv:3: time=.* is not in ISO 8601"):
+        load_scenario(create_directory({"tracks/anna.csv": text}))
+
+
+@pytest.fixture
+def load_recorded_times(create_directory):
+    def load(*times):
+        points = "".join(
+            f'\n<trkpt lat="39.3" lon="-121"><time>{time}</time></trkpt>' for time in times
+        )
+        files = {"anna.gpx": f"<gpx><trk><trkseg>{points}</trkseg></trk></gpx>"}
+        return [point.time_s for point in load_scenario(create_directory(files)).nodes[1].track]
+
+    return load
+
+
+def test_recording_skips_a_point_from_an_unset_clock(load_recorded_times, caplog):
+    assert load_recorded_times("1970-01-01", "2026-08-01T10:00", "2026-08-01T10:01") == [0, 60]
+    assert "anna.gpx:2: skipped 1 point from a clock that was not set" in caplog.text
+
+
+def test_recording_with_relative_times_is_read(load_recorded_times):
+    assert load_recorded_times("1970-01-01T00:00", "1970-01-01T00:01") == [0, 60]
+
+
+@pytest.mark.parametrize(
+    ("old_times", "expected"),
+    [
+        (["2026-07-25T10:00"], ":2: the first point is 7.0 days older"),
+        (["1980-01-06T00:00", "1980-01-06T00:01"], ":5: the point is 17,009 days after"),
+    ],
+)
+def test_recording_with_an_old_start_is_refused(old_times, expected, load_recorded_times):
+    with pytest.raises(InputError, match=expected):
+        load_recorded_times(*old_times, "2026-08-01T10:00", "2026-08-01T10:01")
+
+
+def test_recording_that_lies_after_the_run_gets_a_warning(load_recorded_times, caplog):
+    load_recorded_times("2026-07-31T20:00", "2026-08-01T10:00", "2026-08-01T10:01")
+    assert "only 1 of the recording's 3 points are within duration_s=4500" in caplog.text
