@@ -33,6 +33,17 @@ SUMMARY_AT_LIMITS = {
 }
 
 
+def create_unconverged_fields(duration_s, *other_convergences_s):
+    periods = [{"start_s": 0, "end_s": duration_s, "convergence_s": None}]
+    periods += [{"start_s": 0, "end_s": 300, "convergence_s": s} for s in other_convergences_s]
+    return {"convergence_s": None, "quiet_periods": periods}
+
+
+def test_short_quiet_period_leaves_the_verdict_to_the_others():
+    verdicts = judge_promises(SUMMARY_AT_LIMITS | create_unconverged_fields(2, 120))
+    assert verdicts["gone_and_convergence"].outcome is Outcome.KEPT
+
+
 def test_figures_at_their_limits_keep_every_promise():
     outcomes = [verdict.outcome for verdict in judge_promises(SUMMARY_AT_LIMITS).values()]
     assert (outcomes, describe_outcomes(outcomes)) == (["kept"] * 5, "Every promise was kept.")
@@ -52,7 +63,10 @@ def test_each_safety_violation_breaks_one_promise(kind):
         ({"false_gone_count": 1}, "gone_and_convergence", "broken"),
         ({"late_gone_count": 1}, "gone_and_convergence", "broken"),
         ({"convergence_s": 120.1}, "gone_and_convergence", "missed"),
-        ({"convergence_s": None}, "gone_and_convergence", "missed"),
+        (create_unconverged_fields(120), "gone_and_convergence", "missed"),
+        (create_unconverged_fields(119.9), "gone_and_convergence", "not tested"),
+        (create_unconverged_fields(2, 120.1), "gone_and_convergence", "missed"),
+        (create_unconverged_fields(2, None), "gone_and_convergence", "missed"),
         ({"status_staleness_s": {"max": 60.1}}, "staleness", "missed"),
         ({"stuck_copy_count": 1}, "staleness", "missed"),
         ({"message_delivery_ratio": 0.9999}, "message_order", "missed"),

@@ -18,6 +18,7 @@ from cellmesh.analysis.metrics.delays import measure_messages, summarize_message
 from cellmesh.analysis.metrics.isolation import measure_isolation
 from cellmesh.analysis.metrics.percentiles import Figures, encode_figure
 from cellmesh.analysis.reader_pass import ReaderPass
+from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.verdicts import judge_promises
 from cellmesh.analysis.violations import (
@@ -113,7 +114,8 @@ def check_run(
         summary["wall_time_s"] = _read_wall_time_s(summary_path, summary["history_sha256"])
     else:
         summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
-    summary_path.write_text(json.dumps(summary, indent=2, allow_nan=False) + "\n")
+    with open_replacement(summary_path) as file:
+        file.write(json.dumps(summary, indent=2, allow_nan=False) + "\n")
     findings = [each for each in violations if each.kind not in UNAVOIDABLE_KINDS]
     return CheckResult(
         summary,

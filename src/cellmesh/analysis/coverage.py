@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.channel.propagation import Propagation
-from cellmesh.scenario.model import NodeKind, Scenario, to_microseconds
+from cellmesh.scenario.model import COVERAGE_SEED_COUNT, NodeKind, Scenario, to_microseconds
 
 MIN_SAMPLE_PERIOD_S = 60
 MAX_SAMPLE_COUNT = 91
@@ -146,6 +146,10 @@ def _survey_links(scenario: Scenario, is_repeater: NDArray[np.bool_]) -> _Survey
         (is_served & (repeater_counts == 1)[:, None]).sum(axis=0),
         is_cut_off.max(axis=0),
     )
+
+
+def list_seeds(scenario: Scenario, count: int = COVERAGE_SEED_COUNT) -> list[int]:
+    return list(range(scenario.settings.seed, scenario.settings.seed + count))
 
 
 def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:

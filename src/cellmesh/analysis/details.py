@@ -11,6 +11,7 @@ import numpy as np
 from cellmesh.analysis.intervals import SECOND_US, Floats
 from cellmesh.analysis.metrics.convergence import PeriodResult
 from cellmesh.analysis.metrics.delays import DELAY_PERCENTILES, EligiblePairs, MessageOutcome
+from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.violations import format_time
 from cellmesh.scenario.table import escape_formula
@@ -80,6 +81,9 @@ class _MessageRow(NamedTuple):
     undelivered_recipients: str
     max_catch_up_delay_s: float
     slowest_catch_up_recipient: str
+    intended_completion_s: float
+    intended_slowest_recipient: str
+    intended_undelivered_count: int
 
 
 def _format_field(value: Any) -> Any:
@@ -95,7 +99,7 @@ class DetailWriter:
         self._directory.mkdir(exist_ok=True)
 
     def _write_rows(self, name: str, header: Iterable[str], rows: Iterable[Iterable[Any]]) -> None:
-        with (self._directory / f"{name}.csv").open("w", encoding="utf-8", newline="") as file:
+        with open_replacement(self._directory / f"{name}.csv") as file:
             writer = csv.writer(file, lineterminator="\n")
             writer.writerow(header)
             writer.writerows(map(_format_field, row) for row in rows)
@@ -171,6 +175,10 @@ class DetailWriter:
             len(undelivered),
             "; ".join(undelivered[:MAX_LISTED_READER_COUNT]),
             *self._find_slowest(outcome, outcome.catch_up_delays_s),
+            *self._find_slowest(
+                outcome, np.where(outcome.is_timed, outcome.delivery_delays_s, math.nan)
+            ),
+            int((~outcome.is_delivered).sum()) if outcome.is_timed else 0,
         )
 
     def write_unconverged(self, lags: Sequence[NamedLag]) -> None:

@@ -42,6 +42,10 @@ INBOX_KINDS = {
     ViolationKind.FALSE_HISTORY_RESET,
 }
 GONE_KINDS = {ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE}
+EXPLANATIONS = {
+    ViolationKind.FALSE_GONE: "False gone: a node that had been in contact was reported gone.",
+    ViolationKind.LATE_GONE: "Late gone: a node was still shown when it should have been gone.",
+}
 
 PROMISE_TEXTS = {
     "versions": "No radio shows a value that goes back in time, or that its owner did not write.",
@@ -106,7 +110,18 @@ def _judge_staleness(summary: Figures) -> Verdict:
 def _judge_convergence(summary: Figures) -> Verdict:
     convergence_s, report_count = summary["convergence_s"], summary["gone_report_count"]
     if convergence_s is None:
-        return Verdict(Outcome.MISSED, "Copies still differed when a quiet period ended.")
+        # A period that ends before the promised time shows neither a miss nor convergence.
+        times_s = [
+            period["convergence_s"]
+            for period in summary["quiet_periods"]
+            if period["convergence_s"] is not None
+            or round(period["end_s"] - period["start_s"], 6) >= MAX_CONVERGENCE_S
+        ]
+        if not times_s:
+            return Verdict(Outcome.UNTESTED, f"No quiet period lasted {MAX_CONVERGENCE_S} s.")
+        if None in times_s:
+            return Verdict(Outcome.MISSED, "Copies still differed when a quiet period ended.")
+        convergence_s = max(times_s)
     if not (convergence_s or report_count or summary["shown_version_count"]):
         return Verdict(Outcome.UNTESTED, "No node heard another.")
     return Verdict(
@@ -124,11 +139,11 @@ def judge_promises(summary: Figures) -> dict[str, Verdict]:
     }
 
     def take_violations(kinds: set[ViolationKind]) -> Verdict | None:
-        causes = [
-            f"{kind.replace('_', ' ')}: {counts.pop(kind):,}"
-            for kind in sorted(kinds & counts.keys())
-        ]
-        return Verdict(Outcome.BROKEN, f"Violations ({', '.join(causes)}).") if causes else None
+        found_kinds = sorted(kind for kind in kinds if kind in counts)
+        causes = [f"{kind.replace('_', ' ')}: {counts.pop(kind):,}" for kind in found_kinds]
+        explanations = [EXPLANATIONS[kind] for kind in found_kinds if kind in EXPLANATIONS]
+        evidence = " ".join([f"Violations ({', '.join(causes)}).", *explanations])
+        return Verdict(Outcome.BROKEN, evidence) if causes else None
 
     verdicts = {
         "versions": take_violations(VERSION_KINDS)

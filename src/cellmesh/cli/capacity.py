@@ -44,7 +44,7 @@ def create_list_parser(
 @click.command("capacity")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @output_option
-@experiment.protocol_option
+@experiment.create_protocol_option(f"{DEFAULT_PROTOCOL} with SCENARIO, and otherwise all")
 @click.option(
     "--radios",
     "radio_counts",

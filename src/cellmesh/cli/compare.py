@@ -18,7 +18,7 @@ from cellmesh.cli.terminal import escape_text, format_table
 @click.command("compare")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @output_option
-@experiment.protocol_option
+@experiment.create_protocol_option("all")
 @click.option(
     "--variant",
     "variant_names",

@@ -11,6 +11,7 @@ import click
 from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
+from cellmesh.scenario.model import COVERAGE_SEED_COUNT
 
 if TYPE_CHECKING:
     from cellmesh.analysis.coverage import Coverage, RadioCoverage, RepeaterCoverage
@@ -132,7 +133,7 @@ def _format_links(title: str, links: Sequence["RepeaterLink"], max_row_count: in
 @click.option(
     "--seed-count",
     type=click.IntRange(1, 20),
-    default=5,
+    default=COVERAGE_SEED_COUNT,
     show_default=True,
     help="Combine so many consecutive seeds, each with other shadowing.",
 )
@@ -156,13 +157,13 @@ def coverage_command(
 
     SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
     """
-    from cellmesh.analysis.coverage import compute_coverage
+    from cellmesh.analysis.coverage import compute_coverage, list_seeds
     from cellmesh.planning.repeater_links import list_repeater_links
 
     if map_path and map_path.suffix.lower() not in MAP_SUFFIXES:
         raise InputError(f"--map {map_path}: the suffix must be one of {', '.join(MAP_SUFFIXES)}")
     scenario = load_edited_scenario(scenario_source, seed, name_lists)
-    seeds = list(range(scenario.settings.seed, scenario.settings.seed + seed_count))
+    seeds = list_seeds(scenario, seed_count)
     coverage = compute_coverage(scenario, seeds)
     links = list_repeater_links(scenario, seeds)
     seed_text = f"seeds {seeds[0]} to {seeds[-1]}" if seed_count > 1 else f"seed {seeds[0]}"

@@ -1,11 +1,12 @@
 """What `cellmesh compare` and `cellmesh capacity` share: options, progress and exit status."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+from click.decorators import FC
 
 from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
 from cellmesh.cli.run_output import exit_on_run_failure, select_output_directory
@@ -19,15 +20,19 @@ TABLE_FILE_NAME = "table.txt"
 CHART_FILE_NAME = "chart.png"
 RESULTS_FILE_NAME = "results.json"
 
-protocol_option = click.option(
-    "--protocol",
-    "protocols",
-    type=parse_protocol,
-    metavar="NAME",
-    multiple=True,
-    default=list(PROTOCOLS),
-    help=f"Run only this protocol: {PROTOCOL_HELP}. Repeatable.  [default: all]",
-)
+
+def create_protocol_option(default_help: str) -> Callable[[FC], FC]:
+    return click.option(
+        "--protocol",
+        "protocols",
+        type=parse_protocol,
+        metavar="NAME",
+        multiple=True,
+        default=list(PROTOCOLS),
+        help=f"Run only this protocol: {PROTOCOL_HELP}. Repeatable.  [default: {default_help}]",
+    )
+
+
 jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
 )

@@ -1,9 +1,10 @@
 """The largest scenario of a series that each protocol serves."""
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
@@ -29,6 +30,11 @@ def compute_load_factor(on_time_ratio: float, staleness_p95_s: float) -> float:
     return max((1 - on_time_ratio) / (1 - MIN_ON_TIME_RATIO), staleness_p95_s / MAX_STALENESS_P95_S)
 
 
+def compute_sampled_mean(ratios: Iterable[float]) -> float:
+    """A seed without messages has a ratio of NaN, and is left out. If all are, return NaN."""
+    return statistics.fmean([ratio for ratio in ratios if not math.isnan(ratio)] or [math.nan])
+
+
 @dataclass(frozen=True)
 class Point:
     """One variant at one size, over all seeds."""
@@ -40,11 +46,11 @@ class Point:
     @property
     def delivery_ratio(self) -> float:
         """The share of all addressed recipients, whether connected or not."""
-        return statistics.fmean(result.intended_delivery_ratio for result in self.results)
+        return compute_sampled_mean(result.intended_delivery_ratio for result in self.results)
 
     @property
     def on_time_ratio(self) -> float:
-        return statistics.fmean(result.on_time_ratio for result in self.results)
+        return compute_sampled_mean(result.on_time_ratio for result in self.results)
 
     @property
     def staleness_p95_s(self) -> float:
@@ -80,6 +86,12 @@ class Curve:
     unit: str  # That of the sizes.
     points: Sequence[Point]  # The variant with the lowest load factor at each size, ascending.
     results: Sequence[CaseResult]  # Of all variants.
+    # At each size where its point delivers too little: a variant that delivers enough, if any.
+    delivery_points: Sequence[Point] = ()
+
+    @property
+    def all_points(self) -> list[Point]:
+        return sorted([*self.points, *self.delivery_points], key=lambda point: point.size)
 
     @property
     def delivery_capacity(self) -> int:
@@ -97,7 +109,7 @@ class Curve:
         return self.find_max_size(Point.keeps_staleness_promise)
 
     def find_max_size(self, is_met: Callable[[Point], bool]) -> int:
-        return max((point.size for point in self.points if is_met(point)), default=0)
+        return max((point.size for point in self.all_points if is_met(point)), default=0)
 
 
 class CapacitySearch:
@@ -152,9 +164,18 @@ class CapacitySearch:
             for size in self._series.scenarios
             if size <= last_size
         ]
+        ranked_points = [
+            sorted(points, key=lambda point: point.load_factor) for points in points_by_size
+        ]
         return Curve(
             protocol,
             self._series.unit,
-            [min(points, key=lambda point: point.load_factor) for points in points_by_size],
+            [points[0] for points in ranked_points],
             [result for points in points_by_size for point in points for result in point.results],
+            [
+                point
+                for best_point, *other_points in ranked_points
+                if not best_point.delivers_messages()
+                for point in itertools.islice(filter(Point.delivers_messages, other_points), 1)
+            ],
         )

@@ -76,7 +76,7 @@ def list_capacity_rows(curves: Sequence[Curve]) -> list[Sequence[str]]:
             format_seconds(point.max_staleness_s),
         )
         for curve in curves
-        for point in curve.points
+        for point in curve.all_points
     ]
     return table
 
@@ -117,7 +117,8 @@ def _describe_verdict(point: Point) -> str:
 
 def _describe_limit(curve: Curve, is_met: Callable[[Point], bool]) -> str:
     """Name the largest size that passes, the next one, and any smaller ones that fail."""
-    failed_counts = [point.size for point in curve.points if not is_met(point)]
+    passed_counts = {point.size for point in curve.all_points if is_met(point)}
+    failed_counts = [point.size for point in curve.points if point.size not in passed_counts]
     limit = curve.find_max_size(is_met)
     if not limit:
         return "none of the sizes tried"

@@ -13,6 +13,7 @@ from typing import NamedTuple
 FINAL_QUIET_S = 300
 BOOT_WINDOW_S = 60
 SHUTDOWN_TIMEOUT_S = 30
+COVERAGE_SEED_COUNT = 5  # The consecutive seeds whose shadowing a coverage figure combines.
 BROADCAST_CHANNEL = "#all"
 DERIVED = math.nan  # The default of a setting that follows from other settings.
 

@@ -1,10 +1,11 @@
 """Who was cut off from the mesh, for how long, and which repeater the mesh depends on most."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from cellmesh.analysis.coverage import compute_coverage
+from cellmesh.analysis.coverage import RepeaterCoverage, compute_coverage, list_seeds
 from cellmesh.analysis.intervals import SECOND_US, Floats
 from cellmesh.analysis.metrics.percentiles import Figures
 from cellmesh.analysis.truth.components import INACTIVE
@@ -42,14 +43,20 @@ def measure_isolation(run: Run) -> IsolationResult:
         },
         "removed_nodes": list(history.manifest.removed_nodes),
         "removed_message_count": history.manifest.removed_message_count,
-        "critical_repeater": _find_critical_repeater(history.scenario),
+        "critical_repeater": _find_critical_repeater(list_repeater_coverage(history.scenario)),
     }
     return IsolationResult(figures, {"cut_off_s": cut_off_s, "inactive_s": inactive_us / SECOND_US})
 
 
-def _find_critical_repeater(scenario: Scenario) -> Figures | None:
+def list_repeater_coverage(scenario: Scenario) -> list[RepeaterCoverage]:
+    """Return the repeaters' figures as `cellmesh coverage` gives them by default."""
+    if all(node.kind is not NodeKind.REPEATER for node in scenario.nodes):
+        return []
+    return compute_coverage(scenario, list_seeds(scenario)).repeaters
+
+
+def _find_critical_repeater(repeaters: Sequence[RepeaterCoverage]) -> Figures | None:
     """Return the repeater whose loss cuts off the most radios on average, if any does."""
-    repeaters = compute_coverage(scenario).repeaters
     if not repeaters or not repeaters[0].max_cut_off_count:
         return None
     return {"name": repeaters[0].name, "max_cut_off_count": repeaters[0].max_cut_off_count}

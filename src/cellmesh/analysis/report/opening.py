@@ -4,14 +4,35 @@ import math
 from typing import NamedTuple
 
 from cellmesh.analysis.metrics.delays import ON_TIME_S
-from cellmesh.analysis.report.formatting import format_duration, format_share
+from cellmesh.analysis.report.formatting import format_count, format_duration, format_share
 from cellmesh.analysis.report.results import Summary
 from cellmesh.analysis.verdicts import Outcome
+
+WRONG_INFORMATION = "some radios showed wrong information"
+FAILURES_BY_PROMISE = {
+    "durability": "some writes were not stored as safely as their senders were told",
+    "message_order": "some messages were lost, repeated, mislabelled or out of order",
+}
 
 
 class Opening(NamedTuple):
     outcome: Outcome  # Selects the colour.
     sentence: str
+
+
+def _describe_broken_promises(summary: Summary) -> list[str]:
+    failures = [
+        FAILURES_BY_PROMISE.get(key, WRONG_INFORMATION)
+        for key, verdict in summary.promises.items()
+        if verdict.outcome is Outcome.BROKEN and key != "gone_and_convergence"
+    ]
+    for count, failure in (
+        (summary.false_gone_count, "radios that had been in contact were reported gone"),
+        (summary.late_gone_count, "radios that were gone were still shown as present"),
+    ):
+        if count:
+            failures.append(f"{failure} ({format_count(count, 'time')})")
+    return list(dict.fromkeys(failures))
 
 
 def compose_opening(summary: Summary) -> Opening:
@@ -21,7 +42,7 @@ def compose_opening(summary: Summary) -> Opening:
     arrivals = f"{share} of messages reached the people they were meant for"
     failures = [f"only {arrivals}"] if math.isinf(delay_s) else []
     if Outcome.BROKEN in outcomes:
-        failures.append("some radios showed wrong information")
+        failures += _describe_broken_promises(summary)
     if failures:
         return Opening(Outcome.BROKEN, f"This valley does not work: {', and '.join(failures)}.")
     if math.isnan(delay_s):

@@ -8,12 +8,13 @@ import msgspec
 
 from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
 from cellmesh.analysis.coverage import compute_coverage
+from cellmesh.analysis.metrics.isolation import list_repeater_coverage
 from cellmesh.analysis.report import formatting, node_map, timeline
 from cellmesh.analysis.report.opening import compose_opening
 from cellmesh.analysis.report.results import MessageRow, RunResults
 from cellmesh.analysis.verdicts import PROMISE_TEXTS
 from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
-from cellmesh.scenario.model import NodeKind
+from cellmesh.scenario.model import COVERAGE_SEED_COUNT, NodeKind
 
 GENERATOR_TAG = '<meta name="generator" content="cellmesh report">'
 LISTED_ROW_COUNT = 10
@@ -56,8 +57,10 @@ class NodeFigures:
 
 
 def _list_slowest_messages(results: RunResults) -> list[MessageRow]:
-    timed = [row for row in results.messages if not math.isnan(row.completion_s)]
-    return sorted(timed, key=lambda row: (-row.completion_s, -row.undelivered_count))
+    timed = [row for row in results.messages if not math.isnan(row.intended_completion_s)]
+    return sorted(
+        timed, key=lambda row: (-row.intended_completion_s, -row.intended_undelivered_count)
+    )
 
 
 def _build_charts(results: RunResults, axis: timeline.Timeline) -> dict[str, timeline.Chart | None]:
@@ -102,6 +105,7 @@ def _create_environment() -> jinja2.Environment:
         purpose_labels=PURPOSE_LABELS,
         staleness_labels=node_map.STALENESS_LABELS,
         geometry=timeline,
+        coverage_seed_count=COVERAGE_SEED_COUNT,
         promise_texts=PROMISE_TEXTS,
     )
     return environment
@@ -147,7 +151,9 @@ def render_report(results: RunResults) -> str:
         ),
         unmeasured_radios=[radio for radio in radios if not radio.is_measured],
         radio_coverage={radio.name: radio for radio in coverage.radios},
-        repeater_coverage={repeater.name: repeater for repeater in coverage.repeaters},
+        repeater_coverage={
+            repeater.name: repeater for repeater in list_repeater_coverage(scenario)
+        },
         slowest_messages=_list_slowest_messages(results),
         axis=axis,
         charts=_build_charts(results, axis),

@@ -60,6 +60,8 @@ class Summary(Struct):
     position_staleness_s: Distribution
     sent_message_count: int
     refused_message_count: int
+    false_gone_count: int
+    late_gone_count: int
     excluded_share: dict[str, float]
     airtime_share: dict[str, float]
     airtime_s: float
@@ -82,10 +84,10 @@ class MessageRow(Struct):
     sender: str
     recipient: str
     is_refused: bool
-    eligible_count: int
-    undelivered_count: int
-    completion_s: float = math.nan
-    slowest_recipient: str = ""
+    recipient_count: int
+    intended_undelivered_count: int
+    intended_completion_s: float = math.nan
+    intended_slowest_recipient: str = ""
 
 
 class DelayRow(Struct):
@@ -132,6 +134,13 @@ def _convert_errors(path: Path) -> Iterator[None]:
         ) from error
 
 
+def _has_current_columns(results_directory: Path) -> bool:
+    """Version 2 gained the columns over all recipients after its first release."""
+    path = results_directory / DETAILS_DIRECTORY_NAME / "messages.csv"
+    with _convert_errors(path), path.open(encoding="utf-8-sig") as file:
+        return "intended_completion_s" in file.readline()
+
+
 def load_results(output_directory: Path, results_directory: Path | None = None) -> RunResults:
     """Results of an earlier format are recomputed from the history, and are left unchanged."""
     results_directory = results_directory or output_directory
@@ -140,7 +149,7 @@ def load_results(output_directory: Path, results_directory: Path | None = None) 
         fields = msgspec.json.decode(summary_path.read_bytes(), type=dict)
         if (version := fields.get("format_version")) not in range(1, SUMMARY_FORMAT_VERSION + 1):
             raise ValueError(f"format_version={version!r} is not 1 to {SUMMARY_FORMAT_VERSION}")
-        if version != SUMMARY_FORMAT_VERSION:
+        if version != SUMMARY_FORMAT_VERSION or not _has_current_columns(results_directory):
             with tempfile.TemporaryDirectory(prefix="cellmesh-") as directory:
                 check_run(output_directory, results_directory=Path(directory))
                 return load_results(output_directory, Path(directory))

@@ -43,7 +43,7 @@ class ResetIndex:
         """Return (cell, time_us, copy_row_count) columns. The first rows are at 0."""
         rows = self._rows[self._first_indexes[reader] : self._first_indexes[reader + 1]]
         owners, times_us, copy_row_counts = (
-            np.append(first_value, self._events[name][rows])
+            np.concatenate([[first_value], self._events[name][rows]], dtype=np.int64)
             for name, first_value in (("owner", NULL), ("time_us", 0), ("copy_row_count", 0))
         )
         counts = np.where(owners == NULL, self._node_count, 1) * KIND_COUNT

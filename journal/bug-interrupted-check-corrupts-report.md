@@ -1,0 +1,16 @@
+# An interrupted `check` damaged a finished run's results
+
+**Found by:** independent tester (a model), files and planning
+
+**Symptom:** After Ctrl-C, `details/messages.csv` had 5 of its 1,500 rows, and `report` used it
+without a warning.
+
+**Cause:** Each file was overwritten in place.
+
+**Fix:** Each file is written under a temporary name and then renamed. The files follow from the
+history alone, so a mixture of old and new ones is consistent.
+
+The tester's script waited for the table to shrink, which no longer happens.
+
+**Test:** `test_interrupted_check_leaves_the_earlier_results_whole` in
+tests/analysis/test_report_figures.py.
