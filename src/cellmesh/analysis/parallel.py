@@ -16,10 +16,15 @@ Result = TypeVar("Result")
 MAX_PROCESS_COUNT = 10  # Beyond this, merging the results takes longer than the time saved.
 
 
+class WorkerExitError(RuntimeError):
+    """A child process ended without a result, as when the system kills it for its memory."""
+
+
 def _serve_items(
     function: Callable[[Any], Any], items: Sequence[Any], receiver: Connection, sender: Connection
 ) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends its children.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)  # The parent ends its children.
     receiver.close()  # If the parent dies, the send then fails instead of blocking.
     with suppress(BrokenPipeError):
         try:
@@ -53,7 +58,9 @@ def map_in_processes(
                 outcome = receiver.recv()
             except EOFError:
                 process.join()
-                outcome = RuntimeError(f"a checker process ended with exitcode={process.exitcode}")
+                outcome = WorkerExitError(
+                    f"a checker process ended with exitcode={process.exitcode}"
+                )
             if isinstance(outcome, Exception):
                 raise outcome
             results[index::process_count] = outcome

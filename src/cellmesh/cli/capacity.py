@@ -8,7 +8,7 @@ import click
 from click.core import ParameterSource
 
 from cellmesh.cli import experiment
-from cellmesh.cli.run_output import output_option
+from cellmesh.cli.run_output import exit_on_run_failure, output_option
 from cellmesh.cli.scenario_options import load_edited_scenario, without_option
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
@@ -82,6 +82,7 @@ def create_list_parser(
 )
 @experiment.jobs_option
 @click.pass_context
+@exit_on_run_failure()
 def capacity_command(
     context: click.Context,
     scenario_source: str | None,

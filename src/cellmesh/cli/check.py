@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from cellmesh.cli.run_output import exit_on_run_failure
 from cellmesh.errors import InputError
 
 
@@ -17,11 +18,12 @@ from cellmesh.errors import InputError
     help="The most processes to use.",
 )
 @click.pass_context
+@exit_on_run_failure()
 def check_command(context: click.Context, output_directory: Path, job_count: int | None) -> None:
     """Check the promises and recompute the metrics of a finished run.
 
     Rewrites summary.json and details/ in OUTPUT_DIRECTORY. Exits with 0 if no promise is broken,
-    1 if one is, and 2 for bad input.
+    1 if one is, 2 for bad input or a file that cannot be written, and 3 if the check fails.
     """
     from cellmesh.analysis.checker import check_run
     from cellmesh.analysis.summary_table import print_result

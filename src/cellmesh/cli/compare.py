@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from cellmesh.cli import experiment
-from cellmesh.cli.run_output import output_option
+from cellmesh.cli.run_output import exit_on_run_failure, output_option
 from cellmesh.cli.scenario_options import (
     duration_option,
     load_edited_scenario,
@@ -30,6 +30,7 @@ from cellmesh.cli.terminal import escape_text, format_table
 @without_option
 @duration_option
 @experiment.jobs_option
+@exit_on_run_failure()
 def compare_command(
     scenario_source: str | None,
     output_directory: Path | None,

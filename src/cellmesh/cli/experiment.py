@@ -9,7 +9,7 @@ import click
 from click.decorators import FC
 
 from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
-from cellmesh.cli.run_output import exit_on_run_failure, select_output_directory
+from cellmesh.cli.run_output import select_output_directory
 from cellmesh.cli.terminal import escape_text
 from cellmesh.node.protocols import PROTOCOLS
 
@@ -40,13 +40,12 @@ jobs_option = click.option(
 
 @contextlib.contextmanager
 def open_experiment(output_directory: Path | None, default_name: str) -> Iterator[Path]:
-    """Yield an empty output directory. A failed or interrupted run ends the command."""
+    """Yield an empty output directory."""
     from cellmesh.simulation.output import create_empty_directory
 
     with select_output_directory(output_directory, default_name) as directory:
         create_empty_directory(directory)
-        with exit_on_run_failure():
-            yield directory
+        yield directory
 
 
 def print_progress(result: "CaseResult") -> None:

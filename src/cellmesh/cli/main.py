@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from cellmesh.cli.run_output import INTERRUPTED_EXIT_STATUS
 from cellmesh.errors import InputError
 
 INPUT_ERROR_EXIT_STATUS = 2
@@ -56,6 +57,9 @@ class LazyGroup(click.Group):
             for line in str(error).split("\n"):
                 click.echo(f"error: {line}", err=True)
             ctx.exit(INPUT_ERROR_EXIT_STATUS)
+        except KeyboardInterrupt:  # click would exit with 1, which means a broken promise.
+            click.echo("Interrupted.", err=True)
+            ctx.exit(INTERRUPTED_EXIT_STATUS)
 
 
 @click.group(cls=LazyGroup)

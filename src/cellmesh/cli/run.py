@@ -67,6 +67,7 @@ MAX_LISTED_NODE_COUNT = 5
     help="End the run if a node process does not answer for so long.",
 )
 @click.pass_context
+@exit_on_run_failure()
 def run_command(
     context: click.Context,
     scenario_source: str | None,
@@ -87,8 +88,9 @@ def run_command(
 
     SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
 
-    The exit status is 0 if no promise was broken, 1 if one was, 2 for bad input, and 3 if a node
-    or machine failed.
+    The exit status is 0 if no promise was broken, 1 if one was, 2 for bad input, 3 if a node,
+    a machine or a write failed, and 130 after Ctrl-C or SIGTERM. A promise that was only missed,
+    such as a late delivery, gives 0.
     """
     started_at = time.monotonic()
     from cellmesh.scenario.scaling import scale_messages, scale_radios
@@ -111,7 +113,7 @@ def run_command(
             accept_hosts = stack.enter_context(_listen_for_hosts(listen_address, host_count))
             process_mode = ProcessMode(node_timeout_s, accept_hosts)
         directory = stack.enter_context(select_output_directory(output_directory, scenario.name))
-        with exit_on_run_failure(), _show_progress(scenario) as report_progress:
+        with _show_progress(scenario) as report_progress:
             result = run_scenario(
                 setup,
                 directory,

@@ -4,11 +4,13 @@ import contextlib
 import signal
 import traceback
 from collections.abc import Iterator
+from concurrent.futures import BrokenExecutor
 from pathlib import Path
 
 import click
 
 from cellmesh.cli.terminal import escape_text
+from cellmesh.errors import InputError
 
 FAILED_RUN_EXIT_STATUS = 3
 INTERRUPTED_EXIT_STATUS = 130
@@ -37,14 +39,23 @@ def select_output_directory(output_directory: Path | None, default_name: str) ->
 
 @contextlib.contextmanager
 def exit_on_run_failure() -> Iterator[None]:
-    """Turn a failed run, Ctrl-C or SIGTERM into a message and an exit status."""
-    from cellmesh.simulation.scheduler import SimulationError
+    """Turn a failure, Ctrl-C or SIGTERM into a message and an exit status.
 
+    It decorates each command whose status 1 means a broken promise, so that no failure gives 1.
+    """
     previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         yield
-    except (SimulationError, OSError) as error:
-        _print_failure(f"error: {error}", error)
+    except (InputError, click.ClickException, click.exceptions.Exit):
+        raise
+    except Exception as error:
+        from cellmesh.analysis.parallel import WorkerExitError
+        from cellmesh.simulation.scheduler import SimulationError
+
+        if isinstance(error, SimulationError | WorkerExitError | BrokenExecutor | OSError):
+            _print_failure(f"error: {error}", error)
+        else:
+            traceback.print_exc()
         raise SystemExit(FAILED_RUN_EXIT_STATUS) from error
     except KeyboardInterrupt as error:
         _print_failure("Interrupted.", error)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from cellmesh.cli.run_output import exit_on_run_failure
 from cellmesh.errors import InputError
 from cellmesh.scenario.limits import MAX_SEED
 
@@ -105,6 +106,7 @@ def report_outcomes(
     type=click.Path(path_type=Path),
     help="For one seed: keep its history and the log of its faults here.",
 )
+@exit_on_run_failure()
 def soak_command(
     seed: int | None,
     seed_count: int | None,
@@ -118,7 +120,8 @@ def soak_command(
 ) -> None:
     """Search for broken promises under random faults.
 
-    The exit status is 1 if a seed fails.
+    The exit status is 1 if a seed fails, 3 if the search itself fails, and 130 after Ctrl-C or
+    SIGTERM.
     """
     from cellmesh.node.protocols import get_node_factory
     from cellmesh.simulation.runner import count_usable_cores

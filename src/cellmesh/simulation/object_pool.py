@@ -1,5 +1,6 @@
 """Nodes as objects in the scheduler's process, with simulated disks."""
 
+import contextlib
 from collections.abc import Iterator, Sequence
 
 from cellmesh.simulation.messages import Grant, Report
@@ -18,9 +19,12 @@ class ObjectPool:
                 report = workers[node].run(grant)
             except Exception as error:
                 name = workers[node].host.provisioning.member.name
-                raise SimulationError(f"node {name!r} failed: {error!r}") from error
+                cause = str(error) if isinstance(error, OSError) else repr(error)  # With its path.
+                raise SimulationError(f"node {name!r} failed: {cause}") from error
             yield node, report
 
     def close(self) -> None:
-        for worker in self.workers:
-            worker.host.recorder.flush()
+        """Flush every node's history, even if that fails for one."""
+        with contextlib.ExitStack() as stack:
+            for worker in self.workers:
+                stack.callback(worker.host.recorder.flush)

@@ -11,11 +11,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from cellmesh.analysis.history.recorder import ChannelRecorder, NodeRecorder, create_part_sink
+from cellmesh.analysis.parallel import WorkerExitError
 from cellmesh.node.protocols import get_protocol_entry
 from cellmesh.protocol.interface import NodeFactory
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.scenario.model import to_microseconds
 from cellmesh.simulation.forking import raise_open_file_limit
+from cellmesh.simulation.interrupts import defer_interrupts
 from cellmesh.simulation.object_pool import ObjectPool
 from cellmesh.simulation.output import prepare_output_directory
 from cellmesh.simulation.process_pool import DEFAULT_NODE_TIMEOUT_S, ProcessPool
@@ -58,7 +60,8 @@ def run_scenario(
 
     `output_directory` must be new or empty. `node_factory` replaces the protocol's on this
     machine. `started_at` is the `time.monotonic()` from which wall time counts. After
-    `SimulationError` or `KeyboardInterrupt`, the history is readable and marked incomplete.
+    `SimulationError`, `OSError` or `KeyboardInterrupt`, the history is readable, and is marked
+    incomplete if the simulation did not end. A note on the exception says what was kept.
     """
     started_at = time.monotonic() if started_at is None else started_at
     setup = label_setup(setup, node_factory)
@@ -78,22 +81,38 @@ def run_scenario(
         with _reduce_garbage_collection(), pool_context as pool:
             scheduler = Scheduler(setup.scenario, pool, recorder)
             play_to_end(setup, scheduler, report_progress)
-    except (SimulationError, KeyboardInterrupt) as error:
+    except (SimulationError, OSError, KeyboardInterrupt) as error:
         end_us = scheduler.now_us if scheduler else 0
-        write_history(setup, output_directory, recorder, end_us, node_process_count, False)
+        try:
+            with defer_interrupts():
+                write_history(setup, output_directory, recorder, end_us, node_process_count, False)
+        except OSError as conversion_error:
+            error.add_note(f"The partial history could not be written: {conversion_error}")
+            raise error from error.__cause__
+        except KeyboardInterrupt:
+            pass  # The run is already ending, and `error` is the cause.
         error.add_note(
             f"The run stopped after {end_us / 1e6:.0f} simulated seconds and has no summary; "
             f"the partial history is in {output_directory}"
         )
         raise
-    end_us = scheduler.now_us
-    del scheduler, pool, pool_context
-    gc.collect()  # The checker reuses the nodes' memory.
-    write_history(setup, output_directory, recorder, end_us, node_process_count, True, job_count)
-    # Arrow starts threads, so its import follows the forks.
-    from cellmesh.analysis.checker import check_run
+    note = f"The history in {output_directory} could not be written, and the run has no summary"
+    try:
+        with defer_interrupts():
+            end_us = scheduler.now_us
+            del scheduler, pool, pool_context
+            gc.collect()  # The checker reuses the nodes' memory.
+            write_history(
+                setup, output_directory, recorder, end_us, node_process_count, True, job_count
+            )
+            note = f"The history is complete; `cellmesh check {output_directory}` gives its summary"
+        # Arrow starts threads, so its import follows the forks.
+        from cellmesh.analysis.checker import check_run
 
-    return check_run(output_directory, job_count=job_count, started_at=started_at)
+        return check_run(output_directory, job_count=job_count, started_at=started_at)
+    except (WorkerExitError, OSError, KeyboardInterrupt) as error:
+        error.add_note(note)
+        raise
 
 
 def count_usable_cores() -> int:
@@ -127,8 +146,13 @@ def write_history(
 ) -> None:
     from cellmesh.analysis.history.finalize import finalize_history
 
-    recorder.flush()
-    finalize_history(
+    try:
+        recorder.flush()
+    except OSError:
+        if is_complete:  # A partial history is still useful without the last frames.
+            raise
+    finalize = partial(
+        finalize_history,
         output_directory,
         scenario_name=setup.scenario.name,
         protocol=setup.protocol,
@@ -136,10 +160,13 @@ def write_history(
         node_process_count=node_process_count,
         promises_enforced=get_protocol_entry(setup.protocol).makes_promises,
         is_complete=is_complete,
-        job_count=job_count,
         removed_nodes=setup.scenario.removed_nodes,
         removed_message_count=setup.scenario.removed_message_count,
     )
+    try:
+        finalize(job_count=job_count)
+    except WorkerExitError:  # The parts are intact, and one process needs the least memory.
+        finalize(job_count=1)
 
 
 @contextlib.contextmanager

@@ -2,8 +2,12 @@
 
 import itertools
 import multiprocessing
+import os
+import secrets
+import shutil
 import signal
 import tempfile
+import threading
 import time
 from collections import deque
 from collections.abc import Generator, Iterable
@@ -95,19 +99,43 @@ def evaluate_and_reduce(key: CaseKey, should_reduce: bool) -> CaseOutcome:
     return reduce_failure(outcome) if should_reduce and outcome.findings else outcome
 
 
+def exit_with_parent() -> None:
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)
+
+
+def prepare_worker(directory_prefix: str) -> None:
+    """The parent ends its workers, and removes their temporary directories by the prefix."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    tempfile.tempdir = tempfile.mkdtemp(prefix=directory_prefix)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
 def search_cases(
     keys: Iterable[CaseKey], job_count: int, should_reduce: bool = False
 ) -> Generator[CaseOutcome, None, None]:
-    """Yield outcomes in the order of `keys`. Closing the generator cancels the queued cases."""
+    """Yield outcomes in the order of `keys`. Closing the generator ends all cases."""
     if job_count == 1:
         yield from (evaluate_and_reduce(key, should_reduce) for key in keys)
         return
-    executor = ProcessPoolExecutor(job_count, multiprocessing.get_context("spawn"))
+    directory_prefix = f"cellmesh-soak-{secrets.token_hex(8)}-"
+    other_children = set(multiprocessing.active_children())
+    executor = ProcessPoolExecutor(
+        job_count, multiprocessing.get_context("spawn"), prepare_worker, (directory_prefix,)
+    )
     try:
         submissions = (executor.submit(evaluate_and_reduce, key, should_reduce) for key in keys)
         futures = deque(itertools.islice(submissions, job_count * QUEUED_CASES_PER_JOB))
         while futures:
             yield futures.popleft().result()
             futures.extend(itertools.islice(submissions, 1))
+    except BaseException:
+        for worker in set(multiprocessing.active_children()) - other_children:
+            worker.kill()
+        raise
     finally:
         executor.shutdown(cancel_futures=True)
+        for directory in Path(tempfile.gettempdir()).glob(f"{directory_prefix}*"):
+            shutil.rmtree(directory)

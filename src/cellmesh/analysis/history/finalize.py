@@ -211,7 +211,9 @@ class _CopyWriter:
 
     def write_files(self, job_count: int) -> None:
         """A copy that is in no event has no id yet. It gets one, and its file is written again."""
-        (self._output_directory / HISTORY_DIRECTORY_NAME / COPIES_DIRECTORY_NAME).mkdir()
+        (self._output_directory / HISTORY_DIRECTORY_NAME / COPIES_DIRECTORY_NAME).mkdir(
+            exist_ok=True
+        )
         file_indexes = list(range(self.file_count))
         while file_indexes:
             results = map_in_processes(self._write_file, file_indexes, job_count)

@@ -5,6 +5,8 @@ is a part; `finalize_history` converts the parts to Parquet. Chunk boundaries do
 result, so a new recorder may continue the part of a flushed one.
 """
 
+import contextlib
+import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import starmap
 from pathlib import Path
@@ -41,13 +43,24 @@ def get_part_path(output_directory: Path, node: int | None) -> Path:
 
 
 def create_part_sink(output_directory: Path, node: int | None) -> ChunkSink:
-    """Return a sink that appends to a part. It holds no file descriptor between calls."""
+    """Return a sink that appends to a part. It holds no file descriptor between calls.
+
+    A failed append raises an `OSError` that names the part, and leaves no partial chunk.
+    """
     path = get_part_path(output_directory, node)
     path.parent.mkdir(parents=True, exist_ok=True)
 
     def append_chunk(chunk: bytes) -> None:
-        with path.open("ab") as file:
-            file.write(chunk)
+        previous_size_bytes = None
+        try:
+            with path.open("ab") as file:
+                previous_size_bytes = file.tell()
+                file.write(chunk)
+        except OSError as error:
+            if previous_size_bytes is not None:
+                with contextlib.suppress(OSError):
+                    os.truncate(path, previous_size_bytes)
+            raise OSError(error.errno, error.strerror, str(path)) from error
 
     return append_chunk
 
