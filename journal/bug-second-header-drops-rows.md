@@ -1,6 +1,7 @@
 # A second header dropped every row above it
 
-**Found by:** independent tester (a model), files and planning
+**Found by:** independent tester (a model), files and planning. Another, on the operator's tools,
+found the sorted header
 
 **Symptom:** A sheet with 30 radios, and 2 repeaters under a second header with one more column,
 imported as 2 nodes, without a warning.

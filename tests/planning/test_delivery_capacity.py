@@ -2,6 +2,7 @@
 
 from cellmesh.planning.capacity import Point
 from cellmesh.planning.cases import Case, Variant
+from cellmesh.planning.charts import draw_capacity
 from cellmesh.planning.tables import list_capacity_conclusions, list_capacity_rows
 from tests.planning.test_selection import create_result, search_capacity
 
@@ -20,6 +21,13 @@ def test_any_variant_may_meet_the_delivery_limit(monkeypatch):
         ("3", "texts", "100.0%"),
         ("4", "positions", "98.0%"),
     ]
+
+
+def test_size_without_samples_has_a_row_and_a_chart(monkeypatch, tmp_path):
+    curves, _ = search_capacity(monkeypatch, {Variant("cells"): [(None, 10)]})
+    draw_capacity(tmp_path / "chart.png", "title", curves)
+    assert (tmp_path / "chart.png").stat().st_size
+    assert "no samples" in list_capacity_rows(curves)[1]
 
 
 def test_seed_without_messages_does_not_fail_a_size():

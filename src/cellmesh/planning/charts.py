@@ -22,6 +22,7 @@ COLORS = {"cells": "#0072b2", "flood": "#d55e00", "flood-repeaters": "#e69f00"}
 USER_PROTOCOL_COLOR = "#009e73"
 WIDTH_INCHES = 11
 DOTS_PER_INCH = 110
+SIZE_MARGIN_FACTOR = 1.2
 ON_TIME_TITLE = "Within 60 s, between connected radios"
 STALENESS_TITLE = "Position staleness, 95th percentile"
 
@@ -83,13 +84,18 @@ def draw_capacity(path: Path, title: str, curves: Sequence[Curve]) -> None:
         color = COLORS.get(curve.protocol, USER_PROTOCOL_COLOR)
         face_colors = [color if point.is_within_limits() else "white" for point in curve.points]
         label = f"{curve.protocol}: {curve.capacity or 'none'}"
+        delivery_ratios = {point.size: point.delivery_ratio for point in curve.all_points}
         for axes, values in (
-            (delivery_axes, [point.delivery_ratio for point in curve.points]),
+            (delivery_axes, list(delivery_ratios.values())),
             (staleness_axes, [point.staleness_p95_s for point in curve.points]),
             (on_time_axes, [point.on_time_ratio for point in curve.points]),
         ):
             axes.plot(sizes, values, color=color, label=label, zorder=zorder)
             axes.scatter(sizes, values, c=face_colors, edgecolors=color, zorder=zorder)
+    # Without samples an axis has no positive limits, which a logarithmic scale needs.
+    sizes = [max(point.size, 1) for curve in curves for point in curve.points]
+    for axes in figure.axes:
+        axes.set_xlim(min(sizes) / SIZE_MARGIN_FACTOR, max(sizes) * SIZE_MARGIN_FACTOR)
     _format_curve_axes(staleness_axes, f"{STALENESS_TITLE}, s", MAX_STALENESS_P95_S, "120 s")
     _format_curve_axes(on_time_axes, ON_TIME_TITLE, MIN_ON_TIME_RATIO, "99%")
     _format_curve_axes(delivery_axes, "All messages delivered", MIN_DELIVERY_RATIO, "99%")

@@ -110,6 +110,8 @@ def list_capacity_conclusions(curves: Sequence[Curve]) -> list[str]:
 
 
 def _describe_verdict(point: Point) -> str:
+    if math.isnan(point.on_time_ratio + point.staleness_p95_s):
+        return "no samples"
     if not point.is_within_limits():
         return "no"
     return "yes" if point.delivers_messages() else "connected only"
