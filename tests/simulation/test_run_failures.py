@@ -72,6 +72,14 @@ def test_write_error_names_the_file_and_keeps_the_history(start_command, tmp_pat
     assert_partial_history(tmp_path / "result")
 
 
+def test_name_that_the_terminal_cannot_encode_is_escaped(start_command, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
+    text = "name,kind,lat,lon\na,base,39,-121\n山,base,39.01,-121"
+    (tmp_path / "nodes.csv").write_text(text, encoding="utf-8")
+    process = start_command("run", "nodes.csv", "--without", "山", "--duration", "10")
+    assert "\\u5c71" in finish_command(process, 0)
+
+
 def test_conversion_survives_a_killed_process(tmp_path, monkeypatch):
     convert_events, parent_id = finalize._convert_events, os.getpid()
 

@@ -1,7 +1,9 @@
 """The entry point. Subcommands are imported on demand, so client commands start quickly."""
 
 import importlib
+import io
 import os
+import sys
 from typing import Any
 
 import click
@@ -66,5 +68,7 @@ class LazyGroup(click.Group):
 @click.version_option(package_name="cellmesh")
 def main() -> None:
     """Simulate and operate a LoRa mesh of replicated cells."""
+    if isinstance(sys.stdout, io.TextIOWrapper):  # The locale may lack a character of a name.
+        sys.stdout.reconfigure(errors="backslashreplace")
     # Parallel work uses processes. OpenBLAS's idle threads cost 2.7 CPU seconds on 32 cores.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
