@@ -53,7 +53,9 @@ def _is_requested_session(item: QueuedItem) -> bool:
 
 
 def _is_due_message(item: QueuedItem) -> bool:
-    return isinstance(item.content, Message | Fragment) and (item.demand > 0 or not item.is_sent)
+    """Return whether `item` is an unsent or requested message, or a write that may pass those."""
+    is_message = isinstance(item.content, Message | Fragment)
+    return item.is_promoted or (is_message and (item.demand > 0 or not item.is_sent))
 
 
 class Relay:

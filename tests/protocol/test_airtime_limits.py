@@ -1,0 +1,53 @@
+"""What a node sends when its airtime is scarce."""
+
+from cellmesh.node.writes import PositionWrite
+from cellmesh.protocol.access.duty import HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.interface import WriteState
+from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.inbox import read_texts
+from tests.support.raw_text import create_raw_text
+
+
+def test_restarts_do_not_refill_the_airtime_budget(ana):
+    airtime_us = 0
+    for _ in range(4):
+        budget = AirtimeBudget(ana.context)
+        for now_us in range(0, HOUR_US // 4, SECOND_US):
+            if budget.get_balance_us(now_us) >= SECOND_US:
+                budget.spend_airtime(now_us, SECOND_US)
+                airtime_us += SECOND_US
+                ana.clock.store_time(now_us)
+        ana = ana.boot_successor()
+    assert 0.9 * MAX_RADIO_DUTY_CYCLE < airtime_us / HOUR_US <= MAX_RADIO_DUTY_CYCLE
+
+
+def test_reports_leave_airtime_for_a_message_under_a_low_duty_cycle_limit():
+    radios = range(1, 11)
+    nodes = [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())] + [
+        Node(f"radio-{index}", NodeKind.HANDHELD, 45 + index * 4e-4, -120, 1.5, 22, ("#all",))
+        for index in radios
+    ]
+    settings = Settings(duration_s=3000, radio=RadioConfig(max_duty_cycle=0.02))
+    mesh, message_ids = Simulation(RunSetup(Scenario("low", settings, tuple(nodes)))), []
+    mesh.advance(60)
+    for step in range(80):
+        for radio in radios:
+            mesh.write_cell(radio, PositionWrite(45 + radio * 4e-4 + step % 8 * 5e-4, -120))
+        if 30 <= step < 60 and step % 3 == 0:
+            message_ids.append(mesh.send_message(radios[step // 3 - 10], "#all", "spot fire"))
+        mesh.advance(30)
+    assert set(map(mesh.get_message_state, message_ids)) == {WriteState.ACKNOWLEDGED}
+
+
+def test_backlog_of_long_messages_is_sent_in_order_and_about_once(start_mesh):
+    """One message takes 4 s of air in turns, and the full bucket holds 54 s."""
+    mesh = start_mesh(duration_s=3000)
+    texts, frames = [create_raw_text(190, index) for index in range(16)], mesh.capture_frames()
+    for text in texts:
+        mesh.send_message("ana", "ben", text)
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == texts, 700, 5)
+    airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
+    assert airtime_us < 1.6 * 4 * SECOND_US * len(texts)

@@ -1,0 +1,93 @@
+"""What a relay puts into its turns, and what a reader takes from them."""
+
+import pytest
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.cells.rows import POSITION, Cell, Form, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.entries import Receipt
+from cellmesh.protocol.gossip.redelivery import Redelivery
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import Rows, Update
+from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.detached_node import DetachedNode
+from tests.support.protocol_stack import ProtocolStack
+from tests.support.raw_text import create_raw_text
+
+TIMEOUT_US = 50 * SECOND_US
+
+
+def test_recruited_radio_forwards_what_it_overhears_from_repeaters():
+    """Its child hears no repeater."""
+    nodes = [
+        Node(f"repeater-{index}", NodeKind.REPEATER, 45.01, -120 + index * 1e-3, 15, 27, ())
+        for index in range(7)
+    ] + [
+        Node(name, NodeKind.HANDHELD, 45 + index * 4e-4, -120, 1.5, 22, ("#all",))
+        for index, name in enumerate(("sender", "parent", "child"))
+    ]
+    mesh = Simulation(RunSetup(Scenario("ridge", Settings(duration_s=900), tuple(nodes))))
+    for other in range(8):
+        mesh.set_link_blocked("child", other, True)
+        mesh.set_link_blocked(other, "child", True)
+    mesh.advance(400)
+    sent_ids = []
+    mesh.get_host("parent").effects_observer = lambda _, effects: sent_ids.extend(
+        effects.transmission.message_ids if effects.transmission else ()
+    )
+    for link in (("sender", "parent"), ("parent", "sender")):
+        mesh.set_link_blocked(*link, True)
+    for index in range(8):
+        mesh.send_message("sender", "#all", f"order {index}")
+        mesh.advance(40)
+    assert len(set(sent_ids)) == 8
+    assert len(sent_ids) >= 12  # Most are repeated, as at any relay that is alone.
+
+
+def test_old_long_message_goes_before_unsent_rows(start_mesh):
+    mesh = start_mesh([f"radio-{index}" for index in range(40)])
+    ridge = DetachedNode(mesh, "ridge")
+    sender = ProtocolStack(mesh.get_host("radio-0").provisioning)
+    message, sent_count = sender.send_message("#all", create_raw_text(50)), 0
+    gossip = ridge.node._gossip
+    gossip.relay.queue.set_peers(set(), relay_count=10)
+    for slot in range(1000, 1040):
+        gossip.relay.rows._lags = [[1.0] * 1024 for _ in Form]
+        gossip.relay.queue.request_item(message, DISTANT_PAST_US, 1, ridge.now_us)
+        slot = gossip.grid.find_slot(SlotKind.TURN, slot)
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, ridge.now_us)
+        sent_count += any(type(item) is Update and item.content == message for item in body.items)
+    assert sent_count > 30
+
+
+def test_reader_that_lacks_sessions_takes_the_senders_own_row(start_mesh):
+    mesh = start_mesh()
+    ben, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    for _ in range(2):  # A higher epoch than the one that "ben" holds.
+        sender = sender.boot_successor()
+    ben.state.merge_entry(sender.session, ben.now_us, ben.now_us)
+    slot = ben.wait_for_slot(kind=SlotKind.TURN)
+    tick = ben.state.get_row(ben.provisioning.member.address, Form.HEARTBEAT, ben.now_us).tick
+    cell, other = Cell(tick << 20, (77, 77)), mesh.get_index("cho")
+    rows = tuple(Row(each, Form.FIX, tick, cell) for each in (sender.session.owner, other))
+    assert ben.receive_frame(sender.seal_items(slot, [Rows(rows, session_check=1)]))
+    assert ben.state.get_cells(sender.session.owner)[POSITION] == cell
+    assert ben.state.get_cells(other)[POSITION] != cell
+
+
+@pytest.mark.parametrize("has_receipt", [False, True])
+def test_undelivered_message_is_repeated_with_a_backoff(ana, ridge, has_receipt):
+    first, second = (ana.send_message("ben", text) for text in ("first", "second"))
+    ridge.merge_entries(first, second, *([Receipt(first.id)] if has_receipt else []))
+    redelivery = Redelivery(ridge.state.store, TIMEOUT_US)
+    attempts = {
+        time_s: held.entry
+        for time_s in range(3600)
+        if (held := redelivery.choose_message(first.recipient, time_s * SECOND_US))
+    }
+    assert set(attempts.values()) == {second if has_receipt else first}
+    assert TIMEOUT_US <= min(attempts) * SECOND_US < 2 * TIMEOUT_US
+    assert 5 < len(attempts) < 20

@@ -1,0 +1,45 @@
+"""Receipts and shutdown notices on their way to a relay."""
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.interface import OwnerState, WriteState
+from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
+
+
+def are_delivered(mesh, message_ids):
+    return set(map(mesh.get_message_state, message_ids)) == {WriteState.DELIVERED}
+
+
+def test_radio_that_leaves_the_range_keeps_its_receipts(start_mesh):
+    mesh = start_mesh(duration_s=2000)
+    for receiver in ("ridge", "ana", "cho"):
+        mesh.set_link_blocked("ben", receiver, True)
+    message_ids = [mesh.send_message("ana", "ben", f"order {index}") for index in range(20)]
+    mesh.wait_until(lambda: len(read_texts(mesh, "ben")) == len(message_ids), 300)
+    mesh.apply_action("partition", ["ben"])
+    for receiver in ("ridge", "ana", "cho"):
+        mesh.set_link_blocked("ben", receiver, False)
+    mesh.advance(600)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: are_delivered(mesh, message_ids), 120)
+
+
+def test_receipt_uses_a_window_if_its_reports_are_lost(start_mesh, monkeypatch):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    sender, recipient = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
+    drop_frames(
+        monkeypatch,
+        lambda frame, grid: (
+            frame.origin.sender == recipient and grid.get_kind(frame.slot) is SlotKind.REPORT
+        ),
+    )
+    message_id = mesh.send_message(sender, mesh.provisionings[recipient].member.name, "call in")
+    mesh.wait_until(lambda: are_delivered(mesh, [message_id]), 60)
+
+
+def test_radios_that_stop_together_are_all_reported_gone(start_mesh):
+    crew = [f"crew-{index}" for index in range(10)]
+    mesh = start_mesh(["coordinator", *crew])
+    mesh.apply_action("shutdown", crew)
+    mesh.advance(120)
+    assert {mesh.get_owner("coordinator", each).state for each in crew} == {OwnerState.GONE}
