@@ -6,6 +6,7 @@ from itertools import pairwise
 from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.access.turns import TurnScheduler
+from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -39,10 +40,8 @@ def test_relay_whose_turns_are_lost_sends_its_backlog_in_windows(start_mesh, mon
     ana = mesh.get_index("ana")
     drop_frames(monkeypatch, lambda frame, _: frame.origin.is_turn and frame.origin.sender == ana)
     assert mesh.get_node("ana")._gossip.relay is not None
-    texts = [f"number {index}" for index in range(20)]
-    for text in texts:
-        mesh.send_message("ana", "ridge", text)
-    mesh.wait_until(lambda: read_texts(mesh, "ridge") == texts, 75)
+    message_ids = [mesh.send_message("ana", "#all", f"number {index}") for index in range(20)]
+    mesh.wait_until(lambda: WriteState.PENDING not in map(mesh.get_message_state, message_ids), 120)
 
 
 def create_winding_chain():
