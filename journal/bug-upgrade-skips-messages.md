@@ -14,8 +14,13 @@ a copy with more exact links supersedes the others (`Message.order`), which ends
 **Rejected.** A link to `number - 1` with the message's own recipient: a relay's copy then gives a gap notice for each
 direct message to a third radio.
 
+**Two bugs of the first fix**, found by an independent tester (a model). A reader awaited the sender for 15 minutes
+for numbers that it had evicted; a link without a recipient now gives no such prospect. Blocked messages were sorted by
+epoch and number, and all migrated sessions have epoch 0, so a gap notice could skip a whole held ring; they are now
+sorted by their links, and each migrated message names its recipient's last one of an earlier session.
+
 **Cost.** After the upgrade, copies with inexact links are sent once more. At most the six newest sessions with absent
 numbers are named. Links that `5bce3e4` has already made stay as they are. The record format is now 3.
 
-**Tests.** tests/protocol/test_migration.py: `test_reader_behind_the_migrated_ring_gets_a_gap_notice` and the three
+**Tests.** tests/protocol/test_migration.py: `test_reader_behind_the_migrated_ring_gets_a_gap_notice` and the five
 after it.

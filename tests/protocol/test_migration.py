@@ -4,14 +4,17 @@ import msgspec
 import pytest
 
 from cellmesh.protocol.cells.owner import MIN_SET_WALL_CLOCK_S
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import ROW_KINDS, SUBTICK_BITS
 from cellmesh.protocol.effects import MessageDelivered
-from cellmesh.protocol.entries import CellWrite, Message, Session
+from cellmesh.protocol.entries import SESSION_ID_BITS, CellWrite, Message, Session
+from cellmesh.protocol.gossip.gaps import GapTimer
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.migration import MIGRATED_HISTORY_ID, RECORD_FORMAT_VERSION
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, CellKind, MessageId, pack_telemetry
+from cellmesh.protocol.wire.bits import BitWriter
 from cellmesh.protocol.wire.crypto import encrypt_data
 from tests.support.inbox_events import deliver_messages, skip_gap
 
@@ -140,7 +143,36 @@ def test_first_new_message_to_a_reader_names_the_evicted_numbers(ana, cho):
     ana = boot_with_full_ring(ana, 0, "#crew")
     cho = boot_with_stream(cho, 1, 1, {1: "#all"})
     assert deliver_messages(cho, ana.send_message("cho", "new")) == []
+    assert cho.state.inbox.is_beyond_ring(ana.session.owner)
     assert skip_gap(cho, ana) == ["gap 2-2", "new"]
+
+
+def test_reader_does_not_await_the_sender_for_an_evicted_number(ana, ben):
+    ana = boot_with_full_ring(ana, 0)
+    (oldest,) = get_messages(ana, 3)
+    ben.merge_entries(oldest)
+    ben.state.replica.note_evidence([oldest.owner], GONE_TIMEOUT_US, GONE_TIMEOUT_US)
+    timer = GapTimer(ben.grid, ben.state)
+    assert timer.get_deadline_us(oldest, 0) == timer.timeout_us
+
+
+@pytest.mark.parametrize("first_later_number", [2, 3])
+def test_blocked_messages_of_two_migrated_sessions_keep_their_order(ana, ben, first_later_number):
+    header = BitWriter()
+    header.write_unsigned(1, 1)
+    header.write_bits(SESSION_ID, SESSION_ID_BITS)
+    header.write_unsigned(11, 1)
+    values = {"format": 1, "epoch": EPOCH}
+    values["streams/0"] = [(SESSION_ID, 11, 0, 0, b""), (7, 3, 0, 0, header.to_bytes())]
+    ids = [(SESSION_ID, 10), (SESSION_ID, 11), (7, 2), (7, 3)]
+    for (session_id, number), text in zip(ids, "abcd", strict=True):
+        body = (get_channel_code(ana.context.network, "#all"), compress_text(text))
+        values[f"entry/0/{session_id}/{number}"] = body
+    ana = boot_from_values(ana, values)
+    ids = [each for each in ids if each[1] >= first_later_number]
+    ben.merge_entries(*(ana.state.store.get_message(MessageId(0, *each)) for each in ids[::-1]))
+    later_texts = ["c", "d"] if first_later_number == 2 else []
+    assert skip_gap(ben, ana) == ["gap 1-9", "a", "b", *later_texts]
 
 
 def test_held_message_waits_for_an_absent_predecessor(ana, ben):

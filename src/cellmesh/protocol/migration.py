@@ -220,6 +220,7 @@ def _list_messages(
     for stream in streams:
         session = Session(sender, 0, stream.session_id, MIGRATED_HISTORY_ID)
         last_number = 1 if stream.header else 0
+        heads = [link for link in indexes if link.recipient != sender]  # They order the sessions.
         for number, (recipient, body) in sorted(bodies[sender, stream.session_id].items()):
             if number > last_number + 1:
                 add_link(Link(sender, stream.session_id, number - 1))
@@ -231,6 +232,9 @@ def _list_messages(
                 link
                 for link, index in reversed(indexes.items())
                 if link.recipient != sender or index > covered_index
+            )
+            links += tuple(
+                link for link in heads if link.recipient == recipient and link not in links
             )
             add_link(Link(recipient, stream.session_id, number))
             messages.append(Message(session, number, recipient, links, body))

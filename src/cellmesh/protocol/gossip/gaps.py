@@ -72,7 +72,8 @@ class GapTimer:
 
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
-        if state.inbox.has_left_ring(message.owner, link):
+        # A sender that held a message of unknown recipient would have replaced that link.
+        if link.recipient == message.owner or state.inbox.has_left_ring(message.owner, link):
             return False
         if state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.

@@ -1,5 +1,6 @@
 """Delivery of each sender's messages in order, once each, with notices for gaps and resets."""
 
+from graphlib import CycleError, TopologicalSorter
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +35,26 @@ class ReceivedMessage(NamedTuple):
     received_us: int
 
 
+def _sort_messages(messages: list[ReceivedMessage]) -> None:
+    """Sort in send order. Migrated sessions all have epoch 0, so their links order them."""
+    sorter: TopologicalSorter[int] = TopologicalSorter()
+    for message, _, _ in messages:
+        if not message.session.epoch:
+            session_id = message.session.session_id
+            sorter.add(session_id, *{link.session_id for link in message.links} - {session_id})
+    try:
+        ranks = {session_id: rank for rank, session_id in enumerate(sorter.static_order())}
+    except CycleError:  # Holders may disagree on the order across a lost disk.
+        ranks = {}
+    messages.sort(
+        key=lambda each: (
+            each.message.session.epoch,
+            ranks.get(each.message.session.session_id, 0),
+            each.message.number,
+        )
+    )
+
+
 class Inbox:
     def __init__(self, context: NodeContext, directory: Directory) -> None:
         self._context = context
@@ -59,7 +80,7 @@ class Inbox:
                 self._started_us.setdefault(message.id[:2], now_us)
             messages = self.blocked_messages.setdefault(message.owner, [])
             messages.append(ReceivedMessage(message, sent_us, now_us))
-            messages.sort(key=lambda each: (each.message.session.epoch, each.message.number))
+            _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
 
     def replace_message(self, message: Message, now_us: int) -> None:
@@ -69,6 +90,7 @@ class Inbox:
             each._replace(message=message) if each.message.id == message.id else each
             for each in messages
         )
+        _sort_messages(messages)
         self.deliver_messages(message.owner, now_us)
 
     def was_evicted(self, message: Message) -> bool:
@@ -130,15 +152,23 @@ class Inbox:
         links = self.list_missing_links(message)
         return bool(links) and all(
             self.has_left_ring(sender, link)
-            and (link.session_id in cursors or message.session.epoch == 1)
+            and (
+                link.session_id in cursors or link.recipient == sender or message.session.epoch == 1
+            )
             for link in links
         )
 
     def has_left_ring(self, sender: int, link: Link) -> bool:
-        """Return whether a blocked message is at least a ring ahead of `link`."""
+        """Return whether a blocked message is at least a ring ahead of `link`.
+
+        A message that is not migrated names no recipient only for what its sender has evicted.
+        """
         return any(
-            message.session.session_id == link.session_id
-            and message.number >= link.number + RING_SIZE
+            (
+                message.session.session_id == link.session_id
+                and message.number >= link.number + RING_SIZE
+            )
+            or (link.recipient == sender and message.session.epoch > 0 and link in message.links)
             for message, _, _ in reversed(self.blocked_messages.get(sender, []))
         )
 
