@@ -1,11 +1,14 @@
 """The entry point. Subcommands are imported on demand, so client commands start quickly."""
 
 import importlib
+import io
 import os
+import sys
 from typing import Any
 
 import click
 
+from cellmesh.cli.run_output import INTERRUPTED_EXIT_STATUS
 from cellmesh.errors import InputError
 
 INPUT_ERROR_EXIT_STATUS = 2
@@ -56,11 +59,16 @@ class LazyGroup(click.Group):
             for line in str(error).split("\n"):
                 click.echo(f"error: {line}", err=True)
             ctx.exit(INPUT_ERROR_EXIT_STATUS)
+        except KeyboardInterrupt:  # click would exit with 1, which means a broken promise.
+            click.echo("Interrupted.", err=True)
+            ctx.exit(INTERRUPTED_EXIT_STATUS)
 
 
 @click.group(cls=LazyGroup)
 @click.version_option(package_name="cellmesh")
 def main() -> None:
     """Simulate and operate a LoRa mesh of replicated cells."""
+    if isinstance(sys.stdout, io.TextIOWrapper):  # The locale may lack a character of a name.
+        sys.stdout.reconfigure(errors="backslashreplace")
     # Parallel work uses processes. OpenBLAS's idle threads cost 2.7 CPU seconds on 32 cores.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -1,10 +1,13 @@
 """The node API: the requests that one node process serves. See docs/client-api.md."""
 
 import asyncio
+import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from typing import assert_never
+
+from msgspec.structs import replace
 
 from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import Copy, MessageKey
@@ -64,9 +67,10 @@ class NodeApi:
         self._store = store
         self._manifest = manifest
         self._member = driver.host.provisioning.member
-        self._cell_states = CellStates()
+        self._cell_states = CellStates(store)
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
+        self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
         self._host.effects_observer = self._observe_effects
 
     def reconcile_message_states(self) -> None:
@@ -83,6 +87,8 @@ class NodeApi:
         self._store.sync()
 
     def submit_workload_write(self, write: writes.Write) -> None:
+        if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
+            self._site_write = write
         if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
             self._submit_write(write, lambda result: None)
 
@@ -108,9 +114,14 @@ class NodeApi:
             case requests.SendMessage(recipient, text, idempotency_key):
                 return await self._send_message(recipient, text, idempotency_key)
             case requests.ReleaseCell(cell):
-                self._set_cell_manual(cell, False)
+                # A repeater gets its position from the scenario only once, after its boot.
+                if cell == "position" and self._site_write:
+                    await self._write(self._site_write)
+                self._store.set_cell_manual(cell, False)
+                self._store.sync()
                 return None
             case requests.GetCellState(cell, version):
+                self._store.sync()  # So that a crash cannot undo an acknowledgement once told.
                 return self._cell_states.get_state(cell, version)
             case requests.GetSentMessage(message_id):
                 if message_id not in self._store.sent_messages:
@@ -156,12 +167,12 @@ class NodeApi:
     def _resolve_recipient(self, recipient: str) -> str:
         """Return the provisioned spelling of a node's or a channel's name."""
         if not recipient.startswith("#"):
-            return self._manifest.node_names[self._manifest.get_address(recipient)]
+            return _resolve_numbered_name("node", recipient, self._manifest.node_names)
         if recipient in self._member.channels:
             return recipient
         node, now_us = self._get_node()
         channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
-        return resolve_name("channel", recipient, sorted(channels))
+        return _resolve_numbered_name("channel", recipient, sorted(channels))
 
     def _resolve_cursor(self, request: requests.ReadInbox | requests.Subscribe) -> int:
         after_cursor, after_received_at = request.after_cursor, request.after_received_at
@@ -183,7 +194,10 @@ class NodeApi:
 
     def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
         self._store.publish_newest_cursor()
-        return list(map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit)))
+        items = map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit))
+        # The protocol stores a placeholder for a walk-in whose name it has not heard yet.
+        names = self._manifest.node_names
+        return [replace(item, sender=names[item.sender_address]) for item in items]
 
     async def _send_message(
         self, recipient: str, text: str, idempotency_key: str | None
@@ -213,7 +227,8 @@ class NodeApi:
         if isinstance(result, MessageId):
             return self._store.sent_messages[views.format_message_id(result)]
         if cell := _PERIODIC_CELLS.get(type(write)):
-            self._set_cell_manual(cell, True)
+            self._store.set_cell_manual(cell, True)
+        self._store.sync()  # Of the setting, and of the record in `_cell_states`.
         return self._cell_states.describe_write(result)
 
     def _submit_write(self, write: writes.Write, callback: Callable[[WriteResult], None]) -> None:
@@ -224,10 +239,6 @@ class NodeApi:
 
         self._host.write(self._driver.advance_to_now(), write, handle_result)
         self._driver.update_timer()
-
-    def _set_cell_manual(self, cell: str, is_manual: bool) -> None:
-        self._store.set_cell_manual(cell, is_manual)
-        self._store.sync()
 
     async def _generate_changes(self, subscriber: Subscriber) -> AsyncGenerator[list[Change], None]:
         self._subscribers.add(subscriber)
@@ -264,7 +275,12 @@ class NodeApi:
                     self._notify_write(self._cell_states.describe_write(copy))
                 case events.CellAcknowledged(copy):
                     self._cell_states.record_acknowledgement(copy)
-                    self._notify_write(self._cell_states.describe_write(copy))
+                    write = self._cell_states.describe_write(copy)
+                    if self._cell_states.is_current(copy):
+                        self._notify_write(write)
+                    else:
+                        for subscriber in self._subscribers:
+                            subscriber.notify_replaced_write(write)
                 case events.MessageAcknowledged(message_id):
                     self._advance_message(message_id, "acknowledged")
                 case events.ReceiptReceived(message_id):
@@ -295,3 +311,16 @@ class NodeApi:
     def _notify_write(self, write: CellWrite | SentMessage) -> None:
         for subscriber in self._subscribers:
             subscriber.notify_write(write)
+
+
+def _resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:
+    """An error suggests no name with another number, such as crew02-1 for "crew 1"."""
+    if name in known_names:
+        return name
+    numbers = _list_numbers(name)
+    candidates = [each for each in known_names if _list_numbers(each)[: len(numbers)] == numbers]
+    return resolve_name(noun, name, candidates)
+
+
+def _list_numbers(name: str) -> list[int]:
+    return list(map(int, re.findall(r"\d+", name)))
