@@ -1,6 +1,6 @@
 # Readers gave up messages of a running sender
 
-**Found by** an independent tester (a model), the core; soak seeds 901900, 1101032, 1300461 and 3400927.
+**Found by** an independent tester (a model), the core; soak seeds 901900, 1101032, 1300461, 3400927 and 3407509.
 
 **Symptom.** Dozens of gap notices, and then the same messages, marked late.
 
@@ -12,6 +12,7 @@
 | A wiped reader in epoch 1 waited without bound for a message that it had confirmed | Epoch 1 proves nothing |
 | The only holder was off for 28 s, too short to count as a return | A new session of any node in contact renews the wait |
 | After a restart of the reader, its wait for direct messages was bounded | The renewal by old messages covers that too |
+| One relay matched the reader, which cancelled its request for what another relay had just listed | That request stays, and an inventory of unknown mail renews the wait |
 
 **Rejected.** An unbounded wait for any session of the same history: a restored sender may lack the message and never
 learn so.

@@ -15,7 +15,7 @@ from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import INDEX_BITS, Scope
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest
+from cellmesh.protocol.wire.frames import Digest, Inventory
 
 
 def create_repair(reader):
@@ -145,3 +145,14 @@ def test_gap_at_a_session_start_is_beyond_the_ring_once_the_previous_session_is_
     ana.state.acknowledge_entry(ana.send_message("#all", "evicted"))
     ben.merge_entries(first, *(ana.send_message("#all", "text") for _ in range(RING_SIZE)))
     assert ben.state.inbox.is_beyond_ring(ana.session.owner)
+
+
+def test_match_with_one_relay_does_not_hide_the_inventory_of_another(ana, ben):
+    _, blocked = (ana.send_message("ben", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor({}).boot_successor().session)
+    repair, scope, now_us = create_repair(ben), Scope(ben.session.owner), 60 * SECOND_US
+    repair.receive_inventory(Inventory(scope, (1, 2)), 0, 1, 0, now_us)
+    match = Digest(scope, ben.state.store.compute_digest(scope), False)
+    repair.receive_digest(match, ana.session.owner, 1, 0, now_us)
+    assert repair.has_requests()
+    assert repair.gap_timer.get_deadline_us(blocked, 0) == now_us + repair.gap_timer.timeout_us

@@ -36,6 +36,10 @@ class GapTimer:
         if created_us < now_us - self.timeout_us:
             self._repaired_us = now_us
 
+    def note_unknown_entries(self, now_us: int) -> None:
+        """Take proof that a relay holds mail which this reader lacks."""
+        self._repaired_us = now_us
+
     def update_contacts(self, now_us: int) -> None:
         since_us = now_us - self._contact_timeout_us
         heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []

@@ -212,6 +212,8 @@ class Repair:
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
+        if hashes - own_hashes and scope.topic in self._state.inbox.recipient_names:
+            self.gap_timer.note_unknown_entries(now_us)
         # A former relay would not store the entries, and so would request them for ever.
         is_holder = is_answer and bool(own_hashes) and scope.topic != SITES_TOPIC
         if hashes - own_hashes and (is_holder or self.is_subscribed(scope)):
@@ -362,7 +364,8 @@ class Repair:
         if digest.is_request and self.is_relay and scope.topic >= 0:
             self._replies[scope] = MIN_NEARNESS
         if exposure and not digest.is_request:
-            self._requests.pop(scope, None)
+            if scope not in self._surpluses:  # Else another relay has listed entries that it lacks.
+                self._requests.pop(scope, None)
             advertised_us = self._advertised_us.get(scope, 0)
             self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
             if not scope.depth:
