@@ -36,6 +36,10 @@ class GapTimer:
         if created_us < now_us - self.timeout_us:
             self._repaired_us = now_us
 
+    def note_unknown_entries(self, now_us: int) -> None:
+        """Take proof that a relay holds mail which this reader lacks."""
+        self._repaired_us = now_us
+
     def update_contacts(self, now_us: int) -> None:
         since_us = now_us - self._contact_timeout_us
         heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []
@@ -87,8 +91,8 @@ class GapTimer:
 
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
-        is_absent = link.recipient == message.owner and message.session.epoch > 0
-        if is_absent or state.inbox.has_left_ring(message.owner, link):
+        # A sender that held a message of unknown recipient would have replaced that link.
+        if link.recipient == message.owner or state.inbox.has_left_ring(message.owner, link):
             return False
         receipt = state.store.get_receipt(MessageId(message.owner, link.session_id, link.number))
         if receipt or (state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link)):
