@@ -5,7 +5,7 @@ import random
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.cells.rows import Form, Row
+from cellmesh.protocol.cells.rows import TELEMETRY, Form, Row
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
@@ -67,3 +67,14 @@ def test_session_is_announced_again_if_no_relay_sends_its_cells(ana, echo_form):
 def test_cold_start_of_millbrook_reports_no_radio_gone(tmp_path):
     scenario = truncate_scenario(load_scenario("millbrook"), 1500)
     assert Simulation(RunSetup(scenario), tmp_path).finish().violations == []
+
+
+@pytest.mark.parametrize("echo_form", [Form.FIX, Form.FULL])
+def test_full_report_is_retried_if_only_its_fix_is_ever_echoed(ana, echo_form):
+    state, reporter = ana.state, Reporter(ana.context, ana.grid, ana.state)
+    for index in range(MAX_UNECHOED_COUNT + 1):
+        state.owner.write_position(0, 45 + index / 100, -120)
+        state.owner.write_cell(0, TELEMETRY, index)
+        reporter.unechoed_row = state.get_row(ana.session.owner, Form.FULL, 0)
+        reporter.note_echo(state.get_row(ana.session.owner, echo_form, 0))
+    assert reporter.needs_retry() == (echo_form is Form.FIX)

@@ -33,6 +33,7 @@ class Reporter:
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
         self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
+        self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
@@ -56,6 +57,7 @@ class Reporter:
         if self._session is not state.owner.session:
             self._session = state.owner.session
             self._echoed_position = self._echoed_full_row = None
+            self._partial_echo_count = 0
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
         is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
         is_flush_due = is_idle and (echoed is None or row[3:5] != echoed[3:5])
@@ -73,10 +75,12 @@ class Reporter:
         return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
 
     def needs_retry(self) -> bool:
-        """Return whether the last report seems lost. Lost telemetry alone waits for the next."""
+        """Return whether the last report seems lost. Telemetry lost once waits for the next."""
         row = self.unechoed_row
         return row is not None and (
-            row.tick > self._echoed_tick + 1 or row.position not in (None, self._echoed_position)
+            row.tick > self._echoed_tick + 1
+            or row.position not in (None, self._echoed_position)
+            or self._partial_echo_count >= MAX_UNECHOED_COUNT
         )
 
     def note_evidence(self, tick: int) -> None:
@@ -115,6 +119,8 @@ class Reporter:
         if row.form is not Form.HEARTBEAT:
             self._unechoed_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
+            if row.telemetry != self._get_echoed_telemetry():
+                self._partial_echo_count = 0
             self._echoed_full_row = row
         if row.position and (not self._echoed_position or row.position > self._echoed_position):
             self._echoed_position = row.position
@@ -122,6 +128,15 @@ class Reporter:
         if sent is None or (sent.position and sent.position != self._echoed_position):
             return
         # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.
-        if row.tick >= sent.tick - (row.form is Form.FIX):
-            self.unechoed_row = None
-            self._is_full_row_due &= sent.form is not Form.FULL
+        if row.tick < sent.tick - (row.form is Form.FIX):
+            return
+        if sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry():
+            # The echo may be of a successor's report, which repeats no telemetry.
+            if self._partial_echo_count >= MAX_UNECHOED_COUNT:
+                return
+            self._partial_echo_count += 1
+        self.unechoed_row = None
+        self._is_full_row_due &= sent.form is not Form.FULL
+
+    def _get_echoed_telemetry(self) -> Cell | None:
+        return None if self._echoed_full_row is None else self._echoed_full_row.telemetry
