@@ -55,6 +55,7 @@ class StubNode:
         self.inbox_id = "first-disk"
         self.inbox = []
         self.sent_messages = []
+        self.handle_list_request = lambda: None  # Runs before the response is sent.
         self._lock = threading.RLock()
         self._connections = []
         self._topics_by_subscriber = {}
@@ -62,7 +63,7 @@ class StubNode:
         directory = DataDirectory(data_directory)
         directory.socket_directory.mkdir(parents=True)
         names = tuple(view.name for view in views)
-        manifest = Manifest(FORMAT_VERSION, "stub", "stub", "cells", {}, 0, 1, names)
+        manifest = Manifest(FORMAT_VERSION, f"stub-{self.name}", "stub", "cells", {}, 0, 1, names)
         directory.manifest_path.write_bytes(msgspec.json.encode(manifest))
         self._socket_path = directory.get_node_socket_path(0)
 
@@ -148,7 +149,11 @@ class StubNode:
             for line in stream:
                 request = msgspec.json.decode(line, type=requests.NodeRequest)
                 with self._lock:
-                    self._send_line(connection, {"result": self._get_result(request)})
+                    try:
+                        response = {"result": self._get_result(request)}
+                    except IndexError:
+                        response = {"error": requests.Error("refused", f"no record: {request}")}
+                    self._send_line(connection, response)
                     if isinstance(request, requests.Subscribe):
                         self._topics_by_subscriber[connection] = request.topics
                         for item in self.inbox[request.after_cursor :]:
@@ -161,9 +166,12 @@ class StubNode:
                 identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
                 return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
             case requests.ListNodes():
+                self.handle_list_request()
                 return self.views
             case requests.GetNode(name=name):
                 return next(view for view in self.views if view.name == name)
+            case requests.ReadInbox(after_cursor=after_cursor, limit=limit):
+                return self.inbox[after_cursor:][:limit]
             case requests.ListSentMessages():
                 return self.sent_messages
             case requests.GetSentMessage(message_id=message_id):

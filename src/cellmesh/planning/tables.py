@@ -76,7 +76,7 @@ def list_capacity_rows(curves: Sequence[Curve]) -> list[Sequence[str]]:
             format_seconds(point.max_staleness_s),
         )
         for curve in curves
-        for point in curve.points
+        for point in curve.all_points
     ]
     return table
 
@@ -110,6 +110,8 @@ def list_capacity_conclusions(curves: Sequence[Curve]) -> list[str]:
 
 
 def _describe_verdict(point: Point) -> str:
+    if math.isnan(point.on_time_ratio + point.staleness_p95_s):
+        return "no samples"
     if not point.is_within_limits():
         return "no"
     return "yes" if point.delivers_messages() else "connected only"
@@ -117,7 +119,8 @@ def _describe_verdict(point: Point) -> str:
 
 def _describe_limit(curve: Curve, is_met: Callable[[Point], bool]) -> str:
     """Name the largest size that passes, the next one, and any smaller ones that fail."""
-    failed_counts = [point.size for point in curve.points if not is_met(point)]
+    passed_counts = {point.size for point in curve.all_points if is_met(point)}
+    failed_counts = [point.size for point in curve.points if point.size not in passed_counts]
     limit = curve.find_max_size(is_met)
     if not limit:
         return "none of the sizes tried"
