@@ -16,3 +16,6 @@ which works. A backup of an earlier release has no `identity.json`, and is taken
 
 **Test:** `tests/live/test_backup.py`, `test_backup_of_another_node_is_refused_and_unchanged` and
 `test_databases_open_in_a_new_mesh_only_if_every_address_is_kept`.
+
+**Open:** `test_backup_of_another_node_is_refused_if_an_earlier_release_made_it` is an expected
+failure.

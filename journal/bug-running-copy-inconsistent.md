@@ -20,3 +20,6 @@ built.
 
 **Test:** `tests/storage/test_damaged_copies.py`,
 `test_copy_of_a_running_node_is_whole_or_set_aside`; `tests/live/test_backup.py`.
+
+**Open:** `test_slow_copy_of_a_running_node_is_a_backup` is an expected failure. Of 2,000 copies
+with `cp -r`, at 10 commits a second, 2 were set aside.

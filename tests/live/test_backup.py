@@ -3,10 +3,12 @@
 import shutil
 import signal
 import subprocess
+import tarfile
 
 import pytest
 
 from cellmesh.client import UnavailableError
+from tests.compatibility.test_stored_data import ARCHIVE_PATHS
 from tests.storage.test_damaged_copies import read_files
 from tests.support.live_mesh import NODES_CSV, LiveMesh, wait_until, write_test_scenario
 
@@ -102,3 +104,19 @@ def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is
         else:
             with pytest.raises(UnavailableError, match="not the first nodes of this mesh"):
                 mesh.run_drill("start", "ana")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
+)
+def test_backup_of_another_node_is_refused_if_an_earlier_release_made_it(tmp_path):
+    with tarfile.open(next(path for path in ARCHIVE_PATHS if "5bce3e4" in path.name)) as archive:
+        archive.extractall(tmp_path, filter="data")
+    directory = tmp_path / "mesh" / "nodes" / "1"
+    shutil.rmtree(directory)
+    copy_directory(directory.with_name("2"), directory)
+    with (
+        LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh,
+        pytest.raises(UnavailableError),
+    ):
+        mesh.run_drill("start", "ana")

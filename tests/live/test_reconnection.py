@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -108,6 +109,21 @@ def test_host_outlives_a_launcher_whose_disk_fails(create_mesh, tmp_path):
         assert f"error: cannot write {path}" in mesh.read_log()
         (tmp_path / "mesh-time").rename(path)
         mesh.arguments[-1] = get_address(mesh)
+        mesh.start()
+        wait_until(lambda: process.poll() is not None or mesh.get_process("ana").pid)
+        assert process.poll() is None
+
+
+def test_host_outlives_another_program_at_the_launchers_address(create_mesh, tmp_path):
+    with create_mesh() as mesh, start_host(mesh, tmp_path / "share") as process:
+        wait_for_state(mesh, "running")
+        mesh.arguments[-1] = get_address(mesh)
+        mesh.stop(signal.SIGKILL)
+        with socket.create_server(parse_address(get_address(mesh))) as listener:
+            listener.settimeout(TIMEOUT_S)
+            with listener.accept()[0] as stream:
+                stream.sendall(b"HTTP/1.1 503 Service Unavailable\r\n\r\n")
+                assert any("not this version" in line for line in process.stderr)
         mesh.start()
         wait_until(lambda: process.poll() is not None or mesh.get_process("ana").pid)
         assert process.poll() is None

@@ -201,3 +201,10 @@ def test_failed_restore_keeps_the_database(tmp_path):
     with pytest.raises(StoreError):
         store.restore()
     assert read_files(tmp_path / "store") == files
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bug-running-copy-inconsistent.md")
+def test_slow_copy_of_a_running_node_is_a_backup(tmp_path):
+    history, _ = record_history(tmp_path / "store", 50)
+    files = history[50] | {DATABASE_NAME: history[10][DATABASE_NAME]}
+    assert open_files(tmp_path / "copy", files) is not None

@@ -6,7 +6,6 @@ import secrets
 import socket
 import time
 from collections import deque
-from collections.abc import Callable
 from importlib.metadata import version
 
 import msgspec
@@ -48,6 +47,7 @@ class RemoteAgent:
         self._wall_clock: WallClock | None = None  # Of `_agent`.
         self._assignment: Assignment | None = None  # Of the current connection.
         self._dismissal: Dismiss | None = None
+        self._has_joined = False
         self._is_restart_needed = False
         self._clock_samples: deque[tuple[float, int]] = deque(maxlen=CLOCK_SAMPLE_COUNT)
         self._link = Link(self._handle_message)
@@ -88,7 +88,7 @@ class RemoteAgent:
 
     async def _serve_connection(self, address: Address, token: str) -> None:
         self._assignment = None
-        self._link = link = await _connect_with_retries(address, token, self._handle_message)
+        self._link = link = await self._connect_with_retries(address, token)
         mesh_id = self._manifest.mesh_id if self._manifest else None
         link.send_message(
             Join(version("cellmesh"), self._share, self._agent_id, self._run_id, mesh_id)
@@ -101,6 +101,25 @@ class RemoteAgent:
         finally:
             silence.cancel()
             link.close()
+
+    async def _connect_with_retries(self, address: Address, token: str) -> Link:
+        """After a join, a refusal is retried too: any program can answer at `address`."""
+        logged_error_type = None
+        while True:
+            try:
+                link = Link(self._handle_message)
+                stream = await asyncio.to_thread(
+                    socket.create_connection, address, HANDSHAKE_TIMEOUT_S
+                )
+                await start_live_connection(link, stream, token, is_server=False)
+                return link
+            except OSError as error:
+                if isinstance(error, AuthenticationError) and not self._has_joined:
+                    raise InputError(f"cannot connect to {address}: {error}") from error
+                if type(error) is not logged_error_type:
+                    _logger.warning("cannot connect to %s: %r; retrying", address, error)
+                logged_error_type = type(error)
+                await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _stop_nodes(self) -> None:
         agent, self._agent = self._agent, None
@@ -118,6 +137,7 @@ class RemoteAgent:
             case Assignment():
                 self._prepare_share(message)
                 self._assignment = message
+                self._has_joined = True
                 self._send_ping()
             case Pong() if self._assignment and not self._is_restart_needed:
                 self._handle_pong(self._assignment, message)
@@ -172,22 +192,3 @@ class RemoteAgent:
         self._wall_clock = WallClock(self._directory, clock, assignment.min_wall_clock_origin_s)
         assignment.min_wall_clock_origin_s = self._wall_clock.origin_s
         return Agent(self._directory, assignment, clock)
-
-
-async def _connect_with_retries(
-    address: Address, token: str, handle_message: Callable[[Message], None]
-) -> Link:
-    is_failure_logged = False
-    while True:
-        try:
-            link = Link(handle_message)
-            stream = await asyncio.to_thread(socket.create_connection, address, HANDSHAKE_TIMEOUT_S)
-            await start_live_connection(link, stream, token, is_server=False)
-            return link
-        except AuthenticationError as error:
-            raise InputError(f"cannot connect to {address}: {error}") from error
-        except OSError as error:
-            if not is_failure_logged:
-                _logger.warning("cannot connect to %s: %r; retrying", address, error)
-            is_failure_logged = True
-            await asyncio.sleep(RECONNECT_DELAY_S)
