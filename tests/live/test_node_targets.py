@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.messages import NodeFailed
 from cellmesh.live.player import ScenarioPlayer
@@ -12,13 +13,13 @@ from cellmesh.scenario.model import Action
 from tests.support.live_mesh import write_test_scenario
 
 
-def list_commands(scenario, start_s, change_state):
+def list_commands(tmp_path, scenario, start_s, change_state):
     """Return (action, value) of the commands for ana, after `change_state(router, session)`."""
 
     async def attach_agent():
         clock = MeshClock.start_at(0, 1)
         router = Router(len(scenario.nodes), 0, clock)
-        ScenarioPlayer(scenario, router, clock, None, start_s * 1_000_000)
+        ScenarioPlayer(scenario, router, clock, DataDirectory(tmp_path), start_s * 1_000_000)
         session = AgentSession(SimpleNamespace(send_message=commands.append), [1])
         change_state(router, session)
         router.attach_agent(session)
@@ -32,7 +33,7 @@ def test_played_and_missed_clock_events_precede_the_boot(tmp_path):
     events = "time_s,action,nodes,value\n10,clock_step,ana,60\n20,clock_unset,ana,\n"
     scenario = load_scenario(write_test_scenario(tmp_path / "scenario", events=events))
     assert list_commands(
-        scenario, 30, lambda router, _: router.run_action(Action.CLOCK_STEP, [1], -5)
+        tmp_path, scenario, 30, lambda router, _: router.run_action(Action.CLOCK_STEP, [1], -5)
     ) == [
         (Action.CLOCK_STEP, 55),
         (Action.CLOCK_UNSET, None),
@@ -48,4 +49,4 @@ def test_missed_start_overrides_a_failure_that_is_reported_again(tmp_path):
         router.handle_agent_message(session, NodeFailed(1))
 
     scenario = load_scenario(write_test_scenario(tmp_path / "scenario"))
-    assert (Action.START, None) in list_commands(scenario, 0, miss_start)
+    assert (Action.START, None) in list_commands(tmp_path, scenario, 0, miss_start)

@@ -72,6 +72,29 @@ def test_crashed_node_waits_for_its_wipe_and_start_after_a_resume(tmp_path):
         assert mesh.get_process("cho").state == "running"
 
 
+def test_node_that_a_drill_started_early_boots_until_the_scenario_stops_it(tmp_path):
+    events = ["3000,start,ana ben,", "3010,crash,ana,", "6000,start,ana,"]
+    with LiveMesh(tmp_path, write_scenario(tmp_path, events=events)) as mesh:
+        mesh.run_drill("start", "ana")
+        mesh.restart()
+        assert [node.state for node in mesh.get_status().nodes[1:3]] == ["running", "stopped"]
+        mesh.stop()
+        set_mesh_time(mesh, 3020)
+        mesh.start()
+        assert [node.state for node in mesh.get_status().nodes[1:3]] == ["stopped", "running"]
+        mesh.run_drill("start", "ana")
+        mesh.restart()
+        assert mesh.get_process("ana").state == "running"
+
+
+def test_repeater_that_is_paused_at_its_boot_writes_its_position(tmp_path):
+    events = ["5,start,ridge,", "5,pause,ridge,", "40,resume,ridge,"]
+    with LiveMesh(tmp_path, write_scenario(tmp_path, events=events), speed=20) as mesh:
+        wait_until(lambda: mesh.get_process("ridge").pid)
+        with mesh.connect("ridge") as ridge:
+            assert wait_until(lambda: ridge.get_node("ridge").position).value.latitude > 39
+
+
 def test_wipe_of_a_node_that_a_drill_has_started_is_logged(tmp_path):
     events = ["0,crash,ana,", *(f"{time_s},wipe,ana," for time_s in range(5, 2000, 5))]
     with LiveMesh(tmp_path, write_scenario(tmp_path, events=events)) as mesh:

@@ -56,13 +56,12 @@ class Launcher:
         self._manifest = mesh.manifest
         self._launch_id = secrets.token_hex(8)
         self._medium = Medium(mesh.scenario)  # Each channel process forks an unused copy.
-        checkpoint = TimeCheckpoint(directory)
-        start_us = checkpoint.read_time_us()
+        start_us = TimeCheckpoint(directory).read_time_us()
         self._clock = clock = MeshClock.start_at(start_us, speed)
         self._router = router = Router(
             len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability, clock
         )
-        self._player = ScenarioPlayer(mesh.scenario, router, clock, checkpoint, start_us)
+        self._player = ScenarioPlayer(mesh.scenario, router, clock, directory, start_us)
         self._wall_clock = WallClock(directory, clock)
         self._wall_clock.store_lead()
         self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
@@ -184,6 +183,8 @@ class Launcher:
                 raise UnavailableError(
                     f"the machine of node {self._manifest.node_names[node]!r} is not connected"
                 )
+        if action is Action.START:
+            self._player.record_drill_start(nodes)
         errors = list(itertools.chain(*await self._router.run_action(action, nodes)))
         if errors:
             raise UnavailableError("; ".join(errors))

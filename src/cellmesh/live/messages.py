@@ -50,10 +50,11 @@ class WorkloadWrite(_Message):
 
 
 class ScriptedWrite(_Message):
-    """A message or status of the scenario. No later write replaces it, so it is never stale."""
+    """A write that is not periodic. No later one replaces it, so it is never stale."""
 
     node: int
     write: Write
+    is_of_boot: bool = False  # It belongs before a pause that has overtaken it.
 
 
 class ScriptedWriteHandled(_Message):

@@ -2,8 +2,11 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 
+from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
+from cellmesh.live.early_starts import EarlyStarts
 from cellmesh.live.mesh_directory import TimeCheckpoint
 from cellmesh.live.messages import ScriptedWrite, WorkloadWrite
 from cellmesh.live.router import Router
@@ -24,14 +27,15 @@ class ScenarioPlayer:
         scenario: Scenario,
         router: Router,
         clock: MeshClock,
-        checkpoint: TimeCheckpoint,
+        directory: DataDirectory,
         start_us: int,
     ) -> None:
         self._scenario = scenario
         self._workload = Workload(scenario, is_endless=True, start_us=start_us)
         self._router = router
         self._clock = clock
-        self._checkpoint = checkpoint
+        self._checkpoint = TimeCheckpoint(directory)
+        self._early_starts = EarlyStarts(directory)
         self._scripted_times_us = {
             to_microseconds(row.time_s)
             for rows in (scenario.messages, scenario.events)
@@ -62,26 +66,45 @@ class ScenarioPlayer:
                 self._play_items(clock.read_us() if is_scripted else time_us)
             next_checkpoint_us = time_us + clock.to_mesh_duration_us(CHECKPOINT_INTERVAL_S)
 
-    def _restore_state(self, start_us: int) -> None:
-        """Keep the played loss and clock events. A node stays stopped if a later event needs it."""
-        targets = self._router.targets
-        stopped_nodes = set(self._scenario.initially_stopped_nodes)
+    def record_drill_start(self, nodes: Sequence[int]) -> None:
+        """Make a resume boot `nodes`, even if the scenario has not started them by then."""
+        time_us = self._clock.read_us()
+        # A resume plays from the checkpoint, which is behind the clock.
+        waiting_nodes = self._find_waiting_nodes(min(time_us, self._checkpoint.read_time_us()))
+        if early_nodes := waiting_nodes.intersection(nodes):
+            self._early_starts.record_starts(early_nodes, time_us)
+
+    def _find_waiting_nodes(self, time_us: int) -> set[int]:
+        """Return the nodes that the scenario has stopped, and will start, wipe or restore."""
+        stop_times_us = dict.fromkeys(self._scenario.initially_stopped_nodes, 0)
         awaited_nodes: set[int] = set()
         for event in self._scenario.events:
-            if to_microseconds(event.time_s) >= start_us:
+            event_us = to_microseconds(event.time_s)
+            if event_us >= time_us:
                 if event.action in (Action.START, Action.WIPE, Action.RESTORE):
                     awaited_nodes.update(event.nodes)
             elif event.action is Action.START:
-                stopped_nodes.difference_update(event.nodes)
+                for node in event.nodes:
+                    stop_times_us.pop(node, None)
             elif event.action in (Action.CRASH, Action.SHUTDOWN):
-                stopped_nodes.update(event.nodes)
-            elif event.action is Action.LOSS:
+                stop_times_us |= dict.fromkeys(event.nodes, event_us)
+        return {
+            node
+            for node in awaited_nodes & stop_times_us.keys()
+            if self._early_starts.times_us.get(node, -1) < stop_times_us[node]
+        }
+
+    def _restore_state(self, start_us: int) -> None:
+        targets = self._router.targets
+        nodes = set(range(len(self._scenario.nodes)))
+        targets.enabled_nodes = nodes - self._find_waiting_nodes(start_us)
+        for event in self._scenario.events:
+            if to_microseconds(event.time_s) >= start_us:
+                break
+            if event.action is Action.LOSS:
                 self._router.conditions.loss_probability = float(event.value or 0)
             elif event.action in (Action.CLOCK_STEP, Action.CLOCK_UNSET):
                 targets.record_action(event.action, event.nodes, float(event.value or 0))
-        targets.enabled_nodes = set(range(len(self._scenario.nodes))) - (
-            stopped_nodes & awaited_nodes
-        )
 
     def _play_items(self, write_time_us: int) -> None:
         """Play all items of the next instant."""
@@ -115,7 +138,7 @@ class ScenarioPlayer:
         time_us = self._clock.read_us()
         for item in self._workload.expand_event(time_us, Event(0, Action.START, (node,))):
             if isinstance(item, ScheduledWrite):
-                self._play_item(item, time_us)
+                self._router.send_scripted_write(ScriptedWrite(node, item.write, is_of_boot=True))
 
 
 def log_action_errors(result: asyncio.Future[list[list[str]]]) -> None:

@@ -105,7 +105,7 @@ class NodeSupervisor:
         node = self._nodes[message.node]
         async with node.lock:
             boot = node.boot
-            if boot is None or boot.is_paused:
+            if boot is None or (boot.is_paused and not message.is_of_boot):
                 return
             boot.process.link.send_message(message)
             if boot.write_handled is None or boot.write_handled.is_set():
