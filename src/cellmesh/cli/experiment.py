@@ -1,14 +1,15 @@
 """What `cellmesh compare` and `cellmesh capacity` share: options, progress and exit status."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+from click.decorators import FC
 
 from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
-from cellmesh.cli.run_output import exit_on_run_failure, select_output_directory
+from cellmesh.cli.run_output import select_output_directory
 from cellmesh.cli.terminal import escape_text
 from cellmesh.node.protocols import PROTOCOLS
 
@@ -19,15 +20,19 @@ TABLE_FILE_NAME = "table.txt"
 CHART_FILE_NAME = "chart.png"
 RESULTS_FILE_NAME = "results.json"
 
-protocol_option = click.option(
-    "--protocol",
-    "protocols",
-    type=parse_protocol,
-    metavar="NAME",
-    multiple=True,
-    default=list(PROTOCOLS),
-    help=f"Run only this protocol: {PROTOCOL_HELP}. Repeatable.  [default: all]",
-)
+
+def create_protocol_option(default_help: str) -> Callable[[FC], FC]:
+    return click.option(
+        "--protocol",
+        "protocols",
+        type=parse_protocol,
+        metavar="NAME",
+        multiple=True,
+        default=list(PROTOCOLS),
+        help=f"Run only this protocol: {PROTOCOL_HELP}. Repeatable.  [default: {default_help}]",
+    )
+
+
 jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
 )
@@ -35,13 +40,12 @@ jobs_option = click.option(
 
 @contextlib.contextmanager
 def open_experiment(output_directory: Path | None, default_name: str) -> Iterator[Path]:
-    """Yield an empty output directory. A failed or interrupted run ends the command."""
+    """Yield an empty output directory."""
     from cellmesh.simulation.output import create_empty_directory
 
     with select_output_directory(output_directory, default_name) as directory:
         create_empty_directory(directory)
-        with exit_on_run_failure():
-            yield directory
+        yield directory
 
 
 def print_progress(result: "CaseResult") -> None:
