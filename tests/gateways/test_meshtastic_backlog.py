@@ -199,14 +199,22 @@ def test_client_that_waited_for_a_nak_consumes_nothing(stub_node):
         assert "not printed" in read_backlog(gateway, stub_node)
 
 
-def test_client_that_sent_a_setting_consumes_nothing(stub_node):
+@pytest.mark.parametrize(
+    ("config_ids", "expected_backlog"),
+    [((5,), ["hello"]), ((69420,), ["hello"]), ((69420, 69421), [])],
+    ids=["cli", "cli_without_nodes", "phone_app"],
+)
+def test_only_a_phone_app_consumes_texts_after_a_setting(stub_node, config_ids, expected_backlog):
     with start_gateway(stub_node) as gateway:
-        with open_reader(gateway) as client:
+        with open_reader(gateway, config_ids) as client:
             client.send_packet(**create_admin_packet(reboot_seconds=1))
-            stub_node.deliver_message(1, "#all", "not printed")
-            assert read_entry(client) == "not printed"
-            time.sleep(MIN_READER_DURATION_S)
-        assert read_backlog(gateway, stub_node) == ["not printed"]
+            client.read_routing()
+            stub_node.deliver_message(1, "#all", "hello")
+            assert read_entry(client) == "hello"
+            time.sleep(MIN_READER_DURATION_S + 0.5)
+            client.send_message(heartbeat={})
+            assert next(client.messages).HasField("queueStatus")
+        assert read_backlog(gateway, stub_node) == expected_backlog
 
 
 def test_client_that_reconnects_gets_its_acknowledgement_and_consumes_nothing(stub_node):

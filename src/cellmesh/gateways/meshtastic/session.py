@@ -28,8 +28,6 @@ from cellmesh.gateways.meshtastic.queries import answer_query
 from cellmesh.gateways.meshtastic.read_tracker import ReadTracker
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
-    ONLY_NODES_CONFIG_ID,
-    WITHOUT_NODES_CONFIG_ID,
     PortNumber,
     RoutingError,
     decode_message,
@@ -146,11 +144,8 @@ class Session(NodeFollower):
                     self._backlog.set_state(read_state)
 
     def _store_wait_state(self) -> None:
-        tracker = self._read_tracker
-        state = WaitState(
-            tuple(self._unacknowledged_packets),
-            tracker.has_sent_command and not tracker.is_phone_app,
-        )
+        packets = tuple(self._unacknowledged_packets)
+        state = WaitState(packets, self._read_tracker.may_wait_for_command)
         with self._wait_state_lock:
             self._waiting_clients.set_state(self, WaitState() if self._is_closed else state)
 
@@ -173,9 +168,7 @@ class Session(NodeFollower):
         self._connection.send_payloads(payloads)
 
     def _handle_config_request(self, config_id: int) -> None:
-        # Until its second stage, a phone app cannot be told from `meshtastic --no-nodes`.
-        if config_id in (WITHOUT_NODES_CONFIG_ID, ONLY_NODES_CONFIG_ID):
-            self._read_tracker.is_phone_app = True
+        self._read_tracker.record_config_request(config_id)
         if self._pending_config_id is not None:
             self._pending_config_id = config_id
             return
