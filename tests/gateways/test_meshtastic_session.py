@@ -330,3 +330,8 @@ def test_old_text_of_an_unheard_node_dates_it_to_the_send_time(client, stub_node
     client.read_text()
     packet = client.read_packet(PortNum.NODEINFO_APP)
     assert (getattr(packet, "from"), packet.rx_time) == (BEN, 1_700_000_000)
+
+
+def test_stated_delay_is_an_upper_bound(client, stub_node):
+    stub_node.deliver_message(1, "#all", "road is open", delay_s=85)
+    assert client.read_text() == "[delayed 2 min] road is open"

@@ -1,5 +1,6 @@
 """Conversions that both gateways apply to what a node reports."""
 
+import math
 import re
 import time
 
@@ -51,6 +52,6 @@ def describe_delay(message: InboxMessage) -> str | None:
     if message.delay_s is None:
         warnings.append("send time unknown")
     elif message.delay_s >= MIN_REPORTED_DELAY_S:
-        hours, minutes = divmod(round(message.delay_s / 60), 60)
+        hours, minutes = divmod(math.ceil(message.delay_s / 60), 60)
         warnings.append(f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min")
     return ", ".join(warnings) or None

@@ -1,0 +1,7 @@
+# The "delayed" label could understate a delay
+
+- **Found by:** the gateways' developer (a model), by reading.
+- **Symptom:** A delay of 85 s read "delayed 1 min", although the figure is an upper bound.
+- **Cause:** It was rounded to the nearest minute.
+- **Fix:** It is rounded up.
+- **Test:** `test_stated_delay_is_an_upper_bound` in `tests/gateways/test_meshtastic_session.py`.
