@@ -104,9 +104,12 @@ def test_sender_is_told_of_expiry_and_of_later_receipt(mesh):
     ]
 
 
-def test_subscriber_sees_last_status_that_arrives_with_the_gone_report(mesh):
+@pytest.mark.parametrize(
+    "text", ["emit last status and gone", "emit last status, and gone at the next timer"]
+)
+def test_subscriber_sees_last_status_that_arrives_with_the_gone_report(mesh, text):
     with mesh.connect("ana") as ana, ana.subscribe(["nodes"]) as subscription:
-        ana.send_message("ben", "emit last status and gone")
+        ana.send_message("ben", text)
         views = (view for view in subscription if view.name == "ben")
         *_, final_view = itertools.takewhile(lambda view: view.state != "gone", views)
     assert (final_view.state, final_view.status.value) == ("alive", "leaving")

@@ -29,6 +29,13 @@ class NoticeNode(OneHopNode):
         self._boot_wall_clock_s = context.wall_clock_s
         self._previous_id = None
         self._gone_owner = None
+        self._is_gone_due = False
+
+    def handle_timer(self, now_us):
+        super().handle_timer(now_us)
+        if self._is_gone_due:
+            self._is_gone_due, self._gone_owner = False, 2
+            self._effects.events.append(OwnerGone(2))
 
     def send_message(self, now_us, recipient, text):
         message_id = super().send_message(now_us, recipient, text)
@@ -53,6 +60,9 @@ class NoticeNode(OneHopNode):
             self._gone_owner = 2
             self._effects.shown_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 900, "leaving"))
             events.append(OwnerGone(2))
+        elif text == "emit last status, and gone at the next timer":
+            self._effects.shown_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 900, "leaving"))
+            self._is_gone_due, self.next_deadline_us = True, now_us
         elif text == "expire":
             events.append(MessageExpired(message_id))
         elif text == "expire previous":

@@ -100,8 +100,8 @@ class NodeApi:
             case requests.ListNodes():
                 return [views.convert_owner(owner) for owner in node.list_owners(now_us)]
             case requests.GetNode(name):
-                if found := self._get_views([self._manifest.get_address(name)]):
-                    return found[0]
+                if owner := node.get_owner(now_us, self._manifest.get_address(name)):
+                    return views.convert_owner(owner)
                 raise InputError(f"node {self._member.name!r} has not heard of {name!r}")
             case requests.SetPosition(latitude, longitude):
                 return await self._write(writes.PositionWrite(latitude, longitude))
@@ -158,11 +158,6 @@ class NodeApi:
             rejected_frame_count=node.rejected_frame_count,
             frame_lateness_counts=self._driver.frame_lateness_counts,
         )
-
-    def _get_views(self, addresses: list[int]) -> list[NodeView]:
-        node, now_us = self._get_node()
-        owners = (node.get_owner(now_us, address) for address in addresses)
-        return [views.convert_owner(owner) for owner in owners if owner is not None]
 
     def _resolve_recipient(self, recipient: str) -> str:
         """Return the provisioned spelling of a node's or a channel's name."""
@@ -244,20 +239,26 @@ class NodeApi:
         self._subscribers.add(subscriber)
         try:
             while True:
+                # First, since it runs the due timers, and those may report a changed owner gone.
+                node, now_us = self._get_node()
                 addresses, changed_writes = subscriber.take_changes()
+                owners = (node.get_owner(now_us, address) for address in addresses)
+                changed_views = [views.convert_owner(owner) for owner in owners if owner]
                 items: list[InboxItem] = []
                 if "inbox" in subscriber.topics:
                     items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)
                     subscriber.inbox_cursor += len(items)
-                yield [*items, *changed_writes, *self._take_views(subscriber, addresses)]
+                yield [*items, *changed_writes, *self._take_views(subscriber, changed_views)]
                 if len(items) < requests.MAX_INBOX_PAGE_SIZE:
                     await subscriber.has_changes.wait()
         finally:
             self._subscribers.remove(subscriber)
 
-    def _take_views(self, subscriber: Subscriber, addresses: list[int]) -> Iterator[NodeView]:
+    def _take_views(
+        self, subscriber: Subscriber, changed_views: list[NodeView]
+    ) -> Iterator[NodeView]:
         """Coalescing must not hide an owner's last writes behind its gone report."""
-        for view in self._get_views(addresses):
+        for view in changed_views:
             copies = subscriber.final_copies.pop(view.address, None)
             if copies and view.state == OwnerState.GONE:
                 yield views.create_final_view(view, copies)
