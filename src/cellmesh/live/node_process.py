@@ -16,11 +16,14 @@ from cellmesh.live.messages import (
     FrameReceived,
     Message,
     NodeStateChanged,
+    ScriptedWrite,
+    ScriptedWriteHandled,
     WorkloadWrite,
 )
 from cellmesh.live.node_api import NodeApi, SentMessageRecorder
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
 from cellmesh.node.protocols import get_node_factory
@@ -58,6 +61,9 @@ async def run_node(
                 driver.complete_carrier_sense(message)
             case WorkloadWrite() if not driver.is_stale(message.time_us):
                 api.submit_workload_write(message.write)
+            case ScriptedWrite():
+                api.submit_workload_write(message.write)
+                link.send_message(ScriptedWriteHandled())
             case BeginShutdown():
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
@@ -67,17 +73,22 @@ async def run_node(
         return (now_s - wall_clock_s) / mesh_clock.speed
 
     disable_wakeup_preemption()
-    store = NodeStore(directory.get_store_directory(address), mesh_clock.speed, measure_lateness_s)
+    store_directory = directory.get_store_directory(address)
+    identity = StoreIdentity(store_directory, assignment.manifest.node_names, address)
+    store = NodeStore(store_directory, mesh_clock.speed, measure_lateness_s)
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)
     api = NodeApi(driver, store, assignment.manifest)
     try:
+        identity.verify_directory()
         driver.boot()
+        identity.mark_directory()
         api.reconcile_message_states()
     except StoreError as error:
         link.send_message(BootFailed(str(error)))
         raise
-    await ApiServer(NodeRequest, api.handle_request).listen(directory.get_node_socket_path(address))
+    server = ApiServer(NodeRequest, api.handle_request)
+    await server.listen(directory.get_node_socket_path(address))
     link.send_message(NodeStateChanged(address, os.getpid()))
     await link.closed.wait()
