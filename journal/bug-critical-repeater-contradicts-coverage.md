@@ -11,8 +11,7 @@
 figures for radios stay those of the run's seed, because they explain that run's delays.
 
 **Options and cost:** Stating the seed would have left a coordinator with "none" for a repeater that
-she needs. The check now computes the links of five seeds, as `cellmesh coverage` does in 3.6 s for
-Millbrook.
+she needs. The check now computes the links of five seeds, which for Millbrook takes 2.9 instead of 0.7 CPU seconds.
 
 The tester's control case, `coverage --seed-count 1`, now differs from the run, as it should.
 
