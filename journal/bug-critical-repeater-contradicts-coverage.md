@@ -11,7 +11,8 @@
 figures for radios stay those of the run's seed, because they explain that run's delays.
 
 **Options and cost:** Stating the seed would have left a coordinator with "none" for a repeater that
-she needs. The check now computes the links of five seeds, which for Millbrook takes 2.9 instead of 0.7 CPU seconds.
+she needs. The check now computes the links of five seeds, which for Millbrook takes 2.9 instead of
+0.7 CPU seconds.
 
 The tester's control case, `coverage --seed-count 1`, now differs from the run, as it should.
 

@@ -67,6 +67,35 @@ def test_node_list_is_read_without_editing(file_name, format_export, tmp_path, c
     assert "skipped 1 node more than 300 km from" in caplog.text
 
 
+@pytest.mark.parametrize("method_name", ["showNodes", "showInfo"])
+@pytest.mark.parametrize(
+    ("section", "fields", "expected_name"),
+    [
+        ("position", {"latitude": 90.0}, None),
+        ("position", {"latitude": 214.7483647, "longitude": 214.7483647}, None),
+        ("user", {"role": 17}, LONGEST_NAME),
+        ("user", {"longName": "KJ6ABC \u2502 Base", "shortName": "\u2502"}, "KJ6ABC \u2502 Base"),
+        ("user", {"shortName": "a\u2502"}, LONGEST_NAME),
+    ],
+)
+def test_one_radio_does_not_spoil_the_export(
+    method_name, section, fields, expected_name, tmp_path, caplog
+):
+    interface = create_interface()
+    interface.nodesByNum[2][section].update(fields)
+    changed_nodes = [(expected_name, *EXPECTED_NODES[2][1:])] if expected_name else []
+    nodes = load_nodes(tmp_path / "nodes.txt", getattr(interface, method_name)())
+    assert nodes == [*EXPECTED_NODES[:2], *changed_nodes, *EXPECTED_NODES[3:]]
+    assert ("skipped 1 node beyond latitude 85" in caplog.text) == (expected_name is None)
+
+
+def test_radio_with_one_angle_is_skipped(tmp_path, caplog):
+    interface = create_interface()
+    del interface.nodesByNum[0]["position"]["latitude"]
+    assert load_nodes(tmp_path / "nodes.txt", interface.showNodes()) == EXPECTED_NODES[1:]
+    assert "skipped 2 nodes without a GPS fix" in caplog.text
+
+
 def test_truncated_info_is_refused(tmp_path):
     with pytest.raises(InputError, match="invalid JSON after 'Nodes in mesh:'"):
         load_nodes(tmp_path / "info.txt", create_interface().showInfo()[:-20])

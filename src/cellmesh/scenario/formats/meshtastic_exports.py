@@ -1,6 +1,7 @@
 """The node lists of Meshtastic's command-line client and Android app."""
 
 import json
+import math
 import re
 from collections import Counter
 from collections.abc import Iterable
@@ -11,10 +12,10 @@ import msgspec
 
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
-from cellmesh.scenario.coordinates import NO_FIX_CAUSE, parse_fix
+from cellmesh.scenario.coordinates import NO_FIX_CAUSE
 from cellmesh.scenario.formats.records import Record, create_record
 from cellmesh.scenario.geometry import NO_FIX, Coordinates
-from cellmesh.scenario.header import Schema
+from cellmesh.scenario.header import Schema, normalize_keyword
 from cellmesh.scenario.kinds import KINDS
 from cellmesh.scenario.names import (
     CONTROL_CHARACTER_PATTERN,
@@ -24,11 +25,12 @@ from cellmesh.scenario.names import (
     truncate_name,
 )
 from cellmesh.scenario.source import Location, warn_of_skipped
-from cellmesh.scenario.table import Grid, Table, select_table
+from cellmesh.scenario.table import Grid, Row, Table, select_table
 
 INFO_PATTERN = re.compile(r"^[^\S\n]*Nodes\sin\smesh:\s*", re.MULTILINE)
 COLUMN_SEPARATOR = "\N{BOX DRAWINGS LIGHT VERTICAL}"
 NODE_TABLE_PATTERN = re.compile(rf"^[^\S\n]*{COLUMN_SEPARATOR}", re.MULTILINE)
+NODE_ID_PATTERN = re.compile(r"\s*![0-9a-f]{8}\s*")
 MISSING_VALUE = "N/A"
 DEFAULT_ROLE = "CLIENT"  # Protobuf omits the default value of a field.
 RECEIVER_NAME = "receiver"  # A packet log does not name the radio that recorded it.
@@ -58,7 +60,7 @@ class Position(msgspec.Struct, frozen=True):
 
 class User(msgspec.Struct, frozen=True, rename="camel"):
     long_name: str = ""
-    role: str = DEFAULT_ROLE
+    role: str | int = DEFAULT_ROLE  # A role that the exporter does not know is its number.
 
 
 class InfoNode(msgspec.Struct):
@@ -83,17 +85,37 @@ class Radio(NamedTuple):
     coordinates: Coordinates
 
 
+def is_within_limits(coordinates: Coordinates) -> bool:
+    return abs(coordinates[0]) <= limits.MAX_ABSOLUTE_LATITUDE and abs(coordinates[1]) <= 180
+
+
+def parse_reported_position(row: Row, *columns: str) -> Coordinates:
+    """A radio may report any numbers. An angle of 0 is exported as an empty cell."""
+    if not all(map(row.get_text, columns)):
+        return NO_FIX
+    latitude, longitude = (
+        row.table.errors.try_call(0.0, row.parse_number, column, -math.inf, math.inf)
+        for column in columns
+    )
+    return latitude, longitude
+
+
 def create_records(radios: Iterable[Radio]) -> list[Record]:
     """Make the names valid and distinct. Their owners chose them, so the user cannot edit them."""
-    named_radios, without_fix = [], []
+    named_radios, without_fix, out_of_range = [], [], []
     for radio in radios:
         if radio.coordinates == NO_FIX:
             without_fix.append(radio.location)
+            continue
+        if not is_within_limits(radio.coordinates):
+            out_of_range.append(radio.location)
             continue
         name = normalize_name(CONTROL_CHARACTER_PATTERN.sub(" ", radio.name)).lstrip("# ")
         name = truncate_name(name, limits.MAX_ROSTER_NAME_SIZE_BYTES)
         named_radios.append(radio._replace(name=name or radio.identifier))
     warn_of_skipped(without_fix, "node", NO_FIX_CAUSE)
+    cause = f"beyond latitude {limits.MAX_ABSOLUTE_LATITUDE} or longitude 180"
+    warn_of_skipped(out_of_range, "node", cause)
     name_counts = Counter(get_lookup_key(radio.name) for radio in named_radios)
     records = []
     for location, identifier, name, role, (latitude, longitude) in named_radios:
@@ -105,12 +127,28 @@ def create_records(radios: Iterable[Radio]) -> list[Record]:
     return records
 
 
+def join_split_names(cells: list[str], header: list[str]) -> list[str]:
+    """Undo the splits at separators in the long name, which precedes the ID, or the short one."""
+    keywords, cells = list(map(normalize_keyword, header)), cells.copy()
+    for keyword in ("user", "aka"):
+        if keyword not in keywords or len(cells) <= len(header):
+            continue
+        start = keywords.index(keyword)
+        end = start + 1 + len(cells) - len(header)
+        if keywords[start + 1 : start + 2] == ["id"]:
+            id_indexes = (i for i in range(end, start, -1) if NODE_ID_PATTERN.fullmatch(cells[i]))
+            end = next(id_indexes, end)
+        cells[start:end] = [COLUMN_SEPARATOR.join(cells[start:end])]
+    return cells
+
+
 def parse_node_table(path: Path, text: str) -> list[Record]:
     """Parse the output of `meshtastic --nodes`, whose columns differ between releases."""
-    rows = []
+    rows: list[tuple[int, list[str]]] = []
     for line_number, line in enumerate(text.split("\n"), 1):
         if NODE_TABLE_PATTERN.match(line):
-            cells = map(str.strip, line.split(COLUMN_SEPARATOR))
+            fields = line.split(COLUMN_SEPARATOR)
+            cells = map(str.strip, join_split_names(fields, rows[0][1]) if rows else fields)
             rows.append((line_number, ["" if cell == MISSING_VALUE else cell for cell in cells]))
     grid = Grid(Location(path, rows[0][0]), rows[0][1], lambda: rows[1:])
     table = select_table(path, [grid], [NODE_TABLE_SCHEMA])
@@ -121,7 +159,7 @@ def parse_node_table(path: Path, text: str) -> list[Record]:
             row.get_text("id") or f"line {row.line_number}",
             row.get_text("user"),
             row.get_text("role") or default_role,
-            parse_fix(row) or NO_FIX,
+            parse_reported_position(row, "latitude", "longitude"),
         )
         for row in table.rows
     ]
@@ -142,7 +180,7 @@ def create_json_records(path: Path, nodes: Iterable[tuple[str, User, Position]])
             Location(path, number, "node"),
             identifier,
             user.long_name,
-            user.role,
+            str(user.role),
             (position.latitude, position.longitude),
         )
         for number, (identifier, user, position) in enumerate(nodes, 1)
@@ -176,8 +214,10 @@ def list_packet_log_records(table: Table) -> list[Record]:
             (RECEIVER_NAME, RECEIVER_NAME, ("rx_lat", "rx_long")),
             (sender, row.get_text("sender_name"), ("sender_lat", "sender_long")),
         ):
-            coordinates = parse_fix(row, *columns) or NO_FIX
-            if coordinates != NO_FIX or identifier not in radios:
+            coordinates = parse_reported_position(row, *columns)
+            if (
+                coordinates != NO_FIX and is_within_limits(coordinates)
+            ) or identifier not in radios:
                 radios[identifier] = Radio(row.location, identifier, name, "", coordinates)
     table.errors.raise_errors()
     return create_records(radios.values())
