@@ -221,7 +221,10 @@ def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_nod
     page.locator("#text").fill("pull back ")
     with page.expect_request("**/api/messages") as second_request:
         page.get_by_role("button", name="Retry to ben").click()
-    assert second_request.value.post_data == first_request.value.post_data
+    for field in ("recipient", "text", "idempotency_key"):
+        assert (
+            second_request.value.post_data_json[field] == first_request.value.post_data_json[field]
+        )
     expect_draft(page, "ben", "")
 
 
@@ -345,3 +348,22 @@ def test_message_that_is_refused_after_a_change_of_conversation_remains_a_draft(
     expect(page.locator("#send-error")).to_have_text("Not sent: the ring is full")
     open_conversation(page, "@ben")
     expect_draft(page, "ben", "pull back")
+
+
+def test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat(page, stub_node):
+    expect(page.locator("#message-list-empty")).to_have_text("No messages yet.")
+    send_unconfirmed_message(page, stub_node, "ben", "pull back")
+    with page.expect_event("requestfailed"):
+        page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
+    stub_node.inbox_id = "second-disk"
+    stub_node.start()
+    page.get_by_role("button", name="Retry to ben").click()
+    expect(page.locator("#send-error")).to_contain_text("disk was replaced")
+    assert stub_node.sent_messages == []
+    page.unroute_all()
+    expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
+    open_conversation(page, "#all")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("a retry may send it twice")
+    page.get_by_role("button", name="Retry").click()
+    expect(page.locator("#unconfirmed-list li")).to_have_count(0)
+    assert list_sent_messages(stub_node) == [("ben", "pull back")]

@@ -151,3 +151,44 @@ def test_states_of_writes_survive_restarts(live_mesh):
         position = ana.set_position(39.4, -121.05)
         live_mesh.run_drill("heal")
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
+
+
+def replace_inbox(mesh):
+    """Return the only entry of ben's first inbox, after a wiped one has reused its cursor."""
+
+    def deliver_text(sender, text):
+        with mesh.connect(sender) as node:
+            node.wait_for_message(node.send_message("ben", text).message_id, "delivered", TIMEOUT_S)
+
+    deliver_text("ana", "first disk")
+    with mesh.connect("ben") as ben:
+        (entry,) = ben.read_inbox()
+    mesh.run_drill("kill", "ben")
+    shutil.rmtree(mesh.data_directory / "nodes" / "2")
+    mesh.run_drill("start", "ben")
+    deliver_text("cho", "second disk")
+    return entry
+
+
+def test_commands_refuse_a_cursor_of_a_replaced_inbox(live_mesh):
+    entry = replace_inbox(live_mesh)
+    arguments = ["--data-directory", str(live_mesh.data_directory), "--node", "ben", "--after", "1"]
+    for command in ("inbox", "watch"):
+        result = CliRunner().invoke(
+            main, [command, *arguments, "--after-received-at", repr(entry.received_at)]
+        )
+        assert (result.exit_code, "read again from 0" in result.output) == (2, True)
+    with live_mesh.connect("ben") as ben:
+        received_at = repr(ben.read_inbox()[0].received_at)
+    result = CliRunner().invoke(main, ["inbox", *arguments, "--after-received-at", received_at])
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cursor alone does not say which inbox it is of"
+)
+def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
+    replace_inbox(live_mesh)
+    arguments = ["inbox", "--data-directory", str(live_mesh.data_directory), "--node", "ben"]
+    resumed = CliRunner().invoke(main, [*arguments, "--after", "1"])
+    assert resumed.exit_code == 2 or resumed.output.startswith("1  ")

@@ -42,6 +42,12 @@ cursor_option = click.option(
     type=click.IntRange(min=0),
     help="Start with the inbox entry after this one.",
 )
+received_at_option = click.option(
+    "--after-received-at",
+    metavar="TIME",
+    type=float,
+    help="That entry's received_at, from --json. Fail if a replaced disk has reused its cursor.",
+)
 
 
 def print_change(change: Change, as_json: bool) -> None:
@@ -147,16 +153,26 @@ def send_command(
 @data_directory_option
 @node_option
 @cursor_option
+@received_at_option
 @click.option("--sent", "shows_sent", is_flag=True, help="List sent messages and their states.")
 @json_option
 def inbox_command(
-    data_directory: Path, node_name: str, after_cursor: int | None, shows_sent: bool, as_json: bool
+    data_directory: Path,
+    node_name: str,
+    after_cursor: int | None,
+    after_received_at: float | None,
+    shows_sent: bool,
+    as_json: bool,
 ) -> None:
     """Print a node's messages and notices, oldest first."""
-    if shows_sent and after_cursor is not None:
+    if shows_sent and (after_cursor, after_received_at) != (None, None):
         raise InputError("--after does not apply to --sent")
     with NodeClient(data_directory, node_name) as client:
-        items = client.list_sent_messages() if shows_sent else client.read_inbox(after_cursor or 0)
+        items = (
+            client.list_sent_messages()
+            if shows_sent
+            else client.read_inbox(after_cursor or 0, after_received_at)
+        )
     if as_json:
         print_json(items)
     elif items:
@@ -253,18 +269,22 @@ def write_cell(client: NodeClient, cell: str, values: tuple[str, ...]) -> CellWr
     help="May be repeated.  [default: all]",
 )
 @cursor_option
+@received_at_option
 @json_option
 def watch_command(
     data_directory: Path,
     node_name: str,
     topics: tuple[Topic, ...],
     after_cursor: int | None,
+    after_received_at: float | None,
     as_json: bool,
 ) -> None:
     """Print each change that a node sees, one a line, until Ctrl-C."""
     with (
         NodeClient(data_directory, node_name) as client,
-        client.subscribe(topics or get_args(Topic), after_cursor) as subscription,
+        client.subscribe(
+            topics or get_args(Topic), after_cursor, after_received_at
+        ) as subscription,
         contextlib.suppress(KeyboardInterrupt),
     ):
         for change in subscription:

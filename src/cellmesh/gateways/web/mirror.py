@@ -65,6 +65,7 @@ class MessagePage(Struct):
     mirror_id: str  # Indexes are valid for one `mirror_id`.
     next_index: int
     is_complete: bool  # The node is connected, and the mirror has read all its messages.
+    inbox_id: str  # Changes when the node's disk is wiped. Empty until the node is reached.
     entries: list[MessageEntry]
 
 
@@ -113,7 +114,9 @@ class NodeMirror(NodeFollower):
         )
         end_index = len(self._entries)
         entries = self._entries[start_index:end_index]
-        return MessagePage(self._mirror_id, end_index, is_complete, entries)
+        return MessagePage(
+            self._mirror_id, end_index, is_complete, self.inbox_position.inbox_id, entries
+        )
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         self._initial_cursor = info.inbox_cursor

@@ -41,6 +41,7 @@ class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
     recipient: str
     text: str
     idempotency_key: IdempotencyKey | None = None
+    inbox_id: str = ""  # Of the disk on which a retry expects its key to be.
 
 
 async def serve_page(
@@ -120,6 +121,8 @@ async def send_message(request: web.Request) -> web.Response:
 
     def write_message(body: SendRequest) -> SentMessage:
         with request.app[MIRROR_KEY].locator.connect() as node:
+            if body.inbox_id and body.inbox_id != node.get_info().inbox_id:
+                raise UnavailableError("your radio's disk was replaced")
             return node.send_message(body.recipient, body.text, body.idempotency_key)
 
     try:

@@ -6,6 +6,7 @@ import { addButtonListener, createElement, getElement, renderList, renderText } 
 import { StoredValue } from "./stored-value.js";
 
 const MAX_MESSAGE_SIZE_BYTES = 200;
+const REPLACED_DISK_WARNING = "Your radio has lost its records, so a retry may send it twice.";
 
 // `crypto.randomUUID` is undefined on plain HTTP, except on loopback.
 const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -19,7 +20,7 @@ const readForm = () => ({
   text: getElement("text").value,
 });
 
-function createUnconfirmedRow({ key, recipient, text, isDisabled }) {
+function createUnconfirmedRow({ key, recipient, text, isDisabled, mayRepeat }) {
   const createButton = (name, label) =>
     createElement("button", { name, value: key, disabled: isDisabled }, label);
   return createElement(
@@ -27,6 +28,7 @@ function createUnconfirmedRow({ key, recipient, text, isDisabled }) {
     {},
     createElement("b", {}, `Not confirmed, to ${recipient}`),
     createElement("p", { dir: "auto" }, text),
+    mayRepeat ? createElement("p", {}, createElement("b", {}, REPLACED_DISK_WARNING)) : null,
     createButton("retry", "Retry"),
     createButton("discard", "Discard"),
   );
@@ -37,6 +39,7 @@ export class Composer {
   #otherDrafts; // Those that a change of conversation replaced.
   #unconfirmedRequests; // The node may have stored these, so a retry needs the same key.
   #otherChannels = [];
+  #inboxId = ""; // Identifies the node's disk, which holds the idempotency keys.
   #isSending = false;
   #errorText = "";
   #isRefused = false; // Whether `#errorText` proves that the message was not stored.
@@ -88,6 +91,12 @@ export class Composer {
     this.#fillForm({ recipient, text: selected?.text ?? "" });
   }
 
+  setInboxId(inboxId) {
+    if (!inboxId || inboxId === this.#inboxId) return;
+    this.#inboxId = inboxId;
+    this.#renderForm();
+  }
+
   hasOtherDraft(recipient) {
     return this.#otherDrafts.value.some((draft) => isSameRecipient(draft.recipient, recipient));
   }
@@ -111,6 +120,10 @@ export class Composer {
   /** Another tab removes a request from the shared list before this one has cleared its form. */
   #listRequests() {
     return [this.#draft.value.request, ...this.#unconfirmedRequests.value].filter(Boolean);
+  }
+
+  #mayRepeat(request) {
+    return Boolean(request?.inbox_id && this.#inboxId && request.inbox_id !== this.#inboxId);
   }
 
   #findRequest(key) {
@@ -150,7 +163,12 @@ export class Composer {
     }
     const models = this.#unconfirmedRequests.value
       .filter((other) => !matchesDraft(draft)(other))
-      .map((other) => ({ ...other, key: other.idempotency_key, isDisabled: this.#isSending }));
+      .map((other) => ({
+        ...other,
+        key: other.idempotency_key,
+        isDisabled: this.#isSending,
+        mayRepeat: this.#mayRepeat(other),
+      }));
     renderList(getElement("unconfirmed-list"), models, createUnconfirmedRow);
     const sizeBytes = new TextEncoder().encode(draft.text).length;
     const isTooLong = sizeBytes > MAX_MESSAGE_SIZE_BYTES;
@@ -165,10 +183,11 @@ export class Composer {
     renderText("send", draft.recipient ? `${verb} to ${draft.recipient}` : verb);
     const reason = this.#errorText && `: ${this.#errorText}`;
     const isUnconfirmed = isRetry || (reason && !this.#isRefused);
+    const advice = this.#mayRepeat(request) ? REPLACED_DISK_WARNING : "A retry never sends it twice.";
     renderText(
       "send-error",
       isUnconfirmed
-        ? `Not confirmed${reason}. A retry never sends it twice.`
+        ? `Not confirmed${reason}.${isRetry ? ` ${advice}` : ""}`
         : reason && `Not sent${reason}`,
     );
     const channel = this.#otherChannels.find((name) => isSameRecipient(name, draft.recipient));
@@ -182,7 +201,11 @@ export class Composer {
 
   #sendMessage() {
     const earlierRequest = this.#draft.value.request;
-    const request = earlierRequest ?? { ...readForm(), idempotency_key: createIdempotencyKey() };
+    const request = earlierRequest ?? {
+      ...readForm(),
+      idempotency_key: createIdempotencyKey(),
+      inbox_id: this.#inboxId,
+    };
     if (!earlierRequest) {
       this.#unconfirmedRequests.value = [...this.#unconfirmedRequests.value, request];
     }
@@ -192,11 +215,13 @@ export class Composer {
   async #sendRequest(request, isRetry) {
     this.#isSending = true;
     this.#handleEdit();
+    // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
+    const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
     try {
       const message = await requestJson("/api/messages", {
         method: "POST",
         headers: { "Content-Type": "application/json" },
-        body: JSON.stringify(request),
+        body: JSON.stringify({ ...request, inbox_id }),
       });
       this.confirmRequest(request.idempotency_key);
       this.#handleSent(message);

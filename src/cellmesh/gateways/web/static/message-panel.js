@@ -79,6 +79,7 @@ export class MessagePanel {
     // The request for the radios reports an unreachable gateway.
     const page = await requestJson(`/api/messages?${query}`).catch(() => null);
     if (!page) return;
+    this.#composer.setInboxId(page.inbox_id);
     if (page.mirror_id !== this.#mirrorId) this.#unverifiedKeys = new Set(this.#entries.keys());
     else if (!page.entries.length && page.is_complete === this.#isComplete) return;
     this.#mirrorId = page.mirror_id;
