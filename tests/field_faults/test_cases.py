@@ -118,8 +118,12 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
 
 
 @pytest.mark.xfail(strict=True, reason="The cold start takes over 15 minutes at this bit rate.")
-def test_slow_modem_leaves_no_copy_stuck(start_case):
-    assert start_case("slow_modem").finish().stuck_copies == []
+def test_slow_modem_leaves_no_copy_stuck(tmp_path):
+    """About one run in three fails, so a single seed could pass by chance."""
+    scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
+    for seed in range(1, 25):
+        mesh = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed))
+        assert mesh.finish().stuck_copies == [], f"{seed=}"
 
 
 def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settled_mesh):
