@@ -99,7 +99,6 @@ def test_restarted_reader_is_sent_only_the_entries_that_it_lacks(mesh):
     assert sent_ids.isdisjoint(held_ids)
 
 
-@pytest.mark.xfail(strict=True, reason="The requests of one reader in 13 stay unanswered.")
 def test_wiped_readers_of_a_large_mesh_get_the_history():
     mesh = start_valley(generate_valley(250, 16, duration_s=1800), settling_time_s=300)
     radios = list_nodes(mesh, is_repeater=False)

@@ -3,7 +3,7 @@
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.cells.rows import STATUS
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.entries import CellWrite, Receipt
 from cellmesh.protocol.gossip.queue import URGENT_ROUNDS, GossipQueue
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
@@ -67,3 +67,16 @@ def test_former_relay_stops_requesting_a_channel_that_it_does_not_store(ben):
     assert send_requests(ben, repair) == [scope]
     repair.receive_inventory(Inventory(scope, (1, 2, 3)), 0, 1, 0, 0)
     assert not repair.has_requests()
+
+
+def test_only_its_recipient_offers_a_delivered_message_to_a_relay(ana, ben, ridge):
+    delivered, undelivered = (ana.send_message("ben", text) for text in "ab")
+    ridge.merge_entries(delivered, undelivered, Receipt(delivered.id))
+    ben.merge_entries(delivered)
+    offered = []
+    for holder in (ridge, ben):
+        repair = Repair(
+            holder.context, holder.grid, holder.state, lambda *args: offered.append(args)
+        )
+        repair.receive_inventory(Inventory(Scope(delivered.recipient), ()), 0, 1, 1, 0)
+    assert [held.entry for held, _, _ in offered] == [undelivered, delivered]

@@ -1,6 +1,8 @@
-"""Receipts and shutdown notices on their way to a relay."""
+"""Receipts, requests and shutdown notices on their way to a relay."""
 
+from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
@@ -43,3 +45,17 @@ def test_radios_that_stop_together_are_all_reported_gone(start_mesh):
     mesh.apply_action("shutdown", crew)
     mesh.advance(120)
     assert {mesh.get_owner("coordinator", each).state for each in crew} == {OwnerState.GONE}
+
+
+def test_wiped_reader_requests_its_mail_without_extra_frames(start_mesh, monkeypatch):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    sender, reader = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
+    mesh.send_message(sender, "#all", "history")
+    mesh.advance(150)
+    monkeypatch.setattr(Uplink, "_has_room", lambda _: False)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, [reader])
+    for battery_percent in range(30):  # A full row leaves a report no room for a request.
+        mesh.write_cell(reader, TelemetryWrite(battery_percent, 20))
+        mesh.advance(4)
+    assert read_texts(mesh, reader) == ["history"]

@@ -9,6 +9,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.entries import Message
 from cellmesh.protocol.gossip.differences import (
     MAX_CANDIDATE_COUNT,
     find_missing_entries,
@@ -208,7 +209,7 @@ class Repair:
             own_hashes.add(value := hash_entry(held.entry, salt))
             if value not in hashes:
                 surplus ^= held.entry.fingerprint
-                if demand or scope in self._sent_requests:
+                if (demand or scope in self._sent_requests) and self._is_worth_offering(held):
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
@@ -314,6 +315,10 @@ class Repair:
     def has_message_requests(self) -> bool:
         return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
 
+    def has_inbox_requests(self) -> bool:
+        topics = self._state.inbox.recipient_names
+        return self.has_requests() and any(each.topic in topics for each in self._requests)
+
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay is known to lack it too."""
         inbox = self._state.inbox
@@ -372,6 +377,15 @@ class Repair:
                 self._matched_us[scope.topic] = now_us
                 self._unconfirmed_topics.discard(scope.topic)
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
+
+    def _is_worth_offering(self, held: HeldEntry) -> bool:
+        """Only its recipient needs a relay to hold a delivered message: for a matching digest."""
+        entry = held.entry
+        return (
+            not isinstance(entry, Message)
+            or entry.recipient == self._context.address
+            or self._store.get_receipt(entry.id) is None
+        )
 
     def _get_answer_demand(self, scope: Scope) -> float:
         """A radio supplies its parent, and whichever relay answers its request."""

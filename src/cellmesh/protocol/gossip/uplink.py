@@ -279,8 +279,7 @@ class Uplink:
             self._repair.request_audit(now_us)
             self._repair.request_unconfirmed_channels()
         # A window carries all requests and the session, which a restarted radio's relays may lack.
-        is_unanswered = self._repair.unanswered_count > 0 and self._repair.has_message_requests()
-        if is_extra or not (is_unanswered and self._request_window(now_us)):
+        if is_extra or not (self._are_mail_requests_stalled() and self._request_window(now_us)):
             self._repair.add_requests(body)
         self._needs_window |= self._repair.has_oversized_request and form is HeaderForm.SHORT
         if not body.items and form is not HeaderForm.WITH_CLOCK:
@@ -321,6 +320,14 @@ class Uplink:
         if usage is not None or not has_due_entries:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body
+
+    def _are_mail_requests_stalled(self) -> bool:
+        """Return whether extra frames get no answer, or cannot carry the requests at all."""
+        repair, state = self._repair, self._state
+        if repair.unanswered_count > 0:
+            return repair.has_message_requests()
+        is_announced = state.owner.session.key not in state.unacknowledged_entries
+        return repair.has_inbox_requests() and not (is_announced and self._has_room())
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us
