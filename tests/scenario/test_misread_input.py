@@ -67,10 +67,22 @@ def test_column_without_a_header_gets_a_warning(load_nodes, caplog):
     assert ":1: ignored columns without a header: number 2" in caplog.text
 
 
-@pytest.mark.parametrize("text", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV"])
+@pytest.mark.parametrize("text", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#N/D"])
 def test_spreadsheet_error_is_no_channel(text, load_nodes):
     with pytest.raises(InputError, match=r":2: channels=.* is a spreadsheet error"):
         load_nodes([[*HEADER, "Channels"], [*RADIO, text]])
+
+
+@pytest.mark.parametrize("text", ["#NV", "#SOS!", "#HELP?"])
+def test_upper_case_channel_that_resembles_an_error_is_read(text, load_nodes):
+    [node] = load_nodes([[*HEADER, "Channels"], [*RADIO, text]])
+    assert node.channels == (text.lower(),)
+
+
+@pytest.mark.parametrize("text", ["#NV", "#WERT!"])
+def test_possible_spreadsheet_error_in_csv_gets_a_warning(text, tmp_path, caplog):
+    load_csv_nodes(tmp_path, [[*HEADER, "Channels"], [*RADIO, text]])
+    assert f":2: channels='{text}' is read as a channel, but resembles" in caplog.text
 
 
 def test_stored_channel_that_resembles_an_error_is_read(tmp_path):

@@ -56,6 +56,8 @@ SITE_HEIGHT_RANGE_M = (0, 3000)
 TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
 # As a sheet saved as CSV spells them, in any language: #N/A, #REF!, #NAME?, #N/D, #NV, #WERT!.
 SPREADSHEET_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NV|[¡¿]?[A-Z/]+0?[!?])")
+# Any other match, such as #NV or #SOS!, can also be the name of a channel.
+UNAMBIGUOUS_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NAME\?|(?:REF|DIV/0|VALUE|NUM|NULL|ERROR)!)")
 
 logger = logging.getLogger(__name__)
 
@@ -67,8 +69,15 @@ class NodeEntry(NamedTuple):
 
 def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
     text = normalize_name(row.get_text("channels").replace(",", " ").replace(";", " "))
-    if SPREADSHEET_ERROR_PATTERN.fullmatch(text):
+    if UNAMBIGUOUS_ERROR_PATTERN.fullmatch(text):
         raise row.create_error(f"channels={quote_value(text)} {ErrorCell.cause}")
+    # A workbook marks its error cells, and `Table` refuses them.
+    if SPREADSHEET_ERROR_PATTERN.fullmatch(text) and not row.table.grid.sheet_title:
+        logger.warning(
+            "warning: %s: channels=%s is read as a channel, but resembles a spreadsheet error; "
+            "if it is a channel, write it in lower case",
+            *(row.location, quote_value(text)),
+        )
     channels = tuple(dict.fromkeys(text.lower().split()))
     if len(channels) > limits.MAX_CHANNELS_PER_NODE:
         raise row.create_error(
