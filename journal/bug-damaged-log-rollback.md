@@ -10,8 +10,8 @@ Nothing recorded how far the log was committed.
 
 **Fix:** Database format 3 counts its commits, and each commit then syncs that count to the file
 `commit-count`. A database with fewer commits is set aside. It is renamed before it is closed,
-because closing applies the log and deletes it. The writes in the damaged part are still lost, but
-the operator is told and keeps the files.
+because closing applies the log and deletes it. The operator is told and keeps the files. The writes
+in the damaged part come from the [recovery log](bug-running-copy-inconsistent.md).
 
 **Options and cost:** A checkpoint before confirming a client's write would not cover inbox entries,
 for which the node sends receipts. Booting from the intact commits would show old cells as current,

@@ -9,17 +9,22 @@ message that was confirmed before the copy. The manual gave no backup procedure.
 row's checksum still matches.
 
 **Fix:** Each commit stores the sum of all row checksums, which a mix of commits does not match, and
-`commit-count` reveals a state from before the copy. Such a copy is set aside. docs/live-mesh.md has
-a procedure for a node and for the mesh, which stops them first.
+`commit-count` reveals a state from before the copy. Detection alone was the first attempt, and set
+aside 22 of 30 copies. So a live node also appends each commit to `recovery-log`, which starts with
+all rows and is compacted by a rename. Any reader gets a prefix of one generation. An inconsistent
+or damaged database is set aside and rebuilt from it.
 
-**Options and cost:** A slow copy of a running node is still no backup: 5 of 10 were set aside, and
-the other 5 were whole. More are set aside than before, because a `commit-count` that is copied
-after a later commit looks like a damaged log. No format that is updated in place survives such a
-copy. An append-only second copy of the data would, but it is a second storage engine, and was not
-built.
+**Options and cost:** No format that is updated in place survives a slow copy. SQLite without
+checkpoints needs a new pair of files now and then, which a copy in progress misses. Renaming a
+full copy into place costs the whole database at each commit. With the log, a commit of one record
+takes 0.70 to 0.71 ms instead of 0.61 to 0.67 ms, and a compaction of 1,000 records 3.5 ms (two
+runs each on a shared machine). The file takes up to twice the size of the rows, or 64 KiB.
 
-**Test:** `tests/storage/test_damaged_copies.py`,
-`test_copy_of_a_running_node_is_whole_or_set_aside`; `tests/live/test_backup.py`.
+The log is not synced, which would be a third fsync for each commit. If a power loss also damages the
+database, the node can therefore boot from an earlier commit, as after a restore, and logs both
+counts. The rebuild uses `ADDRESS.tmp`, so within 4 bytes of SQLite's longest path it fails, and
+the boot is refused.
 
-**Open:** `test_slow_copy_of_a_running_node_is_a_backup` is an expected failure. Of 2,000 copies
-with `cp -r`, at 10 commits a second, 2 were set aside.
+**Test:** `tests/storage/test_recovery_log.py`; `test_slow_copy_of_a_running_node_is_a_backup` in
+`tests/live/test_backup.py`; `test_copy_of_a_running_node_is_whole_or_set_aside` in
+`tests/storage/test_damaged_copies.py`.

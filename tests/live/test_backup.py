@@ -9,7 +9,7 @@ import pytest
 
 from cellmesh.client import UnavailableError
 from tests.compatibility.test_stored_data import ARCHIVE_PATHS
-from tests.storage.test_damaged_copies import read_files
+from tests.storage.test_damaged_copies import read_files, write_files
 from tests.support.live_mesh import NODES_CSV, LiveMesh, wait_until, write_test_scenario
 
 
@@ -53,6 +53,26 @@ def test_node_is_restored_with_its_pending_message(live_mesh, tmp_path, drill, i
     live_mesh.run_drill("heal")
     wait_for_inbox(live_mesh, ["in the backup"])
     assert "corrupt" not in live_mesh.read_log()
+
+
+def test_slow_copy_of_a_running_node_is_a_backup(live_mesh):
+    directory = live_mesh.data_directory / "nodes" / "1"
+    live_mesh.run_drill("partition", "ana")
+    send_text(live_mesh, "before the copy")
+    files = {}
+    for name in sorted(read_files(directory), reverse=True):
+        if not name.endswith(".tmp"):
+            files[name] = (directory / name).read_bytes()
+        with live_mesh.connect("ana") as ana:
+            for index in range(30):  # SQLite checkpoints more often than that.
+                ana.set_status(f"status {index}")
+    live_mesh.run_drill("kill", "ana")
+    shutil.rmtree(directory)
+    write_files(directory, files)
+    live_mesh.run_drill("start", "ana")
+    assert list_sent_texts(live_mesh) == ["before the copy"]
+    live_mesh.run_drill("heal")
+    wait_for_inbox(live_mesh, ["before the copy"])
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])

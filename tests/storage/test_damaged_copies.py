@@ -38,9 +38,9 @@ def write_files(directory, files):
         (directory / name).write_bytes(contents)
 
 
-def record_history(directory, commit_count):
+def record_history(directory, commit_count, **options):
     """Return the files that a kill leaves after each commit from 0, and those of a clean stop."""
-    with contextlib.closing(SqliteStore(directory, use_fsync=False)) as store:
+    with contextlib.closing(SqliteStore(directory, use_fsync=False, **options)) as store:
         store.open()
         history = [read_files(directory)]
         for number in range(1, commit_count + 1):
@@ -63,6 +63,11 @@ def open_files(directory, files):
         assert files.items() <= read_files(corrupt_directory).items()
         shutil.rmtree(corrupt_directory)
         return None
+    return verify_commit(records, texts)
+
+
+def verify_commit(records, texts):
+    """Return the number of the commit that has exactly these contents."""
     numbers = range(1, len(texts) + 1)
     assert texts == [f"text {number}" for number in numbers]
     assert records == {f"key {number % KEY_COUNT}": create_value(number) for number in numbers}
@@ -201,10 +206,3 @@ def test_failed_restore_keeps_the_database(tmp_path):
     with pytest.raises(StoreError):
         store.restore()
     assert read_files(tmp_path / "store") == files
-
-
-@pytest.mark.xfail(strict=True, reason="see journal/bug-running-copy-inconsistent.md")
-def test_slow_copy_of_a_running_node_is_a_backup(tmp_path):
-    history, _ = record_history(tmp_path / "store", 50)
-    files = history[50] | {DATABASE_NAME: history[10][DATABASE_NAME]}
-    assert open_files(tmp_path / "copy", files) is not None

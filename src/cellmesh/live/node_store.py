@@ -50,7 +50,7 @@ class NodeStore(SqliteStore):
         speed: float = 1.0,
         measure_lateness_s: Callable[[float], float] = lambda wall_clock_s: 0.0,
     ) -> None:
-        super().__init__(directory, speed=speed)
+        super().__init__(directory, speed=speed, use_recovery_log=True)
         self._measure_lateness_s = measure_lateness_s
 
     def open(self) -> dict[str, bytes]:

@@ -31,6 +31,7 @@ from cellmesh.storage.files import (
     sync_path,
     write_private_file,
 )
+from cellmesh.storage.recovery_log import RECOVERY_LOG_NAME, Commit, RecoveryLog
 from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 
 # Version 2 added optional fields to the rows. Version 3 added `state` and the commit count file.
@@ -70,6 +71,7 @@ class _InboxRow(msgspec.Struct, omit_defaults=True):
 class _CorruptDatabaseError(StoreError):
     def __init__(self, detail: object) -> None:
         super().__init__(f"the database is corrupt: {detail}")
+        self.detail = detail
 
 
 class SqliteStore(Store):
@@ -79,6 +81,8 @@ class SqliteStore(Store):
     warning. Any other failure to open, such as a lock that outlasts `lock_timeout_s`, raises
     `StoreError` and leaves the database in place.
 
+    With `use_recovery_log`, each commit also goes to a `RecoveryLog`, and a corrupt database is
+    rebuilt from that instead of being replaced by an empty one.
     `use_fsync=False` is for virtual time only, where a power loss is simulated by `close`.
     `speed` is stored with each new inbox entry.
     """
@@ -90,6 +94,7 @@ class SqliteStore(Store):
         use_fsync: bool = True,
         lock_timeout_s: float = LOCK_TIMEOUT_S,
         speed: float = 1.0,
+        use_recovery_log: bool = False,
     ) -> None:
         super().__init__()
         self._use_fsync = use_fsync
@@ -101,13 +106,16 @@ class SqliteStore(Store):
         self._lock_timeout_s = lock_timeout_s
         self._connection: sqlite3.Connection | None = None
         self._commit_count = 0
+        self._recovery_log = (
+            RecoveryLog(directory, self._read_database) if use_recovery_log else None
+        )
 
     def open(self) -> dict[str, bytes]:
         try:
             try:
                 return self._load_records()
             except _CorruptDatabaseError as error:
-                self._set_aside(error)
+                self._replace_corrupt_database(error)
                 return self._load_records()
         except StoreError:
             self._disconnect()
@@ -186,12 +194,15 @@ class SqliteStore(Store):
     def _commit(
         self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
     ) -> None:
-        if not records and not inbox:
-            return
+        if records or inbox:
+            payloads = [self._encode_entry(*entry) for entry in inbox]
+            self._commit_rows(dict(records), payloads)
+
+    def _commit_rows(self, records: dict[str, bytes | None], inbox_payloads: list[bytes]) -> None:
         with self._translate_errors():
             with self._get_connection() as connection:
                 checksum_change = sum(_write_record(connection, *item) for item in records.items())
-                checksum_change += sum(self._append_entry(connection, *entry) for entry in inbox)
+                checksum_change += sum(_append_entry(connection, each) for each in inbox_payloads)
                 connection.execute(
                     "UPDATE state SET commit_count = commit_count + 1, "
                     "checksum_sum = checksum_sum + 1 + ?",
@@ -202,12 +213,13 @@ class SqliteStore(Store):
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             self._commit_count += 1
             self._write_commit_count()
+            if self._recovery_log:
+                self._recovery_log.append_commit(
+                    Commit(self._commit_count, records, inbox_payloads)
+                )
 
-    def _append_entry(
-        self, connection: sqlite3.Connection, wall_clock_s: float, event: InboxEvent
-    ) -> int:
-        """Return the new row's checksum."""
-        payload = msgspec.json.encode(
+    def _encode_entry(self, wall_clock_s: float, event: InboxEvent) -> bytes:
+        return msgspec.json.encode(
             _InboxRow(
                 wall_clock_s,
                 message=event if isinstance(event, MessageDelivered) else None,
@@ -216,9 +228,10 @@ class SqliteStore(Store):
                 speed=self._speed,
             )
         )
-        checksum = _compute_checksum(b"", payload)
-        connection.execute("INSERT INTO inbox (entry, checksum) VALUES (?, ?)", (payload, checksum))
-        return checksum
+
+    def _read_database(self) -> Commit:
+        records, inbox_payloads, _ = _read_rows(self._get_connection())
+        return Commit(self._commit_count, dict(records), inbox_payloads)
 
     def _write_commit_count(self) -> None:
         contents = _encode_commit_count(self._commit_count)
@@ -251,7 +264,7 @@ class SqliteStore(Store):
             self._connection = connection = sqlite3.connect(path, timeout=self._lock_timeout_s)
             connection.text_factory = bytes  # Checksums are verified before decoding.
             version = self._prepare_database(connection)
-            records, checksum_sum = _read_rows(connection) if version else ({}, 0)
+            records, _, checksum_sum = _read_rows(connection) if version else ({}, [], 0)
             if version < _FIRST_COUNTED_VERSION:
                 self._upgrade_database(connection, version, checksum_sum)
             else:
@@ -261,6 +274,8 @@ class SqliteStore(Store):
                 # From here on, a file of an earlier format can only be a restored one.
                 connection.execute("PRAGMA wal_checkpoint").fetchall()
             self._creation_marker_path.unlink(missing_ok=True)
+            if self._recovery_log:
+                self._recovery_log.rewrite_file()
             return records
 
     def _prepare_files(self) -> Path:
@@ -351,7 +366,33 @@ class SqliteStore(Store):
         if self._commit_count != confirmed_count:
             self._write_commit_count()
 
-    def _set_aside(self, error: _CorruptDatabaseError) -> None:
+    def _replace_corrupt_database(self, error: _CorruptDatabaseError) -> None:
+        """The rebuilt directory is complete before the corrupt one is set aside."""
+        with self._translate_errors():
+            commit = self._recovery_log.merge_commits() if self._recovery_log else None
+            if commit is None:
+                destination = self._set_aside()
+                _logger.warning(
+                    "%s; it was moved to %s and the node boots empty", error, destination
+                )
+                return
+            confirmed_count = self._read_commit_count()
+            temporary_directory = self._directory.with_name(f"{self._directory.name}.tmp")
+            shutil.rmtree(temporary_directory, ignore_errors=True)
+            store = SqliteStore(temporary_directory, use_fsync=self._use_fsync)
+            with contextlib.closing(store):
+                store.open()
+                store._commit_rows(commit.records, commit.inbox_payloads)
+            destination = self._set_aside(temporary_directory)
+        _logger.warning(
+            "%s is damaged or a copy of a running node (%s); it was moved to %s, and the node "
+            "boots from commit %d of its %s (%s=%s)",
+            *(self._directory, error.detail, destination, commit.commit_count, RECOVERY_LOG_NAME),
+            *(COMMIT_COUNT_NAME, confirmed_count),
+        )
+
+    def _set_aside(self, replacement_directory: Path | None = None) -> Path:
+        """Return the new path of the directory."""
         candidates = (
             self._directory.with_name(f"{self._directory.name}.corrupt-{index}")
             for index in itertools.count(1)
@@ -359,10 +400,12 @@ class SqliteStore(Store):
         destination = next(path for path in candidates if not path.exists())
         with self._translate_errors():
             self._directory.rename(destination)
+            if replacement_directory:
+                replacement_directory.rename(self._directory)
             sync_path(destination.parent)
         # Closing before the rename would apply the log to the database, and delete the log.
         self._disconnect()
-        _logger.warning("%s; it was moved to %s and the node boots empty", error, destination)
+        return destination
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -405,15 +448,24 @@ def _write_record(connection: sqlite3.Connection, key: str, value: bytes | None)
     return checksum - old_checksum
 
 
-def _read_rows(connection: sqlite3.Connection) -> tuple[dict[str, bytes], int]:
-    """Verify every row. Return the records, and the sum of the checksums of both tables."""
+def _append_entry(connection: sqlite3.Connection, payload: bytes) -> int:
+    """Return the new row's checksum."""
+    checksum = _compute_checksum(b"", payload)
+    connection.execute("INSERT INTO inbox (entry, checksum) VALUES (?, ?)", (payload, checksum))
+    return checksum
+
+
+def _read_rows(connection: sqlite3.Connection) -> tuple[dict[str, bytes], list[bytes], int]:
+    """Verify every row. Return the records, the inbox's payloads and the sum of all checksums."""
     checksum_sum = 0
+    inbox_payloads = []
     inbox_rows = connection.execute("SELECT cursor, entry, checksum FROM inbox ORDER BY cursor")
     for expected_cursor, (cursor, payload, checksum) in enumerate(inbox_rows, 1):
         if cursor != expected_cursor:
             raise _CorruptDatabaseError(f"its inbox has {cursor=} instead of {expected_cursor}")
         _verify_checksum(b"", payload, checksum)
         checksum_sum += checksum
+        inbox_payloads.append(payload)
     records = {}
     for key, value, checksum in connection.execute(
         "SELECT key, value, checksum FROM records ORDER BY key"
@@ -421,7 +473,7 @@ def _read_rows(connection: sqlite3.Connection) -> tuple[dict[str, bytes], int]:
         _verify_checksum(key, value, checksum)
         checksum_sum += checksum
         records[key.decode()] = value
-    return records, checksum_sum
+    return records, inbox_payloads, checksum_sum
 
 
 def _verify_state(connection: sqlite3.Connection, checksum_sum: int) -> int:
