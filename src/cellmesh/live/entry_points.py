@@ -90,9 +90,12 @@ def _run_until_signal(
     async def run_main() -> None:
         loop = asyncio.get_running_loop()
         task = asyncio.create_task(main)
+        is_cancelled = False  # `task.cancelling()` also counts an expiring `asyncio.timeout`.
 
         def cancel_once() -> None:
-            if not task.cancelling():
+            nonlocal is_cancelled
+            if not is_cancelled:
+                is_cancelled = True
                 task.cancel()
 
         def handle_signal() -> None:

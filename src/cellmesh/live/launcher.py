@@ -7,6 +7,7 @@ import math
 import secrets
 import socket
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -44,9 +45,15 @@ _DRILL_ACTIONS = {
     "heal": Action.HEAL,
 }
 
-_ActionResult = asyncio.Future[list[list[str]]]
-
 _logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _FirstBoot:
+    """The first boot of one agent's nodes. If the agent dies, its replacement completes it."""
+
+    requested: asyncio.Event = field(default_factory=asyncio.Event)
+    errors: asyncio.Future[list[str]] = field(default_factory=asyncio.Future)
 
 
 class Launcher:
@@ -80,7 +87,7 @@ class Launcher:
         """Run until cancelled. `remote_access` is the listener for other machines and its token."""
         local_nodes = self._manifest.list_share_addresses(0)
         agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
-        first_boots = [asyncio.Future[_ActionResult]() for _ in range(agent_count)]
+        first_boots = [_FirstBoot() for _ in range(agent_count)]
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._supervise_channel())
@@ -90,8 +97,9 @@ class Launcher:
                 tasks.create_task(self._wall_clock.renew_lease())
                 if remote_access:
                     tasks.create_task(self._listener.serve_agents(*remote_access))
-                await asyncio.wait(first_boots)
-                boot_results = [first_boot.result() for first_boot in first_boots]
+                for first_boot in first_boots:
+                    await first_boot.requested.wait()
+                boot_results = [first_boot.errors for first_boot in first_boots]
                 tasks.create_task(self._serve_drills(boot_results, report_ready))
                 # Not a task of the group, so that a cancellation ends it before the agents.
                 await self._player.play_scenario()
@@ -99,10 +107,12 @@ class Launcher:
             self._directory.control_socket_path.unlink(missing_ok=True)
 
     async def _serve_drills(
-        self, boot_results: list[_ActionResult], report_ready: Callable[[MeshStatus], None]
+        self,
+        boot_results: list[asyncio.Future[list[str]]],
+        report_ready: Callable[[MeshStatus], None],
     ) -> None:
         await asyncio.wait(boot_results)
-        errors = [error for result in boot_results for error in itertools.chain(*result.result())]
+        errors = [error for result in boot_results for error in result.result()]
         if errors and self._manifest.share_count == 1 and not any(self._router.pids):
             raise InputError(f"no node is running; {errors[0]}")
         await self._server.listen(self._directory.control_socket_path)
@@ -133,20 +143,20 @@ class Launcher:
             _logger.warning("the channel %s; restarting it", describe_exit_status(exit_status))
             await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _supervise_agent(
-        self, nodes: Sequence[int], first_boot: asyncio.Future[_ActionResult]
-    ) -> None:
-        """`first_boot` completes once the first agent has been told to boot its nodes."""
+    async def _supervise_agent(self, nodes: Sequence[int], first_boot: _FirstBoot) -> None:
         while True:
             exit_status = await self._run_agent(nodes, first_boot)
             _logger.warning("an agent %s; restarting its nodes", describe_exit_status(exit_status))
             await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _run_agent(
-        self, nodes: Sequence[int], first_boot: asyncio.Future[_ActionResult]
-    ) -> int:
+    async def _run_agent(self, nodes: Sequence[int], first_boot: _FirstBoot) -> int:
         def handle_message(message: Message) -> None:
             self._router.handle_agent_message(session, message)
+
+        def complete_first_boot(result: asyncio.Future[list[list[str]]]) -> None:
+            # The commands of an agent that died stay pending.
+            if not first_boot.errors.done() and not session.pending_commands:
+                first_boot.errors.set_result(list(itertools.chain(*result.result())))
 
         assignment = self._create_assignment(0, nodes)
         process = ChildProcess(
@@ -158,8 +168,8 @@ class Launcher:
         await process.open_link()
         result = self._router.attach_agent(session)
         result.add_done_callback(log_action_errors)
-        if not first_boot.done():
-            first_boot.set_result(result)
+        result.add_done_callback(complete_first_boot)
+        first_boot.requested.set()
         try:
             await process.link.closed.wait()
         finally:

@@ -40,7 +40,8 @@ class Link(asyncio.Protocol):
         while self._has_new_input and not self.closed.is_set():
             self._has_new_input = False
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.closed.wait(), SILENCE_TIMEOUT_S)
+                async with asyncio.timeout(SILENCE_TIMEOUT_S):
+                    await self.closed.wait()
         self.close()
 
     def send_message(self, message: Message) -> None:

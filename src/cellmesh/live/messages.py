@@ -129,7 +129,10 @@ class Assignment(_Message):
 
 
 class Dismiss(_Message):
-    """The agent stops its nodes and exits: with `error`, or because the mesh is stopping."""
+    """The agent stops its nodes and exits: with `error`, or because the mesh is stopping.
+
+    An agent on another machine confirms by sending the message back.
+    """
 
     error: str | None
 

@@ -55,7 +55,9 @@ class ChildProcess:
         """
         try:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.link.closed.wait(), timeout_s)
+                # In Python 3.11, `wait_for` drops a cancellation that coincides with the result.
+                async with asyncio.timeout(timeout_s):
+                    await self.link.closed.wait()
         finally:
             self.send_signal(signal.SIGKILL)
             _, wait_status = os.waitpid(self.pid, 0)

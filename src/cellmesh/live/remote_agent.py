@@ -143,6 +143,7 @@ class RemoteAgent:
                 self._handle_pong(self._assignment, message)
             case Dismiss():
                 self._dismissal = message
+                self._link.send_message(message)
                 self._link.close()
             case _ if self._agent:
                 self._agent.handle_message(message)

@@ -1,6 +1,7 @@
 """The launcher's end of the connections from agents on other machines."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 from collections.abc import Callable, Sequence
@@ -9,14 +10,18 @@ from typing import NamedTuple
 
 from cellmesh.client.directory import Manifest
 from cellmesh.live.accepting import accept_stream
+from cellmesh.live.agent import STOP_TIMEOUT_S
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
+from cellmesh.live.remote_agent import RECONNECT_DELAY_S
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.simulation.transport import start_live_connection
 
 MAX_HANDSHAKE_COUNT = 64  # A further connection ends the oldest handshake.
+# An agent that is restarting its nodes, or is between two attempts, connects within this time.
+CONFIRMATION_TIMEOUT_S = STOP_TIMEOUT_S + RECONNECT_DELAY_S
 
 _logger = logging.getLogger(__name__)
 
@@ -43,8 +48,39 @@ class RemoteListener:
         self._create_assignment = create_assignment
         self._claims: dict[int, _Claim] = {}  # By share.
         self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
+        self._is_dismissing = False
+        self._confirmations = {share: asyncio.Event() for share in range(1, manifest.share_count)}
 
     async def serve_agents(self, listener: socket.socket, token: str) -> None:
+        """Run until cancelled."""
+        task = asyncio.create_task(self._accept_agents(listener, token))
+        try:
+            await asyncio.shield(task)
+        except asyncio.CancelledError:
+            if self.is_stop_requested:
+                await self._dismiss_agents()
+            raise
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+    async def _dismiss_agents(self) -> None:
+        """Wait for each confirmation, because closing a connection can discard its last message."""
+        self._is_dismissing = True
+        for claim in self._claims.values():
+            claim.session.link.send_message(Dismiss(None))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+                for confirmation in self._confirmations.values():
+                    await confirmation.wait()
+        for share, confirmation in self._confirmations.items():
+            if not confirmation.is_set():
+                _logger.warning(
+                    "share %d did not confirm the stop; if its `cellmesh host` runs, stop it there",
+                    share,
+                )
+
+    async def _accept_agents(self, listener: socket.socket, token: str) -> None:
         listener.setblocking(False)
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -58,11 +94,15 @@ class RemoteListener:
 
     async def _serve_agent(self, stream: socket.socket, host: str, token: str) -> None:
         is_attached = False
+        share = 0
 
         def handle_message(message: Message) -> None:
-            nonlocal is_attached
+            nonlocal is_attached, share
             if isinstance(message, Join):
+                share = message.share
                 self._admit_agent(session, message)
+            elif isinstance(message, Dismiss) and message.error is None:
+                self._confirmations[share].set()
             elif isinstance(message, Ping):
                 session.link.send_message(Pong(message.sent_at_s, self._clock.read_us()))
                 if message.is_synchronized and session.nodes and not is_attached:
@@ -85,13 +125,11 @@ class RemoteListener:
             if is_attached:
                 _logger.warning("%s disconnected; its nodes are out of range", host)
         finally:
-            if self.is_stop_requested:
-                session.link.send_message(Dismiss(None))
             session.link.close()
             self._router.detach_agent(session)
 
     def _admit_agent(self, session: AgentSession, join: Join) -> None:
-        if error := self._find_join_error(join):
+        if (error := self._find_join_error(join)) or self._is_dismissing:
             session.link.send_message(Dismiss(error))
             return
         session.nodes = self._manifest.list_share_addresses(join.share)

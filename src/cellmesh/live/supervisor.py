@@ -111,7 +111,8 @@ class NodeSupervisor:
             if boot.write_handled is None or boot.write_handled.is_set():
                 boot.write_handled = asyncio.Event()
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(boot.write_handled.wait(), WRITE_TIMEOUT_S)
+                    async with asyncio.timeout(WRITE_TIMEOUT_S):
+                        await boot.write_handled.wait()
 
     async def run_action(self, address: int, action: Action, value: float | None) -> str | None:
         """Return an error message on failure. An action that would change nothing is ignored."""
@@ -182,7 +183,8 @@ class NodeSupervisor:
             node.boot = boot = _Boot(process)
             boot.task = asyncio.create_task(self._watch_process(address, boot))
             try:
-                await asyncio.wait_for(boot.settled.wait(), BOOT_TIMEOUT_S)
+                async with asyncio.timeout(BOOT_TIMEOUT_S):
+                    await boot.settled.wait()
             except TimeoutError:
                 await _kill_process(boot)
         return None if boot.is_ready else f"node {node.name!r} failed to boot: {boot.failure_cause}"
