@@ -11,4 +11,7 @@ the result of its boots.
 **Fix:** Only an agent that has answered its commands gives that result. `up` waits for the
 replacement before it reports how many nodes run.
 
+**Wrong guess:** Taking any unanswered command for the agent's death. An event at time 0 then kept
+`up` from ever reporting; `test_mesh_is_up_although_an_event_outlasts_the_first_boots` shows it.
+
 **Test:** `test_agent_that_dies_during_the_first_boots_is_restarted` in `tests/live/test_stopping.py`.

@@ -18,7 +18,13 @@ from cellmesh.live.processes import ChildProcess
 from cellmesh.simulation.forking import fork_process
 from cellmesh.simulation.transport import parse_address
 from tests.live.test_machines import get_address, start_host, wait_for_state
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
+from tests.support.live_mesh import (
+    TIMEOUT_S,
+    LiveMesh,
+    start_cellmesh,
+    wait_until,
+    write_test_scenario,
+)
 
 
 @pytest.fixture
@@ -51,6 +57,16 @@ def test_agent_that_dies_during_the_first_boots_is_restarted(tmp_path):
     with mesh:
         assert "an agent was killed by SIGKILL" in mesh.read_log()
         assert "4 of 4 nodes running" in mesh.banner
+
+
+def test_mesh_is_up_although_an_event_outlasts_the_first_boots(tmp_path):
+    events = "time_s,action,nodes\n0,shutdown,ana\n"
+    scenario = write_test_scenario(tmp_path / "scenario", events=events)
+    with start_cellmesh("up", scenario, "--data-directory", tmp_path / "mesh") as process:
+        try:
+            wait_until(DataDirectory(tmp_path / "mesh").control_socket_path.exists, TIMEOUT_S)
+        finally:
+            process.terminate()
 
 
 def test_interrupt_ends_a_host_that_is_reconnecting(mesh, tmp_path, monkeypatch):

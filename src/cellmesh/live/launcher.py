@@ -154,8 +154,8 @@ class Launcher:
             self._router.handle_agent_message(session, message)
 
         def complete_first_boot(result: asyncio.Future[list[list[str]]]) -> None:
-            # The commands of an agent that died stay pending.
-            if not first_boot.errors.done() and not session.pending_commands:
+            is_agent_running = self._router.sessions[nodes[0]] is session
+            if is_agent_running and not first_boot.errors.done():
                 first_boot.errors.set_result(list(itertools.chain(*result.result())))
 
         assignment = self._create_assignment(0, nodes)
