@@ -24,6 +24,7 @@ def check_command(context: click.Context, output_directory: Path, job_count: int
 
     Rewrites summary.json and details/ in OUTPUT_DIRECTORY. Exits with 0 if no promise is broken,
     1 if one is, 2 for bad input or a file that cannot be written, and 3 if the check fails.
+    Status 0 includes missed promises, as for `cellmesh run`.
     """
     from cellmesh.analysis.checker import check_run
     from cellmesh.analysis.summary_table import print_result

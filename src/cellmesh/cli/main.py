@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from cellmesh.cli.run_output import INTERRUPTED_EXIT_STATUS
+from cellmesh.cli.run_output import INTERRUPTED_EXIT_STATUS, print_error
 from cellmesh.errors import InputError
 
 INPUT_ERROR_EXIT_STATUS = 2
@@ -57,10 +57,10 @@ class LazyGroup(click.Group):
             return super().invoke(ctx)
         except InputError as error:
             for line in str(error).split("\n"):
-                click.echo(f"error: {line}", err=True)
+                print_error(f"error: {line}")
             ctx.exit(INPUT_ERROR_EXIT_STATUS)
         except KeyboardInterrupt:  # click would exit with 1, which means a broken promise.
-            click.echo("Interrupted.", err=True)
+            print_error("Interrupted.")
             ctx.exit(INTERRUPTED_EXIT_STATUS)
 
 

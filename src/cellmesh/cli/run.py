@@ -89,8 +89,8 @@ def run_command(
     SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
 
     The exit status is 0 if no promise was broken, 1 if one was, 2 for bad input, 3 if a node,
-    a machine or a write failed, and 130 after Ctrl-C or SIGTERM. A promise that was only missed,
-    such as a late delivery, gives 0.
+    a machine or a write failed, and 130 after Ctrl-C or SIGTERM. Status 0 includes missed promises:
+    undelivered messages, stale or stuck copies, and late or no convergence. Read the verdicts.
     """
     started_at = time.monotonic()
     from cellmesh.scenario.scaling import scale_messages, scale_radios

@@ -1,7 +1,9 @@
 """The output directory and the failure exit statuses of the commands that simulate."""
 
 import contextlib
+import os
 import signal
+import sys
 import traceback
 from collections.abc import Iterator
 from concurrent.futures import BrokenExecutor
@@ -55,7 +57,7 @@ def exit_on_run_failure() -> Iterator[None]:
         if isinstance(error, SimulationError | WorkerExitError | BrokenExecutor | OSError):
             _print_failure(f"error: {error}", error)
         else:
-            traceback.print_exc()
+            print_error(traceback.format_exc().rstrip())
         raise SystemExit(FAILED_RUN_EXIT_STATUS) from error
     except KeyboardInterrupt as error:
         _print_failure("Interrupted.", error)
@@ -64,8 +66,19 @@ def exit_on_run_failure() -> Iterator[None]:
         signal.signal(signal.SIGTERM, previous_handler)
 
 
+def print_error(text: str) -> None:
+    """Print before an exit. An unwritable stream would change the exit status to 1 or 120."""
+    with contextlib.suppress(OSError):
+        click.echo(text, err=True)
+    for stream in filter(None, (sys.stdout, sys.stderr)):
+        try:
+            stream.flush()
+        except OSError:
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+
+
 def _print_failure(message: str, error: BaseException) -> None:
     if error.__cause__ is not None and not isinstance(error.__cause__, OSError):
-        traceback.print_exception(error.__cause__)
+        print_error("".join(traceback.format_exception(error.__cause__)).rstrip())
     for line in (*message.split("\n"), *getattr(error, "__notes__", ())):
-        click.echo(escape_text(line), err=True)
+        print_error(escape_text(line))
