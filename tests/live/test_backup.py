@@ -108,7 +108,7 @@ def test_backup_of_another_node_is_refused_and_unchanged(live_mesh, tmp_path):
 
 
 @pytest.mark.parametrize("is_row_appended", [True, False])
-def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is_row_appended):
+def test_database_of_another_mesh_is_refused(tmp_path, is_row_appended):
     with LiveMesh(tmp_path / "old") as old_mesh:
         send_text(old_mesh, "in the old mesh")
     rows = NODES_CSV.splitlines()
@@ -118,12 +118,8 @@ def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is
         pass
     shutil.rmtree(mesh.data_directory / "nodes")
     copy_directory(old_mesh.data_directory / "nodes", mesh.data_directory / "nodes")
-    with mesh:
-        if is_row_appended:
-            assert list_sent_texts(mesh) == ["in the old mesh"]
-        else:
-            with pytest.raises(UnavailableError, match="not the first nodes of this mesh"):
-                mesh.run_drill("start", "ana")
+    with mesh, pytest.raises(UnavailableError, match="is from another mesh"):
+        mesh.run_drill("start", "ana")
 
 
 @pytest.mark.xfail(

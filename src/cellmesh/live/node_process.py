@@ -74,7 +74,7 @@ async def run_node(
 
     disable_wakeup_preemption()
     store_directory = directory.get_store_directory(address)
-    identity = StoreIdentity(store_directory, assignment.manifest.node_names, address)
+    identity = StoreIdentity(store_directory, assignment.manifest, address)
     store = NodeStore(store_directory, mesh_clock.speed, measure_lateness_s)
     link = Link(handle_message)
     await link.open(agent_socket)

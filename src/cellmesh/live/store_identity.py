@@ -1,15 +1,14 @@
 """Whose database a node's directory holds.
 
-A database names nodes by address. Opened at another address, or under a roster in another order, it
-would attribute its cells and messages to the wrong nodes.
+A database names nodes by address, channels by rank and positions relative to the mesh's reference
+point. Opened at another address or in another mesh, it would give them all a wrong meaning.
 """
 
-import hashlib
-from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
+from cellmesh.client.directory import Manifest
 from cellmesh.errors import InputError
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import StoreError
@@ -23,24 +22,22 @@ class _Identity(msgspec.Struct, frozen=True):
     format_version: int
     address: int
     name: str
-    node_count: int
-    node_names_sha256: str
+    mesh_id: str
 
 
 class StoreIdentity:
-    """Nodes may be appended to `node_names` later, since that keeps every address."""
-
-    def __init__(self, store_directory: Path, node_names: Sequence[str], address: int) -> None:
+    def __init__(self, store_directory: Path, manifest: Manifest, address: int) -> None:
         self._path = store_directory / IDENTITY_NAME
-        self._node_names = node_names
-        self._address = address
+        self._identity = _Identity(
+            FORMAT_VERSION, address, manifest.node_names[address], manifest.mesh_id
+        )
 
     def verify_directory(self) -> None:
         """Call before the database is opened. Raise `StoreError` if it is another node's."""
         stored = self._read_identity()
         if stored is None:
             return
-        expected = self._create_identity(stored.node_count)
+        expected = self._identity
         if (stored.address, stored.name) != (expected.address, expected.name):
             raise StoreError(
                 f"{self._path.parent} is the database of node {stored.name!r} at "
@@ -48,16 +45,15 @@ class StoreIdentity:
             )
         if stored != expected:
             raise StoreError(
-                f"{self._path.parent} is from a mesh whose {stored.node_count} nodes are not "
-                "the first nodes of this mesh, in the same order"
+                f"{self._path.parent} is from another mesh, whose keys differ: it has "
+                f"mesh_id={stored.mesh_id}, not {expected.mesh_id}"
             )
 
     def mark_directory(self) -> None:
         """Call after the database is opened, which may have created the directory."""
-        identity = self._create_identity(len(self._node_names))
-        if identity != self._read_identity():
+        if self._identity != self._read_identity():
             try:
-                write_private_file(self._path, msgspec.json.encode(identity))
+                write_private_file(self._path, msgspec.json.encode(self._identity))
             except OSError as error:
                 raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
 
@@ -74,8 +70,3 @@ class StoreIdentity:
             raise StoreError(
                 f"cannot read {self._path}: {error}; delete it if the database is this node's"
             ) from error
-
-    def _create_identity(self, node_count: int) -> _Identity:
-        names = self._node_names
-        digest = hashlib.sha256(msgspec.json.encode(names[:node_count])).hexdigest()
-        return _Identity(FORMAT_VERSION, self._address, names[self._address], node_count, digest)
