@@ -54,6 +54,20 @@ def test_data_above_the_header_is_refused(first_rows, load_nodes):
         load_nodes([*first_rows, HEADER, ["ridge", "repeater", 39.4, -121]])
 
 
+@pytest.mark.parametrize(
+    "table", ["time_s,nodes,action\n5,anna,partition\n", "time_s,action,nodes\n5,partition,anna\n"]
+)
+def test_event_table_with_two_columns_is_read_beside_another(table, create_directory):
+    events = f"time_s,action\n10,heal\n\n{table}\naction,time_s\nquiet,20\n"
+    scenario = load_scenario(create_directory({"events.csv": events}))
+    assert [event.action for event in scenario.events] == ["partition", "heal", "quiet"]
+
+
+def test_possible_data_above_the_header_gets_a_warning(load_nodes, caplog):
+    load_nodes([["Y", "X", "Wer"], [39.4, -121, "ben"], HEADER, RADIO])
+    assert ":2: skipped 1 row above the header" in caplog.text
+
+
 def test_link_between_nodes_named_like_columns_is_no_header(create_directory):
     files = {
         "nodes.csv": "name,kind,lat,lon\nsender,base,39,-121\nreceiver,base,39.1,-121",
@@ -106,6 +120,8 @@ def test_workbook_cell_that_is_not_text_is_refused(value, expected, create_direc
     ("number_format", "expected_m"),
     [
         *((each, 9.14) for each in ('0 "ft"', '#,##0.0" feet"', r"0\ \f\t", r"General\'")),
+        *((each, 9.14) for each in ('0_ "ft"', "0 [$ft]", '0."ft"', "[Red]0 [$ft-409]")),
+        *((each, 30) for each in ("[$-409]General", "0.00E+00", "_-* #,##0_-;-* #,##0_-")),
         *((each, 30) for each in ('0 "m"', "#,##0.00_);(#,##0.00)", "0.0 ", "@")),
     ],
 )
@@ -113,6 +129,18 @@ def test_workbook_number_format_gives_the_unit(number_format, expected_m, tmp_pa
     workbook = create_workbook([[*HEADER, "Antenna height (m)"], [*RADIO, 30]])
     workbook.active["E2"].number_format = number_format
     assert load_workbook_nodes(tmp_path, workbook)[0].antenna_height_m == expected_m
+
+
+@pytest.mark.parametrize(
+    ("value", "number_format"),
+    [(121.02, '"W "0.00'), (-121.02, '"E "0.00;"W "0.00'), (-121.02, r"\+0.00;\-0.00")],
+)
+def test_workbook_text_before_the_digits_is_read(value, number_format, tmp_path):
+    workbook = create_workbook([HEADER, [7, "vehicle", 39.37, value]])
+    workbook.active["A2"].number_format = '"Engine "0'
+    workbook.active["D2"].number_format = number_format
+    [node] = load_workbook_nodes(tmp_path, workbook)
+    assert (node.name, node.longitude) == ("Engine 7", -121.02)
 
 
 def test_workbook_hidden_sheet_is_not_read(tmp_path, caplog):

@@ -78,8 +78,11 @@ def match_columns(schema: Schema, header: Sequence[str]) -> dict[str, Column]:
 
 def is_header(schema: Schema, cells: Sequence[str]) -> bool:
     # Nearly every data row has a number, which spares it the slower matching.
-    return not any(map(NUMBER_START_PATTERN.match, cells)) and (
-        len(match_columns(schema, cells)) >= MIN_HEADER_COLUMN_COUNT
+    if any(map(NUMBER_START_PATTERN.match, cells)):
+        return False
+    names = match_columns(schema, cells).keys()
+    return len(names) >= MIN_HEADER_COLUMN_COUNT or (
+        names >= set(schema.required_columns) and not names.isdisjoint(schema.numeric_columns)
     )
 
 

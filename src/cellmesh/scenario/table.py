@@ -28,7 +28,7 @@ from cellmesh.scenario.numbers import (
     find_decimal_marks,
     list_readings,
 )
-from cellmesh.scenario.source import Location, format_suggestion, quote_value
+from cellmesh.scenario.source import Location, format_suggestion, quote_value, warn_of_skipped
 
 BOOLEANS = dict.fromkeys(("yes", "y", "true", "1"), True) | dict.fromkeys(
     ("no", "n", "false", "0"), False
@@ -216,6 +216,7 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
         each for each in list_grids_above(best_grid) if is_header(schema, each.header)
     )
     table = Table(next(earlier_headers, best_grid), schema)
+    skipped_locations = []
     for title in list_grids_above(table.grid):
         if resembles_data_row(table, title.header):
             table.errors.add_error(
@@ -223,7 +224,18 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
                 f"the row has data, but is above the header on line "
                 f"{table.grid.header_location.line_number}; move the header to the top",
             )
+        elif has_enough_values(schema, title.header):
+            skipped_locations.append(title.header_location)
+    warn_of_skipped(skipped_locations, "row", "above the header")
     return table
+
+
+def has_enough_values(schema: Schema, cells: list[str]) -> bool:
+    """Return whether `cells` could be a data row under a header with another column order."""
+    texts = [cell.strip() for cell in cells if cell.strip()]
+    number_count = sum(bool(NUMERIC_CELL_PATTERN.fullmatch(text)) for text in texts)
+    min_number_count = len(set(schema.required_columns).intersection(schema.numeric_columns)) or 1
+    return len(texts) >= len(schema.required_columns) and number_count >= min_number_count
 
 
 def resembles_data_row(table: Table, cells: list[str]) -> bool:

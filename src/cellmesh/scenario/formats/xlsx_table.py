@@ -30,8 +30,11 @@ from cellmesh.scenario.table import (
     select_table,
 )
 
-# The quoted or escaped text that follows the digits in a number format, as in `0 "ft"`.
-FORMAT_SUFFIX_PATTERN = re.compile(r'(?:[0#?]|General)((?:"[^"]*"|\\.|[ \'])+)(?:_.)?$')
+FORMAT_TOKEN_PATTERN = re.compile(
+    r"(?P<digit>[0#?]|General)"
+    r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([ \'])'  # Text: quoted, escaped, a currency or plain.
+    r"|\[[^]]*]|[_*]."  # A colour, a condition or padding.
+)
 # By openpyxl's `data_type`.
 CELL_TYPES: dict[str, type[str]] = {"e": ErrorCell, "d": TimestampCell}
 
@@ -39,15 +42,19 @@ logger = logging.getLogger(__name__)
 
 
 def format_number(value: float, number_format: str) -> str:
-    """Append the unit that `number_format` shows, as saving the sheet as CSV does."""
+    """Add the text that `number_format` shows around the digits, as saving as CSV does."""
     first_section, *other_sections = number_format.split(";")
-    match = FORMAT_SUFFIX_PATTERN.search(first_section)
-    if match is None:
+    texts = [""]  # Before, between and after the digits.
+    for digit, *literals in FORMAT_TOKEN_PATTERN.findall(first_section):
+        if digit:
+            texts.append("")
+        texts[-1] += "".join(literals)
+    if len(texts) == 1:
         return format_value(value)
-    unit = re.sub(r'["\\]', "", match[1]).strip()
+    prefix, unit = texts[0], texts[-1].strip()
     if value < 0 and other_sections:  # The sign selects the hemisphere, as in `0"N";0"S"`.
-        unit = unit.rstrip("NE")
-    return f"{format_value(value)} {unit}".rstrip()
+        prefix, unit = prefix.lstrip("NE+ "), unit.rstrip("NE")
+    return f"{prefix}{format_value(value)} {unit}".strip()
 
 
 def format_cell(cell: Cell | MergedCell, formula: Cell | MergedCell) -> str:
