@@ -8,6 +8,6 @@
 
 **Fix:** An unconverged period under 120 s is left out of the verdict. If no period remains, the
 promise is `not tested`. `convergence_s` and `quiet_periods` are unchanged, and so is what fails a
-soak seed.
+soak seed. This [hid other misses](bug-heal-hides-nonconvergence.md) at first.
 
 **Test:** The cases with `create_unconverged_fields` in tests/analysis/test_verdicts.py.

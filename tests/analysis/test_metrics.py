@@ -82,6 +82,22 @@ def test_convergence_counts_from_the_last_heal_and_names_the_last_lag(history):
     assert history.read_details("unconverged")[0]["shown"] == "no status"
 
 
+def test_late_heal_does_not_hide_the_lag_of_another_node(history):
+    history.write(0, 1999, "never shown")
+    history.add_action(1900, "partition", 1)
+    history.add_action(2200, "heal", 1)
+    assert history.check().summary["promises"]["gone_and_convergence"]["outcome"] == "missed"
+
+
+def test_convergence_counts_from_the_end_of_total_loss(history):
+    copy = history.write(0, 1999, "last")
+    for time_s, loss_probability in ((1900, 1), (2050, 0.5), (2060, 0)):
+        history.add_action(time_s, "loss", value=loss_probability)
+    for reader in (1, 2):
+        history.show(reader, 2080, copy)
+    assert history.check().summary["convergence_s"] == 30
+
+
 @pytest.mark.parametrize(("has_survived", "expected_s"), [(False, 0), (True, None)])
 def test_version_wiped_from_its_owner_is_expected_if_it_survives(history, has_survived, expected_s):
     copy = history.write(0, 100, "orphan")

@@ -1,5 +1,6 @@
 """The checker agrees with a literal implementation of the definitions on random histories."""
 
+import itertools
 import random
 from dataclasses import replace
 
@@ -43,6 +44,7 @@ class RandomMesh:
         )
         self.states = ["stopped"] * 6
         self.newest_copies = {}
+        self.heal_times_s = []
         self.pending = []  # (reader, message)
         self.gossip_probability = rng.choice((0.02, 0.1))
         self.builder.add_action(QUIET_S, "quiet")
@@ -68,6 +70,8 @@ class RandomMesh:
                     range(6), self.rng.choice((0, 1)) if action == "heal" else 2
                 )
                 self.builder.add_action(time_s, action, *nodes)
+                if action == "heal":
+                    self.heal_times_s.append(time_s)
 
     def change_state(self, node, time_s):
         builder, state, draw = self.builder, self.states[node], self.rng.random()
@@ -131,7 +135,8 @@ class RandomMesh:
     "seed", [*range(12), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(12, 200))]
 )
 def test_metrics_equal_the_reference(tmp_path, seed):
-    builder = RandomMesh(tmp_path, seed).builder
+    mesh = RandomMesh(tmp_path, seed)
+    builder = mesh.builder
     summary, reference = builder.check().summary, ReferenceMetrics(builder)
     expected = reference.compute_staleness() | reference.compute_message_figures()
     for name, error_m in expected.pop("position_error_m").items():
@@ -149,8 +154,12 @@ def test_metrics_equal_the_reference(tmp_path, seed):
     assert late_reports == reference.list_late_reports()
     convergences_s = [period["convergence_s"] for period in summary["quiet_periods"]]
     assert convergences_s == [
-        reference.compute_convergence(QUIET_S, ACTIVE_S),
-        reference.compute_convergence(DURATION_S, DURATION_S + 300),
+        reference.compute_convergence(start_s, end_s)
+        for quiet_s, active_s in ((QUIET_S, ACTIVE_S), (DURATION_S, DURATION_S + 300))
+        for start_s, end_s in itertools.pairwise(
+            [quiet_s, *(t for t in mesh.heal_times_s if quiet_s < t < active_s), active_s]
+        )
+        if end_s == active_s or end_s - start_s >= 120
     ]
     assert summary["convergence_s"] == (None if None in convergences_s else max(convergences_s))
 

@@ -29,7 +29,7 @@ class HistoryBuilder:
         self.output_directory = output_directory
         self.scenario = scenario
         self.node_calls = [[] for _ in scenario.nodes]  # (time_s, recorder method, arguments)
-        self.actions = []  # (time_s, action, nodes)
+        self.actions = []  # (time_s, action, nodes, value)
         self.frames = []  # (end_s, sender, receivers, accepting receivers, purpose sizes)
         self.sessions = {}  # node -> (epoch, session_id)
         self._counter = 0
@@ -110,8 +110,8 @@ class HistoryBuilder:
         last_number = (last_message or first_message)[2]
         self.record(reader, time_s, "gap_notice", *first_message, last_number)
 
-    def add_action(self, time_s, action, *nodes):
-        self.actions.append((time_s, action, nodes))
+    def add_action(self, time_s, action, *nodes, value=""):
+        self.actions.append((time_s, action, nodes, str(value)))
 
     def add_frame(self, end_s, sender, receivers, accepting=None, purposes=None):
         """Add a frame of 11 bytes and 250 ms."""
@@ -134,8 +134,8 @@ class HistoryBuilder:
                 if flush_period and index % flush_period == 0:
                     recorder.flush()
         channel = ChannelRecorder(create_part_sink(directory, None))
-        for time_s, action, nodes in sorted(self.actions, key=itemgetter(0)):
-            channel.record_action(to_microseconds(time_s), action, nodes)
+        for time_s, action, nodes, value in sorted(self.actions, key=itemgetter(0)):
+            channel.record_action(to_microseconds(time_s), action, nodes, value)
         for frame_id, (end_s, sender, receivers, accepting, purposes) in enumerate(self.frames):
             end_us = to_microseconds(end_s)
             header = (frame_id, sender, end_us - FRAME_DURATION_US, end_us, 22)

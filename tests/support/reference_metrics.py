@@ -72,7 +72,7 @@ class ReferenceMetrics:
         for time_s in range(self.end_s):
             for node, name, arguments in calls[time_s]:
                 self._apply_call(time_s, node, name, arguments)
-            for index, (action_s, action, nodes) in enumerate(self.builder.actions, 1):
+            for index, (action_s, action, nodes, _) in enumerate(self.builder.actions, 1):
                 if action_s == time_s and action in ("partition", "heal"):
                     for node in nodes or self.nodes:
                         groups[node] = index if action == "partition" else 0
@@ -256,7 +256,7 @@ class ReferenceMetrics:
         }
 
     def compute_convergence(self, quiet_s, end_s):
-        heal_times = [time_s for time_s, action, _ in self.builder.actions if action == "heal"]
+        heal_times = [time_s for time_s, action, *_ in self.builder.actions if action == "heal"]
         start_s = max([quiet_s, *(time_s for time_s in heal_times if time_s < end_s)])
         pairs = [
             pair for pair in permutations(self.nodes, 2) if self.is_established(*pair, start_s)

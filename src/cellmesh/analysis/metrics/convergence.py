@@ -1,6 +1,7 @@
 """The time until every reader is up to date in each quiet period."""
 
 import heapq
+import itertools
 import math
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from cellmesh.analysis.truth.messages import Message
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT
 from cellmesh.analysis.truth.views import ReaderView
+from cellmesh.analysis.verdicts import MAX_CONVERGENCE_S
 
 MAX_LISTED_COUNT_PER_READER = 10
 MAX_LISTED_COUNT_PER_PERIOD = 1000
@@ -45,7 +47,22 @@ class PeriodResult:
     last_lags: list[Lag]
 
 
+def _list_heal_times_us(run: Run) -> list[int]:
+    """The end of total loss counts, because it reconnects the nodes as a `heal` does."""
+    times_us = set()
+    loss_probability = run.history.scenario.settings.channel.loss_probability
+    for action in run.history.actions:
+        if action.action == "heal":
+            times_us.add(action.time_us)
+        elif action.action == "loss":
+            if float(action.value) < 1 <= loss_probability:
+                times_us.add(action.time_us)
+            loss_probability = float(action.value)
+    return sorted(times_us)
+
+
 def list_quiet_periods(run: Run) -> list["QuietPeriod"]:
+    """Each heal splits a period. A part before a heal counts if it lasts `MAX_CONVERGENCE_S`."""
     history = run.history
     bounds_us = []
     quiet_since_us = None
@@ -60,11 +77,15 @@ def list_quiet_periods(run: Run) -> list["QuietPeriod"]:
     if quiet_since_us is not None:
         bounds_us.append((quiet_since_us, history.end_us))
     bounds_us.append((history.duration_us, history.end_us))
-    heal_times_us = [action.time_us for action in history.actions if action.action == "heal"]
+    heal_times_us = _list_heal_times_us(run)
     return [
-        QuietPeriod(run, max([start_us, *(t for t in heal_times_us if t < end_us)]), end_us)
-        for start_us, end_us in bounds_us
-        if start_us < end_us
+        QuietPeriod(run, start_us, end_us)
+        for quiet_us, active_us in bounds_us
+        if quiet_us < active_us
+        for start_us, end_us in itertools.pairwise(
+            [quiet_us, *(t for t in heal_times_us if quiet_us < t < active_us), active_us]
+        )
+        if end_us == active_us or end_us - start_us >= MAX_CONVERGENCE_S * SECOND_US
     ]
 
 
