@@ -14,6 +14,6 @@ figures for radios stay those of the run's seed, because they explain that run's
 she needs. The check now computes the links of five seeds, which for Millbrook takes 2.9 instead of
 0.7 CPU seconds.
 
-The tester's control case, `coverage --seed-count 1`, now differs from the run, as it should.
+`coverage --seed-count 1` now differs from the run, as it should.
 
 **Test:** `test_critical_repeater_is_that_of_coverage` in tests/analysis/test_report_figures.py.

@@ -1,6 +1,6 @@
 # `inbox --after` skips entries of a replaced inbox (partly open)
 
-- **Found by:** independent tester (a model), clients, as a lead.
+- **Found by:** independent tester (a model), clients.
 - **Symptom:** Once a wiped inbox has grown past a script's cursor, `inbox --after` and `watch
   --after` skip the entries below it in silence.
 - **Cause:** Cursors restart at 1, and the commands could not pass the API's `after_received_at`.

@@ -10,7 +10,5 @@ without a warning.
 **Fix:** Each file is written under a temporary name and then renamed. The files follow from the
 history alone, so a mixture of old and new ones is consistent.
 
-The tester's script waited for the table to shrink, which no longer happens.
-
 **Test:** `test_interrupted_check_leaves_the_earlier_results_whole` in
 tests/analysis/test_report_figures.py.

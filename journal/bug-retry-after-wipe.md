@@ -1,6 +1,6 @@
 # The page promised that a retry after a wipe is not sent twice
 
-- **Found by:** independent tester (a model), clients, as a lead.
+- **Found by:** independent tester (a model), clients.
 - **Symptom:** An unconfirmed message that had gone out was delivered again by Retry after the
   sender's wipe.
 - **Cause:** The idempotency keys are on the node's disk, and are not sent on air.
