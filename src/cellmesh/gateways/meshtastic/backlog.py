@@ -1,7 +1,6 @@
 """The inbox entries and expiry notices that no Meshtastic client is known to have read."""
 
 import contextlib
-import logging
 import threading
 from typing import Literal
 
@@ -10,9 +9,7 @@ import msgspec
 from cellmesh.client import RequestRefusedError, UnavailableError
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
-from cellmesh.gateways.meshtastic.state_file import write_state_file
-
-logger = logging.getLogger(__name__)
+from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 
 
 class ReadState(msgspec.Struct, frozen=True):
@@ -26,16 +23,13 @@ class Backlog:
 
     def __init__(self, locator: NodeLocator) -> None:
         self._locator = locator
-        self._path = path = locator.get_state_path("meshtastic", "json")
+        self._path = locator.get_state_path("meshtastic", "json")
         self._lock = threading.Lock()
         self.closing_lock = threading.Lock()  # Held while a session finds out what its client read.
-        self.read_state = ReadState()
-        try:
-            self.read_state = msgspec.json.decode(path.read_bytes(), type=ReadState)
-        except FileNotFoundError:
+        stored_state = read_state_file(self._path, ReadState, "forwarding the whole inbox")
+        self.read_state = stored_state or ReadState()
+        if stored_state is None:
             self.set_state(ReadState(_read_start_position(locator, None)))
-        except (OSError, msgspec.DecodeError) as error:
-            logger.warning("Cannot read %s; forwarding the whole inbox: %s", path, error)
         position = self.read_state.position
         if position.cursor and position.received_at is None:  # As earlier releases stored it.
             position = _read_start_position(locator, position)

@@ -1,13 +1,27 @@
-"""Writes the files that the gateway keeps in the data directory."""
+"""Reads and writes the files that the gateway keeps in the data directory."""
 
 import logging
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from cellmesh.storage.files import PRIVATE_DIRECTORY_MODE, sync_path, write_private_file
 
+State = TypeVar("State", bound=msgspec.Struct)
+
 logger = logging.getLogger(__name__)
+
+
+def read_state_file(path: Path, state_type: type[State], consequence: str) -> State | None:
+    """Return None for a missing file. If it is unreadable, log `consequence` and use defaults."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=state_type)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        logger.warning("Cannot read %s; %s: %s", path, consequence, error)
+        return state_type()
 
 
 def write_state_file(path: Path, state: msgspec.Struct) -> None:

@@ -3,7 +3,6 @@
 The official library reconnects without repeating its packets, and then looks like a listener.
 """
 
-import logging
 import threading
 import time
 from pathlib import Path
@@ -12,12 +11,10 @@ from typing import Literal
 import msgspec
 
 from cellmesh.gateways.meshtastic.commands import Write
-from cellmesh.gateways.meshtastic.state_file import write_state_file
+from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 
 # From the gateway's start. Any client that connects sooner may be one of the previous process.
 RECONNECTION_TIMEOUT_S = 30
-
-logger = logging.getLogger(__name__)
 
 
 class UnacknowledgedPacket(msgspec.Struct, frozen=True):
@@ -38,13 +35,8 @@ class WaitingClients:
         self._lock = threading.Lock()
         self._states: dict[object, WaitState] = {}  # By session.
         self._deadline_s = time.monotonic() + RECONNECTION_TIMEOUT_S
-        self._inherited_state = WaitState()
-        try:
-            self._inherited_state = msgspec.json.decode(path.read_bytes(), type=WaitState)
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            logger.warning("Cannot read %s; earlier packets get no reply: %s", path, error)
+        stored_state = read_state_file(path, WaitState, "earlier packets get no reply")
+        self._inherited_state = stored_state or WaitState()
 
     def get_inherited_state(self) -> WaitState:
         """Return what a client that connects now may be waiting for."""
