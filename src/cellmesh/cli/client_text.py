@@ -1,5 +1,6 @@
 """The human-readable output of the client commands."""
 
+import math
 import time
 
 from cellmesh.cli.terminal import escape_text, format_table
@@ -27,9 +28,10 @@ NODE_COLUMNS = (
 
 
 def format_age(age_s: float | None) -> str:
+    """Round up, because every age and delay is an upper bound."""
     if age_s is None:
         return "-"
-    return f"{age_s:.0f} s" if age_s < 120 else f"{age_s / 60:.0f} min"
+    return f"{math.ceil(age_s)} s" if age_s < 120 else f"{math.ceil(age_s / 60)} min"
 
 
 def format_node_row(node: NodeView) -> list[str]:
@@ -75,7 +77,7 @@ def format_change(change: Change) -> str:
         case InboxGap():
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  GAP: messages "
-                f"{change.first_number} to {change.last_number} of {change.sender} were missed"
+                f"{change.describe_range()} of {change.sender} were missed"
             )
         case SentMessage():
             state = f"{change.state}, EXPIRED" if change.is_expired else change.state

@@ -117,9 +117,13 @@ class InboxGap(Struct, frozen=True, tag="gap"):
     sender: str
     sender_address: int
     session_id: int
-    first_number: int
+    first_number: int  # 0 stands for 1, and also covers the sender's earlier sessions.
     last_number: int  # Inclusive. Numbers may skip values, so the range gives no message count.
     is_reset: bool = False
+
+    def describe_range(self) -> str:
+        suffix = "" if self.first_number else " and possibly some from before a restart"
+        return f"{self.first_number or 1} to {self.last_number}{suffix}"
 
 
 InboxItem = InboxMessage | InboxGap

@@ -41,7 +41,7 @@ def describe_gap(gap: InboxGap) -> str:
             "Its earlier messages may be missing or arrive out of order."
         )
     return (
-        f"Missed messages from {gap.sender} (numbers {gap.first_number} to {gap.last_number}). "
+        f"Missed messages from {gap.sender} (numbers {gap.describe_range()}). "
         "They may still arrive."
     )
 
