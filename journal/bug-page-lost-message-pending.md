@@ -11,3 +11,4 @@
   `tests/gateways/test_web_server.py`.
   `test_open_page_marks_a_message_that_was_lost_while_no_gateway_ran` in
   `tests/gateways/test_web_messages.py`.
+- **Open:** `test_lost_message_is_listed_after_a_restart_of_the_gateway` is an expected failure.

@@ -14,3 +14,4 @@
 - **Test:** `test_phone_that_is_lost_in_its_first_stage_consumes_nothing`,
   `test_heartbeat_that_crosses_a_text_does_not_consume_it` in
   `tests/gateways/test_meshtastic_backlog.py`.
+- **Open:** `test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing` is an expected failure.

@@ -293,3 +293,18 @@ def test_node_list_that_stays_connected_consumes_nothing(stub_node):
         stub_node.deliver_message(1, "base", "not printed")
         run_meshtastic_cli(gateway, "--nodes", "--wait-to-disconnect", "15")
         assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-phone-consumes-unread-texts.md"
+)
+def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420, 69421)) as client:
+            stub_node.deliver_message(1, "#all", "read by the port forwarder")
+            read_entry(client)
+            time.sleep(READER_DURATION_S)
+            client.send_message(heartbeat={})  # The app sent it before the text.
+            read_remaining_data(client)
+        assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]

@@ -12,6 +12,7 @@ import gpxpy
 import pytest
 
 from cellmesh.errors import InputError
+from cellmesh.gateways.web import sightings
 from cellmesh.gateways.web.access import AccessPolicy
 from cellmesh.gateways.web.sightings import SightingLog
 from tests.support.gateways import get_json, read_page_radios, run_gateway, send_request
@@ -300,6 +301,20 @@ def test_messages_that_the_node_has_lost_are_marked(gateway, stub_node):
     assert get_states() == ["pending", "lost", "lost", "acknowledged", "delivered"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-page-lost-message-pending.md"
+)
+def test_lost_message_is_listed_after_a_restart_of_the_gateway(stub_node):
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)
+        wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
+    stub_node.sent_messages.clear()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        wait_until(lambda: get_json(gateway, "/api/messages")["is_complete"])
+        entries = get_json(gateway, "/api/messages")["entries"]
+    assert [entry["state"] for entry in entries[-1:]] == ["lost"]
+
+
 def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
     manifest_path = stub_node.data_directory / "mesh.json"
     manifest = json.loads(manifest_path.read_bytes())
@@ -311,13 +326,43 @@ def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
     wait_until(lambda: "another mesh" in str(get_json(gateway, "/api/radios")["connection_error"]))
 
 
+def simulate_reboot(monkeypatch, tmp_path):
+    (tmp_path / "boot_id").write_text("another boot")
+    monkeypatch.setattr(sightings, "BOOT_ID_PATH", tmp_path / "boot_id")
+
+
+@pytest.mark.parametrize(
+    "has_rebooted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-page-ages-understated.md"
+            ),
+        ),
+    ],
+)
+def test_clock_step_between_two_gateways_makes_no_fix_fresher(tmp_path, monkeypatch, has_rebooted):
+    path, read_time = tmp_path / "page.sqlite", time.time
+    SightingLog(path).record_views([create_view(0, "ana", fix_age_s=900)], speed=1)
+    monkeypatch.setattr(time, "time", lambda: read_time() - 600)
+    if has_rebooted:
+        simulate_reboot(monkeypatch, tmp_path)
+    fix_at = SightingLog(path).sightings[0].fix_at
+    assert time.time() - fix_at >= 900
+
+
 def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
     path, read_time = tmp_path / "page.sqlite", time.time
     log = SightingLog(path)
     view = create_view(0, "ana", fix_age_s=300, last_heard_s=200)
     log.record_views([view], speed=1)
     monkeypatch.setattr(time, "time", lambda: read_time() - 600)
-    assert SightingLog(path).sightings[0].fix_at is None  # It did not see the step.
+    assert 300 <= time.time() - SightingLog(path).sightings[0].fix_at < 600
+    with monkeypatch.context() as patch:
+        simulate_reboot(patch, tmp_path)
+        assert SightingLog(path).sightings[0].fix_at is None  # It cannot measure the step.
     assert 300 <= time.time() - log.sightings[0].fix_at < 600
     log.record_views([remove_cells(view, "gone", None)], speed=1)
     for sighting in (log.sightings[0], SightingLog(path).sightings[0]):

@@ -6,6 +6,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -15,6 +16,7 @@ from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 
 FORMAT_VERSION = 1
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 MIN_CLOCK_STEP_S = 1
 MAX_SHUTDOWN_DURATION_S = 30  # In mesh time. A radio may transmit this long after its notice.
@@ -88,28 +90,44 @@ def _read_clock_offset_s() -> float:
     return time.time() - time.monotonic()
 
 
+def _read_boot_id() -> str | None:
+    """Identify the origin of `time.monotonic`. Return None on a system other than Linux."""
+    try:
+        return BOOT_ID_PATH.read_text()
+    except OSError:
+        return None
+
+
 class SightingLog:
     """One thread records. Any thread may read `speed` and `sightings`, which is never mutated."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._gone_timestamps: dict[int, float] = {}  # Of the gone reports, by address.
+        self._boot_id = _read_boot_id()
         try:
             with self._open_database() as database:
-                records, self.speed = _read_tables(database)
-            # A timestamp in the future is from before the clock was set back by an unknown step.
+                records, settings = _read_tables(database)
             sightings = {
-                address: _convert_timestamps(
-                    msgspec.json.decode(record, type=Sighting),
-                    lambda timestamp: timestamp if timestamp <= time.time() else None,
-                )
+                address: msgspec.json.decode(record, type=Sighting)
                 for address, record in records.items()
             }
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(
                 f"cannot read the page's log {path}: {error}; move it to start an empty one"
             ) from error
-        self._state = sightings, _read_clock_offset_s()
+        self.speed: float = settings.get("speed", 1.0)
+        clock_offset_s = _read_clock_offset_s()
+        if self._boot_id and settings.get("boot_id") == self._boot_id:
+            clock_offset_s = settings.get("clock_offset_s", clock_offset_s)
+        else:  # A timestamp in the future is from before the clock was set back by an unknown step.
+            sightings = {
+                address: _convert_timestamps(
+                    sighting, lambda timestamp: timestamp if timestamp <= time.time() else None
+                )
+                for address, sighting in sightings.items()
+            }
+        self._state = sightings, clock_offset_s
 
     @property
     def sightings(self) -> dict[int, Sighting]:
@@ -187,18 +205,22 @@ class SightingLog:
 
     def _store_log(self) -> None:
         with self._open_database() as database:
-            stored_records, stored_speed = _read_tables(database)
+            stored_records, stored_settings = _read_tables(database)
             records = {
                 address: msgspec.json.encode(sighting).decode()
                 for address, sighting in self.sightings.items()
             }
             changed_rows = records.items() - stored_records.items()
             database.executemany("REPLACE INTO sightings VALUES (?, ?)", changed_rows)
-            if self.speed != stored_speed:
-                database.execute("REPLACE INTO settings VALUES ('speed', ?)", (self.speed,))
+            _, clock_offset_s = self._state
+            settings = {"speed": self.speed, "boot_id": self._boot_id}
+            if abs(clock_offset_s - stored_settings.get("clock_offset_s", 0)) >= MIN_CLOCK_STEP_S:
+                settings["clock_offset_s"] = clock_offset_s
+            changed_settings = settings.items() - stored_settings.items()
+            database.executemany("REPLACE INTO settings VALUES (?, ?)", changed_settings)
 
 
-def _read_tables(database: sqlite3.Connection) -> tuple[dict[int, str], float]:
-    """Return the encoded sightings by address, and the mesh's speed when they were stored."""
+def _read_tables(database: sqlite3.Connection) -> tuple[dict[int, str], dict[str, Any]]:
+    """Return the encoded sightings by address, and the settings under which they were stored."""
     settings = dict(database.execute("SELECT name, value FROM settings"))
-    return dict(database.execute("SELECT address, json FROM sightings")), settings.get("speed", 1.0)
+    return dict(database.execute("SELECT address, json FROM sightings")), settings
