@@ -19,3 +19,6 @@ nothing is played twice.
 **Test:** `tests/live/test_resumed_scenario.py`, `test_every_message_is_sent_once_across_stops`,
 `test_message_at_the_time_of_its_senders_start_is_sent` and
 `test_message_is_sent_after_its_sender_was_delayed`.
+
+**Open:** `test_message_that_was_not_stored_at_the_crash_is_sent_after_the_resume` in
+`tests/live/test_launcher_crash.py` is an expected failure.

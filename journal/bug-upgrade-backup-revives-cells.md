@@ -15,3 +15,5 @@ for a text cell, so that it stays below every later write. The low stamps that `
 row writes equal: after 8 hours of running, those of one tick in epoch 1, and of 32 ticks in epoch 100.
 
 **Test.** `test_migrated_stamps_keep_the_order_of_the_writes` in tests/protocol/test_migration.py.
+
+**Open.** With equal stamps, the restored write can still win. tests/protocol/test_migrated_stamps.py is an expected failure.
