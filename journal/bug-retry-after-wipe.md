@@ -10,3 +10,5 @@
   restored backup that keeps its `inbox_id` gives no warning.
 - **Test:** `test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat` in
   `tests/gateways/test_web_messages.py`.
+- **Open:** `test_restore_that_loses_an_idempotency_key_changes_the_inbox_id` in
+  `tests/live/test_write_outcomes.py` is an expected failure.

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import shutil
 import signal
 import socket
 import time
@@ -19,7 +18,7 @@ from tests.support.gateways import (
     run_meshtastic_cli,
     start_meshtastic_cli,
 )
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh, create_backup, restore_backup, wait_until
 from tests.support.meshtastic_client import BASE, BEN, Error, create_admin_packet, open_client
 
 READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
@@ -120,19 +119,6 @@ def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
             stub_node.deliver_message(1, "#all", "read by the port forwarder")
             assert read_entry(client) == "read by the port forwarder"
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
-
-
-def create_backup(mesh, path):
-    mesh.stop()
-    shutil.copytree(mesh.data_directory, path, ignore=shutil.ignore_patterns("*.sock"))
-    mesh.start()
-
-
-def restore_backup(mesh, path):
-    mesh.stop()
-    shutil.rmtree(mesh.data_directory)
-    path.rename(mesh.data_directory)
-    mesh.start()
 
 
 def test_text_that_reuses_a_read_cursor_after_restore_is_forwarded(tmp_path):

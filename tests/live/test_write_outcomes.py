@@ -16,6 +16,8 @@ from tests.support.live_mesh import (
     REPEATER,
     TIMEOUT_S,
     LiveMesh,
+    create_backup,
+    restore_backup,
     start_cellmesh,
     wait_until,
     write_test_scenario,
@@ -153,20 +155,20 @@ def test_states_of_writes_survive_restarts(live_mesh):
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
 
 
+def deliver_text(mesh, sender, text):
+    with mesh.connect(sender) as node:
+        node.wait_for_message(node.send_message("ben", text).message_id, "delivered", TIMEOUT_S)
+
+
 def replace_inbox(mesh):
     """Return the only entry of ben's first inbox, after a wiped one has reused its cursor."""
-
-    def deliver_text(sender, text):
-        with mesh.connect(sender) as node:
-            node.wait_for_message(node.send_message("ben", text).message_id, "delivered", TIMEOUT_S)
-
-    deliver_text("ana", "first disk")
+    deliver_text(mesh, "ana", "first disk")
     with mesh.connect("ben") as ben:
         (entry,) = ben.read_inbox()
     mesh.run_drill("kill", "ben")
     shutil.rmtree(mesh.data_directory / "nodes" / "2")
     mesh.run_drill("start", "ben")
-    deliver_text("cho", "second disk")
+    deliver_text(mesh, "cho", "second disk")
     return entry
 
 
@@ -184,11 +186,41 @@ def test_commands_refuse_a_cursor_of_a_replaced_inbox(live_mesh):
     assert result.exit_code == 0, result.output
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cursor alone does not say which inbox it is of"
-)
+def run_after_cursor(mesh, command, cursor):
+    target = ["--data-directory", str(mesh.data_directory), "--node", "ben"]
+    return CliRunner().invoke(main, [command, *target, "--after", str(cursor)])
+
+
 def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
     replace_inbox(live_mesh)
-    arguments = ["inbox", "--data-directory", str(live_mesh.data_directory), "--node", "ben"]
-    resumed = CliRunner().invoke(main, [*arguments, "--after", "1"])
-    assert resumed.exit_code == 2 or resumed.output.startswith("1  ")
+    for _ in range(2):
+        for command in ("inbox", "watch"):
+            result = run_after_cursor(live_mesh, command, 1)
+            assert (result.exit_code, "read again from 0" in result.output) == (2, True)
+        restart_node(live_mesh, "ben")
+    deliver_text(live_mesh, "cho", "beyond the first disk")
+    assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 2)] == [0, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
+)
+def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_mesh, tmp_path):
+    create_backup(live_mesh, tmp_path / "backup")
+    deliver_text(live_mesh, "ana", "before the restore")
+    run_after_cursor(live_mesh, "inbox", 0)
+    restore_backup(live_mesh, tmp_path / "backup")
+    deliver_text(live_mesh, "cho", "after the restore")
+    resumed = run_after_cursor(live_mesh, "inbox", 1)
+    assert resumed.exit_code == 2 or "after the restore" in resumed.output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-after-wipe.md")
+def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
+    create_backup(live_mesh, tmp_path / "backup")
+    with live_mesh.connect("ana") as ana:
+        inbox_id = ana.get_info().inbox_id
+        ana.send_message("ben", "pull back", idempotency_key="order 1")
+    restore_backup(live_mesh, tmp_path / "backup")
+    with live_mesh.connect("ana") as ana:
+        assert ana.list_sent_messages() or ana.get_info().inbox_id != inbox_id

@@ -1,6 +1,7 @@
 """A small live mesh for tests, run by the real `cellmesh up` command."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -120,6 +121,19 @@ class LiveMesh:
 
     def signal_node(self, node_name, signal_number):
         os.kill(self.get_process(node_name).pid, signal_number)
+
+
+def create_backup(mesh, path):
+    mesh.stop()
+    shutil.copytree(mesh.data_directory, path, ignore=shutil.ignore_patterns("*.sock"))
+    mesh.start()
+
+
+def restore_backup(mesh, path):
+    mesh.stop()
+    shutil.rmtree(mesh.data_directory)
+    path.rename(mesh.data_directory)
+    mesh.start()
 
 
 @pytest.fixture

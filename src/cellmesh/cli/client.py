@@ -80,6 +80,15 @@ def open_writer(data_directory: Path, node_name: str, check_command: str) -> Ite
             )
 
 
+def validate_cursor(client: NodeClient, cursor: int | None, received_at: float | None) -> None:
+    """Refuse a `cursor` that may be of a replaced inbox. With `received_at`, the node decides."""
+    if cursor and received_at is None and cursor <= client.get_info().max_reused_cursor:
+        raise InputError(
+            f"--after {cursor} may be a cursor of the node's replaced disk; "
+            "add --after-received-at, or read again from 0"
+        )
+
+
 @click.command("nodes")
 @data_directory_option
 @click.option(
@@ -168,6 +177,7 @@ def inbox_command(
     if shows_sent and (after_cursor, after_received_at) != (None, None):
         raise InputError("--after does not apply to --sent")
     with NodeClient(data_directory, node_name) as client:
+        validate_cursor(client, after_cursor, after_received_at)
         items = (
             client.list_sent_messages()
             if shows_sent
@@ -287,5 +297,6 @@ def watch_command(
         ) as subscription,
         contextlib.suppress(KeyboardInterrupt),
     ):
+        validate_cursor(client, after_cursor, after_received_at)
         for change in subscription:
             print_change(change, as_json)

@@ -71,6 +71,7 @@ class NodeInfo(Struct, frozen=True):
     rejected_frame_count: int
     # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
     frame_lateness_counts: dict[int, int]
+    max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

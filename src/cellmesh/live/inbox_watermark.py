@@ -19,6 +19,7 @@ class _Watermark(msgspec.Struct, frozen=True):
     inbox_id: str
     cursor: int
     received_at: float | None  # None if the inbox has no entry at `cursor`.
+    max_reused_cursor: int = 0
     format_version: int = FORMAT_VERSION
 
 
@@ -27,6 +28,7 @@ class InboxWatermark:
         self._store = store
         self._path = store_directory.with_name(f"{store_directory.name}.inbox-watermark")
         self._stored: _Watermark | None = None
+        self.max_reused_cursor = 0  # The highest that clients were shown of any replaced inbox.
 
     def is_inbox_intact(self, inbox_id: str) -> bool:
         """Return whether the store has every entry that a client may have seen."""
@@ -41,7 +43,11 @@ class InboxWatermark:
             raise StoreError(str(error)) from error
         except OSError as error:
             raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
-        return self._stored == self._create_watermark(inbox_id, self._stored.cursor)
+        self.max_reused_cursor = self._stored.max_reused_cursor
+        if self._stored == self._create_watermark(inbox_id, self._stored.cursor):
+            return True
+        self.max_reused_cursor = max(self.max_reused_cursor, self._stored.cursor)
+        return False
 
     def record_cursor(self, inbox_id: str, cursor: int) -> None:
         """Call before a client learns of `cursor`."""
@@ -55,4 +61,5 @@ class InboxWatermark:
 
     def _create_watermark(self, inbox_id: str, cursor: int) -> _Watermark:
         entries = self._store.read_inbox(cursor - 1, 1) if cursor else []
-        return _Watermark(inbox_id, cursor, entries[0].wall_clock_s if entries else None)
+        received_at = entries[0].wall_clock_s if entries else None
+        return _Watermark(inbox_id, cursor, received_at, self.max_reused_cursor)

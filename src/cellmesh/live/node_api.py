@@ -157,6 +157,7 @@ class NodeApi:
             inbox_cursor=self._store.publish_newest_cursor(),
             rejected_frame_count=node.rejected_frame_count,
             frame_lateness_counts=self._driver.frame_lateness_counts,
+            max_reused_cursor=self._store.get_max_reused_cursor(),
         )
 
     def _resolve_recipient(self, recipient: str) -> str:

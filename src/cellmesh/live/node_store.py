@@ -96,6 +96,9 @@ class NodeStore(SqliteStore):
         self._watermark.record_cursor(self.settings.inbox_id, cursor)
         return cursor
 
+    def get_max_reused_cursor(self) -> int:
+        return self._watermark.max_reused_cursor
+
     def set_cell_manual(self, cell: str, is_manual: bool) -> None:
         if is_manual != (cell in self.settings.manual_cells):
             self.settings.manual_cells ^= {cell}
