@@ -9,7 +9,8 @@
   `handle_final_view` before the gone report.
 - **Options:** Using every streamed view was rejected: one can be older than a poll or a handshake,
   so positions would move back.
-- **Cost:** Such a position has no fix time. The web gateway now receives the `nodes` topic.
+- **Cost:** Such a position has no fix time if the node sent both together.
+  The web gateway now receives the `nodes` topic.
 - **Test:** `test_log_has_cells_that_arrive_with_the_gone_report` in
   `tests/gateways/test_web_server.py`.
   `test_position_that_arrives_with_the_gone_report_is_forwarded` in

@@ -8,11 +8,11 @@
   events counted. (3) The speed was not stored. (4) The node calls an owner gone until it has its
   cells. (5) The kind and the number are in different fields.
 - **Fix:** (1) Each response says whether the list is complete. (2) Keys and the scroll bar count.
-  (3) The log has a `settings` table, which earlier releases ignore. (4) A gone radio that is heard
-  over 30 s after its gone report is catching up, while that evidence is under 3 minutes old. (5)
+  (3) The log has a `settings` table, which earlier releases ignore. (4) The gateway's fix was
+  [undone](bug-stopped-radio-shown-catching-up.md). (5)
   The kind is matched with the name's number.
 - **Test:** `test_page_does_not_claim_an_empty_inbox_while_node_is_down`,
   `test_keyboard_scrolling_marks_messages_read` in `tests/gateways/test_web_messages.py`.
-  `test_speed_is_kept_while_node_is_down`, `test_gone_radio_that_is_heard_again_is_catching_up` in
+  `test_speed_is_kept_while_node_is_down` in
   `tests/gateways/test_web_server.py`. `test_search_compares_numbers_and_finds_states` in
   `tests/gateways/test_web_page.py`.

@@ -335,3 +335,9 @@ def test_old_text_of_an_unheard_node_dates_it_to_the_send_time(client, stub_node
 def test_stated_delay_is_an_upper_bound(client, stub_node):
     stub_node.deliver_message(1, "#all", "road is open", delay_s=85)
     assert client.read_text() == "[delayed 2 min] road is open"
+
+
+def test_text_during_a_restore_of_the_data_directory_gets_nak(client, stub_node):
+    (stub_node.data_directory / "mesh.json").unlink()
+    client.send_packet(b"evacuate", to=BEN)
+    assert client.read_routing() == (77, BASE, Error.NO_INTERFACE)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from tests.support.browser import open_page
-from tests.support.gateways import open_node_page, run_gateway, send_page_message
+from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.stub_node import StubNode, create_view
 
@@ -367,3 +367,27 @@ def test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat(page, stub_node
     page.get_by_role("button", name="Retry").click()
     expect(page.locator("#unconfirmed-list li")).to_have_count(0)
     assert list_sent_messages(stub_node) == [("ben", "pull back")]
+
+
+def test_wipe_is_noticed_for_a_message_from_before_the_node_was_reached(browser, stub_node):
+    def drop_response(route):
+        if route.request.method == "POST":
+            route.fetch()
+        route.abort()
+
+    stub_node.stop()
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        open_page(browser, gateway.address) as page,
+    ):
+        expect(page.locator("#node-name")).to_have_text("base")
+        send_unconfirmed_message(page, stub_node, "ben", "pull back")
+        with page.expect_event("requestfailed"):
+            page.route(re.compile("/api/messages"), drop_response)
+        stub_node.start()
+        page.get_by_role("button", name="Retry to ben").click()
+        expect(page.locator("#send-error")).to_contain_text("the gateway does not respond")
+        assert list_sent_messages(stub_node) == [("ben", "pull back")]
+        wiped = get_json(gateway, "/api/messages") | {"inbox_id": "second-disk", "entries": []}
+        page.route(re.compile("/api/messages"), lambda route: route.fulfill(json=wiped))
+        expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")

@@ -233,6 +233,32 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
     assert (radio["state"], radio["latitude"], radio["status"]) == ("gone", 39.5, "leaving")
 
 
+def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_node):
+    def publish_and_stop():
+        stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))
+        stub_node.publish_change("nodes", create_view(2, "ben", position=(10, -121), sequence=0))
+        stub_node.stop()
+
+    stub_node.handle_list_request = publish_and_stop  # That poll gets no response.
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+    (path,) = (stub_node.data_directory / "gateways").iterdir()
+    stored = SightingLog(path).sightings
+    assert stored[1].latitude == 39.5
+    assert stored[1].fix_at <= time.time() - 20
+    assert stored[2].latitude == stub_node.views[2].position.value.latitude
+
+
+def test_streamed_cell_is_stored_before_the_next_poll(gateway, stub_node):
+    def read_log_and_publish():
+        (path,) = (stub_node.data_directory / "gateways").glob("*.sqlite")
+        latitudes.append(SightingLog(path).sightings[1].latitude)
+        stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))
+
+    latitudes, stub_node.handle_list_request = [], read_log_and_publish
+    wait_until(lambda: len(latitudes) > 1)
+    assert latitudes[1] == 39.5
+
+
 def test_log_is_written_whole_after_its_directory_is_replaced(tmp_path):
     path = tmp_path / "gateways" / "page.sqlite"
     log = SightingLog(path)
@@ -243,7 +269,7 @@ def test_log_is_written_whole_after_its_directory_is_replaced(tmp_path):
     assert len(log.sightings) == 2
 
 
-def test_gone_radio_that_is_heard_again_is_catching_up(tmp_path, monkeypatch):
+def test_second_shutdown_of_a_gone_radio_leaves_it_gone(tmp_path, monkeypatch):
     def record_view(now, last_heard_s):
         monkeypatch.setattr(time, "time", lambda: now)
         log.record_views([remove_cells(create_view(0, "ana"), "gone", last_heard_s)], speed=1)
@@ -252,7 +278,7 @@ def test_gone_radio_that_is_heard_again_is_catching_up(tmp_path, monkeypatch):
     log = SightingLog(tmp_path / "page.sqlite")
     assert record_view(1000, 5) == "gone"
     assert record_view(1030, 5) == "gone"  # It was repeating its shutdown notice.
-    assert record_view(1200, 60) == "catching_up"
+    assert record_view(1200, 60) == "gone"
     assert record_view(1400, 260) == "gone"
 
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
@@ -153,6 +154,19 @@ def test_states_of_writes_survive_restarts(live_mesh):
         position = ana.set_position(39.4, -121.05)
         live_mesh.run_drill("heal")
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
+
+
+def test_streamed_acknowledgement_survives_a_kill(tmp_path):
+    with LiveMesh(tmp_path, speed=3) as mesh:
+        with mesh.connect("ana") as ana, ana.subscribe(["writes"]) as changes:
+            write = ana.set_status("on scene")
+            expected = msgspec.structs.replace(write, state="acknowledged")
+            wait_until(lambda: changes.read_change(TIMEOUT_S) == expected)
+        mesh.run_drill("kill", "ana")
+        mesh.run_drill("partition", "ana")
+        mesh.run_drill("start", "ana")
+        with mesh.connect("ana") as ana:
+            assert ana.get_cell_state(write) == "acknowledged"
 
 
 def deliver_text(mesh, sender, text):

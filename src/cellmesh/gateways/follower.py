@@ -39,10 +39,14 @@ class NodeLocator:
     node_names: tuple[str, ...]  # Of the whole mesh, by address.
 
     def connect(self) -> NodeClient:
-        """Raise `UnavailableError` for another mesh, whose addresses stand for other radios."""
+        """Every failure raises `UnavailableError`, as does another mesh in the data directory."""
         with contextlib.ExitStack() as stack:
-            node = stack.enter_context(NodeClient(self.data_directory, self.node_name))
-            if DataDirectory(self.data_directory).read_manifest().mesh_id != self.mesh_id:
+            try:
+                node = stack.enter_context(NodeClient(self.data_directory, self.node_name))
+                mesh_id = DataDirectory(self.data_directory).read_manifest().mesh_id
+            except InputError as error:  # A restore may be replacing the manifest.
+                raise UnavailableError(str(error)) from error
+            if mesh_id != self.mesh_id:  # Its addresses stand for other radios.
                 raise UnavailableError(
                     f"{self.data_directory} now holds another mesh; restart the gateway"
                 )
@@ -117,6 +121,12 @@ class NodeFollower(ABC):
         `view` is gone, but has the owner's last cells, which a read of the node no longer returns.
         """
 
+    def handle_streamed_view(self, view: NodeView) -> None:  # noqa: B027
+        """Called for each view in the stream, even if the node has stopped since."""
+
+    def handle_idle_stream(self) -> None:  # noqa: B027
+        """Called before each wait for a change."""
+
     def handle_timer(self, node: NodeClient) -> None:  # noqa: B027
         """Called every `TIMER_INTERVAL_S` while connected."""
 
@@ -150,25 +160,38 @@ class NodeFollower(ABC):
         info = node.get_info()
         with self._resume_subscription(node, info) as subscription:
             self.handle_connection(node, info)
-            readable_views: dict[int, NodeView] = {}  # The newest in the stream, by address.
-            deadline_s = time.monotonic() + TIMER_INTERVAL_S
-            while True:
+            try:
+                self._handle_changes(node, info, subscription)
+            except UnavailableError:  # A request may fail before the stream is read to its end.
+                with contextlib.suppress(UnavailableError):
+                    while change := subscription.read_change(0):
+                        if isinstance(change, NodeView):
+                            self.handle_streamed_view(change)
+                raise
+
+    def _handle_changes(self, node: NodeClient, info: NodeInfo, subscription: Subscription) -> None:
+        readable_views: dict[int, NodeView] = {}  # The newest in the stream, by address.
+        deadline_s = time.monotonic() + TIMER_INTERVAL_S
+        while True:
+            if (change := subscription.read_change(0)) is None:
+                self.handle_idle_stream()
                 change = subscription.read_change(max(0.0, deadline_s - time.monotonic()))
-                if self._stop_event.is_set():
+            if self._stop_event.is_set():
+                return
+            if isinstance(change, NodeView):
+                self.handle_streamed_view(change)
+                self._track_view(node, change, readable_views)
+            if change is not None:
+                self.handle_change(node, change)
+                if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
                     return
-                if isinstance(change, NodeView):
-                    self._track_view(node, change, readable_views)
-                if change is not None:
-                    self.handle_change(node, change)
-                    if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
-                        return
-                    if isinstance(change, InboxMessage | InboxGap):
-                        self.inbox_position = InboxPosition(
-                            info.inbox_id, change.cursor, change.received_at
-                        )
-                if time.monotonic() >= deadline_s:
-                    self.handle_timer(node)
-                    deadline_s = time.monotonic() + TIMER_INTERVAL_S
+                if isinstance(change, InboxMessage | InboxGap):
+                    self.inbox_position = InboxPosition(
+                        info.inbox_id, change.cursor, change.received_at
+                    )
+            if time.monotonic() >= deadline_s:
+                self.handle_timer(node)
+                deadline_s = time.monotonic() + TIMER_INTERVAL_S
 
     def _track_view(
         self, node: NodeClient, view: NodeView, readable_views: dict[int, NodeView]

@@ -243,6 +243,8 @@ class NodeApi:
                 # First, since it runs the due timers, and those may report a changed owner gone.
                 node, now_us = self._get_node()
                 addresses, changed_writes = subscriber.take_changes()
+                if changed_writes:
+                    self._store.sync()  # As for `GetCellState`.
                 owners = (node.get_owner(now_us, address) for address in addresses)
                 changed_views = [views.convert_owner(owner) for owner in owners if owner]
                 items: list[InboxItem] = []

@@ -21,8 +21,11 @@ from cellmesh.client.model import (
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
-from cellmesh.gateways.web.sightings import MAX_SILENCE_S, Sighting, SightingLog
+from cellmesh.gateways.web.polled_versions import PolledVersions
+from cellmesh.gateways.web.sightings import Sighting, SightingLog
 
+# In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
+MAX_SILENCE_S = 180
 # A node that has heard a smaller share of the other alive radios is cut off with a few of them.
 MIN_HEARD_RATIO = 0.25
 
@@ -75,6 +78,7 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
+        self._polled_versions = PolledVersions()
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
@@ -122,6 +126,7 @@ class NodeMirror(NodeFollower):
         self._initial_cursor = info.inbox_cursor
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
+        self._polled_versions = PolledVersions()
         self._poll_views(node, info.speed)
         self._connection_error = None
         self.first_attempt_event.set()
@@ -130,10 +135,20 @@ class NodeMirror(NodeFollower):
         # Polling, because the time since a radio was last heard changes without a notification.
         self._poll_views(node, self._sighting_log.speed)
 
+    def handle_streamed_view(self, view: NodeView) -> None:
+        # The node may restart before the next poll, and never show these cells again.
+        now_s, speed = time.monotonic(), self._sighting_log.speed
+        if newer_view := self._polled_versions.select_newer_cells(view, speed, now_s):
+            self._sighting_log.record_view(newer_view, now_s)
+
     def handle_final_view(self, view: NodeView) -> None:
-        self._sighting_log.record_final_view(view)
+        self._sighting_log.record_view(view, time.monotonic())
+
+    def handle_idle_stream(self) -> None:
+        self._sighting_log.store_changes()
 
     def handle_disconnection(self, error: Exception) -> None:
+        self._sighting_log.store_changes()
         self._connection_error = str(error)
         self.first_attempt_event.set()
 
@@ -147,7 +162,9 @@ class NodeMirror(NodeFollower):
 
     def _poll_views(self, node: NodeClient, speed: float) -> None:
         request_time_s = time.monotonic()
-        self._sighting_log.record_views(node.list_nodes(), speed, request_time_s)
+        views = node.list_nodes()
+        self._polled_versions.record_poll(views, request_time_s)
+        self._sighting_log.record_views(views, speed, request_time_s)
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         entry = create_entry(item, self.locator.node_name)

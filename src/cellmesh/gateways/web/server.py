@@ -78,6 +78,7 @@ def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Applicat
         [
             web.get("/", get_page),
             web.get("/api/radios", get_radios),
+            web.get("/api/inbox-id", get_inbox_id),
             web.get("/api/messages", get_messages),
             web.post("/api/messages", send_message),
             web.get("/export.{extension:geojson|gpx}", export_positions),
@@ -112,6 +113,17 @@ async def get_messages(request: web.Request) -> web.Response:
     start_index = _get_integer(request, "start_index", 0)
     mirror_id = request.query.get("mirror_id", "")
     return _create_json_response(request.app[MIRROR_KEY].get_message_page(mirror_id, start_index))
+
+
+async def get_inbox_id(request: web.Request) -> web.Response:
+    def read_inbox_id() -> str:
+        with request.app[MIRROR_KEY].locator.connect() as node:
+            return node.get_info().inbox_id
+
+    try:
+        return web.json_response(await asyncio.to_thread(read_inbox_id))
+    except UnavailableError as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
 
 
 async def send_message(request: web.Request) -> web.Response:

@@ -19,9 +19,6 @@ FORMAT_VERSION = 1
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 MIN_CLOCK_STEP_S = 1
-MAX_SHUTDOWN_DURATION_S = 30  # In mesh time. A radio may transmit this long after its notice.
-# In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
-MAX_SILENCE_S = 180
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +100,7 @@ class SightingLog:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._gone_timestamps: dict[int, float] = {}  # Of the gone reports, by address.
+        self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
             with self._open_database() as database:
@@ -154,35 +151,29 @@ class SightingLog:
         }
         self.speed = speed
         self._merge_views(sightings, views, request_time_s or time.monotonic())
+        self.store_changes()
 
-    def record_final_view(self, view: NodeView) -> None:
-        self._merge_views(dict(self.sightings), [view], time.monotonic())
+    def record_view(self, view: NodeView, request_time_s: float) -> None:
+        """The change stays in memory until `store_changes` or `record_views`."""
+        self._merge_views(dict(self.sightings), [view], request_time_s)
+
+    def store_changes(self) -> None:
+        if not self._has_unstored_changes:
+            return
+        self._has_unstored_changes = False
+        try:
+            self._store_log()
+        except (OSError, sqlite3.Error, InputError) as error:
+            logger.warning("Cannot write %s; retrying at the next update: %s", self._path, error)
 
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
     ) -> None:
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            sightings[view.address] = sighting = merge_view(
-                previous, view, self.speed, request_time_s
-            )
-            if view.state != "gone":
-                self._gone_timestamps.pop(view.address, None)
-            elif self._is_returning(sighting):
-                sighting.state = "catching_up"
+            sightings[view.address] = merge_view(previous, view, self.speed, request_time_s)
         self._state = sightings, _read_clock_offset_s()
-        try:
-            self._store_log()
-        except (OSError, sqlite3.Error) as error:
-            logger.warning("Cannot write %s; retrying at the next update: %s", self._path, error)
-
-    def _is_returning(self, sighting: Sighting) -> bool:
-        """Return whether a gone radio is heard again. The node calls it gone until it has cells."""
-        now = time.time()
-        gone_at = self._gone_timestamps.setdefault(sighting.address, now)
-        return sighting.heard_at is not None and sighting.heard_at > max(
-            gone_at + MAX_SHUTDOWN_DURATION_S / self.speed, now - MAX_SILENCE_S / self.speed
-        )
+        self._has_unstored_changes = True
 
     @contextlib.contextmanager
     def _open_database(self) -> Iterator[sqlite3.Connection]:

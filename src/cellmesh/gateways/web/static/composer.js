@@ -119,7 +119,10 @@ export class Composer {
 
   /** Another tab removes a request from the shared list before this one has cleared its form. */
   #listRequests() {
-    return [this.#draft.value.request, ...this.#unconfirmedRequests.value].filter(Boolean);
+    const own = this.#draft.value.request;
+    const shared = this.#unconfirmedRequests.value;
+    const current = shared.find((other) => other.idempotency_key === own?.idempotency_key) ?? own;
+    return [current, ...shared].filter(Boolean);
   }
 
   #mayRepeat(request) {
@@ -212,12 +215,23 @@ export class Composer {
     this.#sendRequest(request, Boolean(earlierRequest));
   }
 
+  /** No attempt may reach a disk before the stored request names it, or a wipe goes unnoticed. */
+  async #addInboxId(request) {
+    const inbox_id = this.#inboxId || (await requestJson("/api/inbox-id"));
+    const updateRequest = (other) =>
+      other?.idempotency_key === request.idempotency_key ? { ...other, inbox_id } : other;
+    this.#unconfirmedRequests.value = this.#unconfirmedRequests.value.map(updateRequest);
+    this.#draft.value = { ...this.#draft.value, request: updateRequest(this.#draft.value.request) };
+    return updateRequest(request);
+  }
+
   async #sendRequest(request, isRetry) {
     this.#isSending = true;
     this.#handleEdit();
-    // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
-    const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
     try {
+      if (!request.inbox_id) request = await this.#addInboxId(request);
+      // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
+      const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
       const message = await requestJson("/api/messages", {
         method: "POST",
         headers: { "Content-Type": "application/json" },
