@@ -341,3 +341,16 @@ def test_text_during_a_restore_of_the_data_directory_gets_nak(client, stub_node)
     (stub_node.data_directory / "mesh.json").unlink()
     client.send_packet(b"evacuate", to=BEN)
     assert client.read_routing() == (77, BASE, Error.NO_INTERFACE)
+
+
+def test_removal_of_the_fixed_position_is_acknowledged(client):
+    client.send_packet(**create_admin_packet(remove_fixed_position=True))
+    assert client.read_routing() == (77, BASE, Error.NONE)
+
+
+def test_text_of_a_walk_in_that_the_node_has_forgotten_is_forwarded(client, stub_node):
+    stub_node.stop()
+    stub_node.deliver_message(len(stub_node.views) - 1, "#all", "need help")
+    stub_node.views.pop()
+    stub_node.start()
+    assert client.read_text() == "need help"

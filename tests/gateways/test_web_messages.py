@@ -154,10 +154,11 @@ def test_retry_after_lost_response_and_reload_sends_once(browser, tmp_path):
         with mesh.connect("ana") as node:
             assert [message.text for message in node.list_sent_messages()] == ["pull back"]
             send_page_message(page, "ben", "pull back")  # A deliberate repetition.
-            wait_until(lambda: len(node.list_sent_messages()) == 2)
+            # Playwright holds intercepted requests until the test is in one of its calls.
+            expect_draft(page, "ben", "")
+            assert len(node.list_sent_messages()) == 2
 
         # With polling, the page learns of the stored message without a retry.
-        expect_draft(page, "ben", "")
         page.unroute_all()
         page.route("**/api/messages", drop_response)
         with page.expect_event("requestfailed", lambda request: request.method == "POST"):
@@ -208,6 +209,16 @@ def test_draft_for_a_new_recipient_is_in_the_menu(page):
     open_conversation(page, "#command")
     open_conversation(page, "@ben")
     expect_draft(page, "ben", "pull back")
+
+
+def test_draft_for_an_unknown_recipient_moves_to_the_opened_conversation(page):
+    open_conversation(page, "#all")
+    page.locator("#recipient").fill("#comand")
+    page.locator("#text").fill("pull back")
+    open_conversation(page, "notices")
+    expect_draft(page, "#comand", "pull back")
+    open_conversation(page, "#command")
+    expect_draft(page, "#command", "pull back")
 
 
 def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):

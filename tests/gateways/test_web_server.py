@@ -231,6 +231,7 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
     wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
     radio = read_page_radios(gateway)["ana"]
     assert (radio["state"], radio["latitude"], radio["status"]) == ("gone", 39.5, "leaving")
+    assert radio["fix_at"] <= time.time() - 20
 
 
 def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_node):
@@ -280,6 +281,17 @@ def test_second_shutdown_of_a_gone_radio_leaves_it_gone(tmp_path, monkeypatch):
     assert record_view(1030, 5) == "gone"  # It was repeating its shutdown notice.
     assert record_view(1200, 60) == "gone"
     assert record_view(1400, 260) == "gone"
+
+
+@pytest.mark.parametrize(
+    ("logged_age_s", "last_heard_s", "expected"),
+    [(1000, 1000, "gone"), (1000, 950, "gone"), (100, 120, "gone"), (1000, 20, "catching_up")],
+)
+def test_only_new_evidence_ends_a_logged_gone_state(tmp_path, logged_age_s, last_heard_s, expected):
+    log, view = SightingLog(tmp_path / "page.sqlite"), create_view(0, "ana")
+    log.record_views([remove_cells(view, "gone", logged_age_s)], speed=1)
+    log.record_views([remove_cells(view, "catching_up", last_heard_s)], speed=1)
+    assert log.sightings[0].state == expected
 
 
 def test_speed_is_kept_while_node_is_down(stub_node):

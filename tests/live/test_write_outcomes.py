@@ -156,6 +156,14 @@ def test_states_of_writes_survive_restarts(live_mesh):
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
 
 
+def test_writes_topic_reports_a_superseded_write(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    with live_mesh.connect("ana") as ana, ana.subscribe(["writes"]) as changes:
+        replaced, current = ana.set_status("resting"), ana.set_status("need help")
+        earlier_changes = list(iter(lambda: changes.read_change(TIMEOUT_S) or current, current))
+    assert msgspec.structs.replace(replaced, state="superseded") in earlier_changes
+
+
 def test_streamed_acknowledgement_survives_a_kill(tmp_path):
     with LiveMesh(tmp_path, speed=3) as mesh:
         with mesh.connect("ana") as ana, ana.subscribe(["writes"]) as changes:

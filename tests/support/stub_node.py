@@ -22,6 +22,7 @@ from cellmesh.client.model import (
     Telemetry,
     Version,
 )
+from cellmesh.errors import InputError
 
 
 def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequence=1, **fields):
@@ -42,6 +43,12 @@ def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequenc
 def remove_cells(view, state, last_heard_s):
     cells = dict.fromkeys(("display_name", "position", "telemetry", "status"))
     return msgspec.structs.replace(view, state=state, last_heard_s=last_heard_s, **cells)
+
+
+def find_record(matches):
+    if (record := next(matches, None)) is None:
+        raise InputError("no record")
+    return record
 
 
 class StubNode:
@@ -151,7 +158,7 @@ class StubNode:
                 with self._lock:
                     try:
                         response = {"result": self._get_result(request)}
-                    except IndexError:
+                    except InputError:
                         response = {"error": requests.Error("refused", f"no record: {request}")}
                     self._send_line(connection, response)
                     if isinstance(request, requests.Subscribe):
@@ -169,13 +176,13 @@ class StubNode:
                 self.handle_list_request()
                 return self.views
             case requests.GetNode(name=name):
-                return next(view for view in self.views if view.name == name)
+                return find_record(view for view in self.views if view.name == name)
             case requests.ReadInbox(after_cursor=after_cursor, limit=limit):
                 return self.inbox[after_cursor:][:limit]
             case requests.ListSentMessages():
                 return self.sent_messages
             case requests.GetSentMessage(message_id=message_id):
-                return self.sent_messages[int(message_id)]
+                return find_record(m for m in self.sent_messages if m.message_id == message_id)
             case requests.SendMessage(recipient=recipient, text=text, idempotency_key=key):
                 message_id = str(len(self.sent_messages))
                 message = SentMessage(
@@ -184,6 +191,6 @@ class StubNode:
                 self.sent_messages.append(message)
                 self.publish_change("writes", message)
                 return message
-            case requests.Subscribe():
+            case requests.Subscribe() | requests.ReleaseCell():
                 return None
         raise AssertionError(f"unexpected request={request}")

@@ -70,6 +70,7 @@ class NodeApi:
         self._cell_states = CellStates(store)
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
+        self._own_copies: dict[int, CellCopy] = {}  # By kind.
         self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
         self._host.effects_observer = self._observe_effects
 
@@ -275,6 +276,11 @@ class NodeApi:
             match event:
                 case events.CellStored(copy):
                     self._cell_states.record_store(event)
+                    if previous := self._own_copies.get(copy.kind):
+                        write = self._cell_states.describe_write(previous)
+                        if write.state == "superseded":
+                            self._notify_replaced_write(write)
+                    self._own_copies[copy.kind] = copy
                     self._notify_owners([copy.owner])
                     self._notify_write(self._cell_states.describe_write(copy))
                 case events.CellAcknowledged(copy):
@@ -283,8 +289,7 @@ class NodeApi:
                     if self._cell_states.is_current(copy):
                         self._notify_write(write)
                     else:
-                        for subscriber in self._subscribers:
-                            subscriber.notify_replaced_write(write)
+                        self._notify_replaced_write(write)
                 case events.MessageAcknowledged(message_id):
                     self._advance_message(message_id, "acknowledged")
                 case events.ReceiptReceived(message_id):
@@ -311,6 +316,10 @@ class NodeApi:
     def _notify_message(self, message_id: MessageId) -> None:
         self._store.sync()
         self._notify_write(self._store.sent_messages[views.format_message_id(message_id)])
+
+    def _notify_replaced_write(self, write: CellWrite) -> None:
+        for subscriber in self._subscribers:
+            subscriber.notify_replaced_write(write)
 
     def _notify_write(self, write: CellWrite | SentMessage) -> None:
         for subscriber in self._subscribers:

@@ -162,7 +162,12 @@ class Session(NodeFollower):
         payloads = [payload]
         # Clients take a text's arrival as `last_heard`, although its sender may be gone.
         if sender_view := self._reported_views.get(sender_address):
-            sender_view = self._read_view(node, sender_view.name)
+            try:
+                sender_view = self._read_view(node, sender_view.name)
+            except RequestRefusedError:  # The node has forgotten this walk-in.
+                sender_view = msgspec.structs.replace(
+                    sender_view, last_heard_s=None, position=None, telemetry=None
+                )
             payloads += self._translator.encode_last_heard(sender_view, sent_at)
         self._read_tracker.record_text(self._get_forwarded_state())
         self._connection.send_payloads(payloads)
@@ -212,9 +217,13 @@ class Session(NodeFollower):
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
-        if responses:
+        if responses is not None:
             self._connection.send_payloads(responses)
-        elif write is not None:
+        elif write is None:  # It took effect without a write that another node must hold.
+            sender = self._translator.node_number
+            payload = self._translator.encode_acknowledgement(packet.id, sender)
+            self._connection.send_payloads([payload])
+        else:
             unacknowledged_packet = UnacknowledgedPacket(packet.id, packet.to, write)
             if payloads := self._encode_reply(unacknowledged_packet, write):
                 self._connection.send_payloads(payloads)

@@ -14,6 +14,7 @@ from msgspec import Struct
 from cellmesh.client.model import NodeView
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 
 FORMAT_VERSION = 1
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -52,7 +53,9 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     )
     if view.last_heard_s is not None:
         sighting.heard_at = merge_age(previous.heard_at, view.last_heard_s)
-    if (previous.state, view.state) == ("gone", "catching_up") and view.last_heard_s is None:
+    is_recent = view.last_heard_s is not None and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
+    has_new_evidence = is_recent and sighting.heard_at != previous.heard_at
+    if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
     # After its boot, a node shows an owner as alive before it can vouch for every cell.
     if view.display_name:

@@ -39,6 +39,7 @@ export class Composer {
   #otherDrafts; // Those that a change of conversation replaced.
   #unconfirmedRequests; // The node may have stored these, so a retry needs the same key.
   #otherChannels = [];
+  #recipients = [];
   #inboxId = ""; // Identifies the node's disk, which holds the idempotency keys.
   #isSending = false;
   #errorText = "";
@@ -73,9 +74,10 @@ export class Composer {
   renderRecipients(radios) {
     this.#otherChannels = listOtherChannels(radios);
     const names = radios.filter((radio) => !radio.isLocal).map((radio) => radio.name);
+    this.#recipients = [...listOwnChannels(radios), ...this.#otherChannels, ...names];
     renderList(
       getElement("recipients"),
-      [...listOwnChannels(radios), ...this.#otherChannels, ...names].map((key) => ({ key })),
+      this.#recipients.map((key) => ({ key })),
       ({ key }) => new Option(key, key),
     );
     this.#renderForm();
@@ -84,7 +86,11 @@ export class Composer {
   /** Show the draft for `recipient`. Text that was written for another one stays with that one. */
   selectRecipient(recipient) {
     const current = readForm();
-    current.recipient ||= recipient;
+    const isKnown = this.#recipients.some((name) => isSameRecipient(name, current.recipient));
+    if (current.text && !isKnown && !this.#draft.value.request) {
+      if (!recipient) return; // No conversation would show this text again.
+      current.recipient = recipient;
+    }
     const drafts = [...this.#otherDrafts.value, current].filter(({ text }) => text);
     const selected = drafts.findLast((draft) => isSameRecipient(draft.recipient, recipient));
     this.#otherDrafts.value = drafts.filter((draft) => draft !== selected);
