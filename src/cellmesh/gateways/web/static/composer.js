@@ -39,6 +39,7 @@ export class Composer {
   #otherDrafts; // Those that a change of conversation replaced.
   #unconfirmedRequests; // The node may have stored these, so a retry needs the same key.
   #otherChannels = [];
+  #recipients = [];
   #inboxId = ""; // Identifies the node's disk, which holds the idempotency keys.
   #isSending = false;
   #errorText = "";
@@ -73,9 +74,10 @@ export class Composer {
   renderRecipients(radios) {
     this.#otherChannels = listOtherChannels(radios);
     const names = radios.filter((radio) => !radio.isLocal).map((radio) => radio.name);
+    this.#recipients = [...listOwnChannels(radios), ...this.#otherChannels, ...names];
     renderList(
       getElement("recipients"),
-      [...listOwnChannels(radios), ...this.#otherChannels, ...names].map((key) => ({ key })),
+      this.#recipients.map((key) => ({ key })),
       ({ key }) => new Option(key, key),
     );
     this.#renderForm();
@@ -84,7 +86,11 @@ export class Composer {
   /** Show the draft for `recipient`. Text that was written for another one stays with that one. */
   selectRecipient(recipient) {
     const current = readForm();
-    current.recipient ||= recipient;
+    const isKnown = this.#recipients.some((name) => isSameRecipient(name, current.recipient));
+    if (current.text && !isKnown && !this.#draft.value.request) {
+      if (!recipient) return; // No conversation would show this text again.
+      current.recipient = recipient;
+    }
     const drafts = [...this.#otherDrafts.value, current].filter(({ text }) => text);
     const selected = drafts.findLast((draft) => isSameRecipient(draft.recipient, recipient));
     this.#otherDrafts.value = drafts.filter((draft) => draft !== selected);
@@ -119,7 +125,10 @@ export class Composer {
 
   /** Another tab removes a request from the shared list before this one has cleared its form. */
   #listRequests() {
-    return [this.#draft.value.request, ...this.#unconfirmedRequests.value].filter(Boolean);
+    const own = this.#draft.value.request;
+    const shared = this.#unconfirmedRequests.value;
+    const current = shared.find((other) => other.idempotency_key === own?.idempotency_key) ?? own;
+    return [current, ...shared].filter(Boolean);
   }
 
   #mayRepeat(request) {
@@ -212,12 +221,23 @@ export class Composer {
     this.#sendRequest(request, Boolean(earlierRequest));
   }
 
+  /** No attempt may reach a disk before the stored request names it, or a wipe goes unnoticed. */
+  async #addInboxId(request) {
+    const inbox_id = this.#inboxId || (await requestJson("/api/inbox-id"));
+    const updateRequest = (other) =>
+      other?.idempotency_key === request.idempotency_key ? { ...other, inbox_id } : other;
+    this.#unconfirmedRequests.value = this.#unconfirmedRequests.value.map(updateRequest);
+    this.#draft.value = { ...this.#draft.value, request: updateRequest(this.#draft.value.request) };
+    return updateRequest(request);
+  }
+
   async #sendRequest(request, isRetry) {
     this.#isSending = true;
     this.#handleEdit();
-    // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
-    const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
     try {
+      if (!request.inbox_id) request = await this.#addInboxId(request);
+      // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
+      const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
       const message = await requestJson("/api/messages", {
         method: "POST",
         headers: { "Content-Type": "application/json" },
