@@ -221,6 +221,14 @@ def test_draft_for_an_unknown_recipient_moves_to_the_opened_conversation(page):
     expect_draft(page, "#command", "pull back")
 
 
+def test_direct_message_keeps_a_recipient_that_was_just_typed(page, stub_node):
+    page.locator("#recipient").fill("#all")
+    page.locator("#text").focus()
+    stub_node.deliver_message(1, "base", "where to?")
+    expect_texts(page, ["where to?"])
+    assert page.locator("#recipient").input_value() == "#all"
+
+
 def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
     page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
     page.route("**/api/messages", lambda route: route.abort(), times=1)

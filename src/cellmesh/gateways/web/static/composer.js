@@ -41,6 +41,7 @@ export class Composer {
   #otherChannels = [];
   #recipients = [];
   #inboxId = ""; // Identifies the node's disk, which holds the idempotency keys.
+  #isRecipientTyped = false; // For the next message, so it is not left from an earlier one.
   #isSending = false;
   #errorText = "";
   #isRefused = false; // Whether `#errorText` proves that the message was not stored.
@@ -58,6 +59,7 @@ export class Composer {
       if (name === "retry") this.#sendRequest(request, true);
       else this.#discardRequest(request);
     });
+    getElement("recipient").addEventListener("input", () => (this.#isRecipientTyped = true));
     getElement("composer").addEventListener("input", () => this.#handleEdit());
     getElement("text").addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -107,10 +109,12 @@ export class Composer {
     return this.#otherDrafts.value.some((draft) => isSameRecipient(draft.recipient, recipient));
   }
 
-  /** Empty an unused form's recipient, unless it is `recipient` or is being typed. */
+  /** Empty an unused form's recipient, unless it is `recipient` or was just typed. */
   clearOtherRecipient(recipient) {
     const draft = readForm();
-    const isInUse = draft.text || document.activeElement === getElement("recipient");
+    const hasFocus = (id) => document.activeElement === getElement(id);
+    const isInUse =
+      draft.text || hasFocus("recipient") || (this.#isRecipientTyped && hasFocus("text"));
     if (isInUse || isSameRecipient(draft.recipient, recipient)) return;
     this.#fillForm({ recipient: "", text: "" });
   }
@@ -154,6 +158,7 @@ export class Composer {
   }
 
   #fillForm({ recipient, text }) {
+    this.#isRecipientTyped = false;
     getElement("recipient").value = recipient;
     getElement("text").value = text;
     this.#handleEdit();
@@ -209,6 +214,7 @@ export class Composer {
   }
 
   #sendMessage() {
+    this.#isRecipientTyped = false;
     const earlierRequest = this.#draft.value.request;
     const request = earlierRequest ?? {
       ...readForm(),
