@@ -1,0 +1,13 @@
+# Journal
+
+Each `bug-*.md` describes one bug: who found it, how it showed, its cause, the fix and its test. The
+[known issues](../README.md#known-issues) list those that are open. Each other file describes one design
+decision, with the options that were tried and their numbers.
+
+## Sessions of the last round
+
+The round has four. One that was cut off before it handed in does not count.
+
+| Session | Date | Work |
+|---|---|---|
+| 1 | 2027-01-09 | All `bug-*.md` files so far. It includes the work of one try that was cut off. |

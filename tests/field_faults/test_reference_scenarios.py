@@ -1,0 +1,49 @@
+"""The timing promises on the reference scenarios. The README lists each expected failure."""
+
+import pytest
+
+from cellmesh.scenario.editing import truncate_scenario
+from cellmesh.scenario.loading import load_scenario
+from cellmesh.simulation.runner import run_scenario
+from cellmesh.simulation.setup import RunSetup
+
+pytestmark = pytest.mark.slow
+
+
+def expect_failure(journal_name):
+    return pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason=f"journal/bug-{journal_name}.md"
+    )
+
+
+def run_reference(tmp_path, name, duration_s):
+    scenario = truncate_scenario(load_scenario(name), duration_s)
+    return run_scenario(RunSetup(scenario), tmp_path / "run").summary
+
+
+@expect_failure("false-gone")
+def test_overloaded_mesh_reports_no_running_radio_gone(tmp_path):
+    assert run_reference(tmp_path, "thousand", 1000)["false_gone_count"] == 0
+
+
+@expect_failure("stale-copies")
+def test_millbrook_has_no_stuck_copy(tmp_path):
+    assert run_reference(tmp_path, "millbrook", 1500)["stuck_copy_count"] == 0
+
+
+@expect_failure("stale-copies")
+def test_no_copy_of_district_is_over_a_minute_stale(tmp_path):
+    summary = run_reference(tmp_path, "district", 1500)
+    assert max(summary[f"{kind}_staleness_s"]["max"] for kind in ("position", "telemetry")) <= 60
+
+
+@expect_failure("slow-convergence")
+def test_district_converges_within_two_minutes_of_quiet(tmp_path):
+    convergence_s = run_reference(tmp_path, "district", 1500)["convergence_s"]
+    assert convergence_s is not None
+    assert convergence_s <= 120
+
+
+@expect_failure("slow-convergence")
+def test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet(tmp_path):
+    assert run_reference(tmp_path, "churn", 3000)["message_delivery_ratio"] == 1
