@@ -234,6 +234,17 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
     assert radio["fix_at"] <= time.time() - 20
 
 
+def test_position_that_no_poll_has_shown_keeps_its_fix_time(stub_node):
+    view = create_view(1, "ana")
+    stub_node.views[1] = remove_cells(view, "gone", 1000)
+    started_at = time.time()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        stub_node.publish_change("nodes", view)
+        published_at = time.time()
+        wait_until(lambda: read_page_radios(gateway)["ana"]["latitude"])
+        assert started_at - 20 <= read_page_radios(gateway)["ana"]["fix_at"] <= published_at - 20
+
+
 def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_node):
     def publish_and_stop():
         stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))

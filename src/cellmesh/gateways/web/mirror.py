@@ -78,7 +78,7 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self._polled_versions = PolledVersions()
+        self._polled_versions = PolledVersions(time.monotonic())
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
@@ -126,7 +126,6 @@ class NodeMirror(NodeFollower):
         self._initial_cursor = info.inbox_cursor
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
-        self._polled_versions = PolledVersions()
         self._poll_views(node, info.speed)
         self._connection_error = None
         self.first_attempt_event.set()
@@ -145,10 +144,12 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_view(view, time.monotonic())
 
     def handle_idle_stream(self) -> None:
+        self._polled_versions.record_idle_stream()
         self._sighting_log.store_changes()
 
     def handle_disconnection(self, error: Exception) -> None:
         self._sighting_log.store_changes()
+        self._polled_versions = PolledVersions(time.monotonic())
         self._connection_error = str(error)
         self.first_attempt_event.set()
 

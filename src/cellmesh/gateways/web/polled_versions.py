@@ -8,14 +8,23 @@ from cellmesh.client.model import Cell, CellName, NodeView, Version
 
 
 class PolledVersions:
-    """Times are from `time.monotonic`."""
+    """Times are from `time.monotonic`. `start_time_s` precedes the subscription."""
 
-    def __init__(self) -> None:
+    def __init__(self, start_time_s: float) -> None:
         self._states: dict[int, str] = {}  # By address.
         # By address and cell: the version, and the last request that returned it.
         self._versions: dict[tuple[int, str], tuple[Version, float]] = {}
+        self._poll_time_s = self._drained_poll_time_s = start_time_s
+        self._min_view_time_s = start_time_s  # The node created each unread view after this.
+
+    def record_idle_stream(self) -> None:
+        """Stay one poll behind, because the node may have buffered a view until the newest one."""
+        if self._drained_poll_time_s != self._poll_time_s:
+            self._min_view_time_s = self._drained_poll_time_s
+            self._drained_poll_time_s = self._poll_time_s
 
     def record_poll(self, views: list[NodeView], request_time_s: float) -> None:
+        self._poll_time_s = request_time_s
         for view in views:
             self._states[view.address] = view.state
             for name in get_args(CellName):
@@ -30,14 +39,13 @@ class PolledVersions:
 
         def select_cell(name: str) -> Cell[Any] | None:
             cell: Cell[Any] | None = getattr(view, name)
-            if cell is None or (view.address, name) not in self._versions:
-                return cell and replace(cell, age_s=None)
-            version, request_time_s = self._versions[view.address, name]
-            if not _is_newer(cell.version, version):
+            version, request_time_s = self._versions.get((view.address, name), (None, 0.0))
+            if cell is None or (version and not _is_newer(cell.version, version)):
                 return None
             if cell.age_s is None:
                 return cell
-            return replace(cell, age_s=cell.age_s + (now_s - request_time_s) * speed)
+            elapsed_s = now_s - max(request_time_s, self._min_view_time_s)
+            return replace(cell, age_s=cell.age_s + elapsed_s * speed)
 
         cells = {name: select_cell(name) for name in get_args(CellName)}
         if not any(cells.values()):
