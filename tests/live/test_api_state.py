@@ -90,3 +90,12 @@ def test_cell_states_are_bounded_and_never_guessed(tmp_path):
     states.record_store(CellStored(create_status(52, 1, lost.value), lost))
     assert get_states(pending, lost) == ["unknown", "pending"]
     store.close()
+
+
+def test_superseded_write_does_not_displace_an_unsent_acknowledgement():
+    subscriber = Subscriber(["writes"], 0)
+    steps = [(1, "acknowledged"), (2, "superseded"), (2, "acknowledged"), (3, "superseded")]
+    writes = [CellWrite("status", "", Version(1, 7, sequence), state) for sequence, state in steps]
+    for write in writes:
+        subscriber.notify_replaced_write(write)
+    assert subscriber.take_changes() == ([], writes[2:])

@@ -14,7 +14,7 @@ class Subscriber:
         self.inbox_cursor = inbox_cursor
         self.changed_owners: set[int] = set()
         self.changed_cells: dict[str, CellWrite] = {}
-        self.replaced_cells: dict[str, CellWrite] = {}  # Earlier versions, acknowledged late.
+        self.replaced_cells: dict[tuple[str, str], CellWrite] = {}  # By cell and state.
         self.changed_messages: dict[str, SentMessage] = {}
         self.final_copies: dict[int, Collection[CellCopy]] = {}  # Unsent, of gone owners.
         self.has_changes = asyncio.Event()
@@ -47,7 +47,8 @@ class Subscriber:
     def notify_replaced_write(self, write: CellWrite) -> None:
         """Report an earlier version of a cell, without displacing an unsent newer one."""
         if "writes" in self.topics:
-            self.replaced_cells[write.cell] = write
+            self.replaced_cells.pop((write.cell, write.state), None)  # Keeps the order of changes.
+            self.replaced_cells[write.cell, write.state] = write
             self.has_changes.set()
 
     def take_changes(self) -> tuple[list[int], list[CellWrite | SentMessage]]:
