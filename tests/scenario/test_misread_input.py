@@ -143,6 +143,19 @@ def test_workbook_text_before_the_digits_is_read(value, number_format, tmp_path)
     assert (node.name, node.longitude) == ("Engine 7", -121.02)
 
 
+@pytest.mark.parametrize("latitude", [39.37, -39.37])
+@pytest.mark.parametrize(
+    "number_format",
+    ['[<0]"S "0.00;"N "0.00', '[<0]0.00" S";0.00" N"', '[>=0]0.00"°N";0.00"°S"', r"0_);\(0\)"],
+)
+def test_workbook_number_uses_its_own_format_section(latitude, number_format, tmp_path):
+    workbook = create_workbook([HEADER, [7, "vehicle", latitude, -121]])
+    workbook.active["A2"].number_format = '[>99]"T-"0;"E-"00'
+    workbook.active["C2"].number_format = number_format
+    [node] = load_workbook_nodes(tmp_path, workbook)
+    assert (node.name, node.latitude) == ("E-07", latitude)
+
+
 def test_workbook_hidden_sheet_is_not_read(tmp_path, caplog):
     workbook = create_workbook([[*HEADER, "Channels"], ["old", *RADIO[1:]]])
     workbook.active.sheet_state = "hidden"

@@ -35,26 +35,45 @@ FORMAT_TOKEN_PATTERN = re.compile(
     r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([ \'])'  # Text: quoted, escaped, a currency or plain.
     r"|\[[^]]*]|[_*]."  # A colour, a condition or padding.
 )
+FORMAT_CONDITION_PATTERN = re.compile(r"\[([<>=]+)(-?\d+(?:\.\d+)?)]")
 # By openpyxl's `data_type`.
 CELL_TYPES: dict[str, type[str]] = {"e": ErrorCell, "d": TimestampCell}
 
 logger = logging.getLogger(__name__)
 
 
+def select_format_section(value: float, sections: list[str]) -> str:
+    """Without conditions, the sections are for positive numbers, negative numbers and zero."""
+    default_operators = (">" if len(sections) > 2 else ">=", "<")
+    for section, default_operator in zip(sections[:-1], default_operators, strict=False):
+        match = FORMAT_CONDITION_PATTERN.search(section)
+        operator, bound = (match[1], float(match[2])) if match else (default_operator, 0)
+        if ("<" if value < bound else ">" if value > bound else "=") in operator:
+            return section
+    return sections[:3][-1]
+
+
 def format_number(value: float, number_format: str) -> str:
     """Add the text that `number_format` shows around the digits, as saving as CSV does."""
-    first_section, *other_sections = number_format.split(";")
+    sections = number_format.split(";")
+    section = select_format_section(value, sections)
     texts = [""]  # Before, between and after the digits.
-    for digit, *literals in FORMAT_TOKEN_PATTERN.findall(first_section):
+    for digit, *literals in FORMAT_TOKEN_PATTERN.findall(section):
         if digit:
             texts.append("")
         texts[-1] += "".join(literals)
     if len(texts) == 1:
         return format_value(value)
     prefix, unit = texts[0], texts[-1].strip()
-    if value < 0 and other_sections:  # The sign selects the hemisphere, as in `0"N";0"S"`.
-        prefix, unit = prefix.lstrip("NE+ "), unit.rstrip("NE")
-    return f"{prefix}{format_value(value)} {unit}".strip()
+    digits = format_value(value)
+    if value < 0 and len(sections) > 1:  # The section's text shows the sign.
+        if (prefix + unit).strip("°º ").upper() in ("N", "S", "E", "W"):
+            digits = format_value(-value)
+        else:
+            prefix, unit = "", unit.rstrip(")")
+    elif prefix.strip() and (zeros := re.search(r"0+$", section)):  # As in `"E-"00`.
+        digits = digits if "." in section else digits.zfill(len(zeros[0]))
+    return f"{prefix}{digits} {unit}".strip()
 
 
 def format_cell(cell: Cell | MergedCell, formula: Cell | MergedCell) -> str:
