@@ -10,8 +10,11 @@ after 200 s, or `loss` 1 ended after 1 s, the verdict was "Copies agreed after 0
 [disconnects all nodes](bug-total-loss-judged-false-gone.md), but its end was no heal, so nothing was
 expected of anyone.
 
-**Fix:** Each heal, and each end of total loss, splits a period. An earlier part of 120 s or more is
-judged too. The soak judges the last part, as before.
+**Fix:** Each heal, and each end of total loss, starts another period, and the earlier ones run on.
+The verdict is `kept` only if all converge. The soak judges the last one, as before.
+
+**Wrong guess:** Ending a period at the next heal. A second tester hid a lag behind two heals 100 s
+apart, and got `kept` from the time before a heal although copies never agreed after it.
 
 **Not changed:** A connection counts only until it breaks, however briefly. So an outage of 1 ms
 every 400 s keeps a gone report from counting as false, unless the reader heard the owner itself.

@@ -6,7 +6,7 @@
 
 **Cause:** The verdict took every unconverged period as a miss, although the promise allows 120 s.
 
-**Fix:** An unconverged period under 120 s is left out of the verdict. If no period remains, the
+**Fix:** An unconverged period under 120 s is no miss. Unless another period misses, the
 promise is `not tested`. `convergence_s` and `quiet_periods` are unchanged, and so is what fails a
 soak seed. This [hid other misses](bug-heal-hides-nonconvergence.md) at first.
 

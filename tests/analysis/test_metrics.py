@@ -78,14 +78,19 @@ def test_convergence_counts_from_the_last_heal_and_names_the_last_lag(history):
     history.write(0, 2060, "ignored")
     result = history.check()
     assert result.summary["convergence_s"] == 30
-    assert [lag[:4] for lag in result.lags] == [(2050, 30, "node-1", "node-0")]
+    assert [lag[:4] for lag in result.lags] == [
+        (2000, 1, "node-2", "node-0"),
+        (2050, 30, "node-1", "node-0"),
+    ]
     assert history.read_details("unconverged")[0]["shown"] == "no status"
 
 
-def test_late_heal_does_not_hide_the_lag_of_another_node(history):
+@pytest.mark.parametrize("heal_times_s", [[2200], [2100, 2200]])
+def test_late_heal_does_not_hide_the_lag_of_another_node(history, heal_times_s):
     history.write(0, 1999, "never shown")
     history.add_action(1900, "partition", 1)
-    history.add_action(2200, "heal", 1)
+    for time_s in heal_times_s:
+        history.add_action(time_s, "heal", 1)
     assert history.check().summary["promises"]["gone_and_convergence"]["outcome"] == "missed"
 
 

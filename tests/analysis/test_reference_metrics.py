@@ -1,6 +1,5 @@
 """The checker agrees with a literal implementation of the definitions on random histories."""
 
-import itertools
 import random
 from dataclasses import replace
 
@@ -154,12 +153,9 @@ def test_metrics_equal_the_reference(tmp_path, seed):
     assert late_reports == reference.list_late_reports()
     convergences_s = [period["convergence_s"] for period in summary["quiet_periods"]]
     assert convergences_s == [
-        reference.compute_convergence(start_s, end_s)
+        reference.compute_convergence(start_s, active_s)
         for quiet_s, active_s in ((QUIET_S, ACTIVE_S), (DURATION_S, DURATION_S + 300))
-        for start_s, end_s in itertools.pairwise(
-            [quiet_s, *(t for t in mesh.heal_times_s if quiet_s < t < active_s), active_s]
-        )
-        if end_s == active_s or end_s - start_s >= 120
+        for start_s in (quiet_s, *(t for t in mesh.heal_times_s if quiet_s < t < active_s))
     ]
     assert summary["convergence_s"] == (None if None in convergences_s else max(convergences_s))
 

@@ -39,11 +39,6 @@ def create_unconverged_fields(duration_s, *other_convergences_s):
     return {"convergence_s": None, "quiet_periods": periods}
 
 
-def test_short_quiet_period_leaves_the_verdict_to_the_others():
-    verdicts = judge_promises(SUMMARY_AT_LIMITS | create_unconverged_fields(2, 120))
-    assert verdicts["gone_and_convergence"].outcome is Outcome.KEPT
-
-
 def test_figures_at_their_limits_keep_every_promise():
     outcomes = [verdict.outcome for verdict in judge_promises(SUMMARY_AT_LIMITS).values()]
     assert (outcomes, describe_outcomes(outcomes)) == (["kept"] * 5, "Every promise was kept.")
@@ -65,6 +60,7 @@ def test_each_safety_violation_breaks_one_promise(kind):
         ({"convergence_s": 120.1}, "gone_and_convergence", "missed"),
         (create_unconverged_fields(120), "gone_and_convergence", "missed"),
         (create_unconverged_fields(119.9), "gone_and_convergence", "not tested"),
+        (create_unconverged_fields(2, 120), "gone_and_convergence", "not tested"),
         (create_unconverged_fields(2, 120.1), "gone_and_convergence", "missed"),
         (create_unconverged_fields(2, None), "gone_and_convergence", "missed"),
         ({"status_staleness_s": {"max": 60.1}}, "staleness", "missed"),

@@ -255,9 +255,7 @@ class ReferenceMetrics:
             "gap_notice_count": sum(key[0] == "gap_notice" for key in self.first_times),
         }
 
-    def compute_convergence(self, quiet_s, end_s):
-        heal_times = [time_s for time_s, action, *_ in self.builder.actions if action == "heal"]
-        start_s = max([quiet_s, *(time_s for time_s in heal_times if time_s < end_s)])
+    def compute_convergence(self, start_s, end_s):
         pairs = [
             pair for pair in permutations(self.nodes, 2) if self.is_established(*pair, start_s)
         ]

@@ -117,11 +117,14 @@ def _judge_convergence(summary: Figures) -> Verdict:
             if period["convergence_s"] is not None
             or round(period["end_s"] - period["start_s"], 6) >= MAX_CONVERGENCE_S
         ]
-        if not times_s:
-            return Verdict(Outcome.UNTESTED, f"No quiet period lasted {MAX_CONVERGENCE_S} s.")
         if None in times_s:
             return Verdict(Outcome.MISSED, "Copies still differed when a quiet period ended.")
-        convergence_s = max(times_s)
+        convergence_s = max(times_s, default=0)
+        if convergence_s <= MAX_CONVERGENCE_S:
+            return Verdict(
+                Outcome.UNTESTED,
+                f"Copies still differed when a quiet period of under {MAX_CONVERGENCE_S} s ended.",
+            )
     if not (convergence_s or report_count or summary["shown_version_count"]):
         return Verdict(Outcome.UNTESTED, "No node heard another.")
     return Verdict(

@@ -1,7 +1,6 @@
 """The time until every reader is up to date in each quiet period."""
 
 import heapq
-import itertools
 import math
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -13,7 +12,6 @@ from cellmesh.analysis.truth.messages import Message
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT
 from cellmesh.analysis.truth.views import ReaderView
-from cellmesh.analysis.verdicts import MAX_CONVERGENCE_S
 
 MAX_LISTED_COUNT_PER_READER = 10
 MAX_LISTED_COUNT_PER_PERIOD = 1000
@@ -62,7 +60,7 @@ def _list_heal_times_us(run: Run) -> list[int]:
 
 
 def list_quiet_periods(run: Run) -> list["QuietPeriod"]:
-    """Each heal splits a period. A part before a heal counts if it lasts `MAX_CONVERGENCE_S`."""
+    """Each heal within a period starts another one, with the same end."""
     history = run.history
     bounds_us = []
     quiet_since_us = None
@@ -80,12 +78,9 @@ def list_quiet_periods(run: Run) -> list["QuietPeriod"]:
     heal_times_us = _list_heal_times_us(run)
     return [
         QuietPeriod(run, start_us, end_us)
-        for quiet_us, active_us in bounds_us
-        if quiet_us < active_us
-        for start_us, end_us in itertools.pairwise(
-            [quiet_us, *(t for t in heal_times_us if quiet_us < t < active_us), active_us]
-        )
-        if end_us == active_us or end_us - start_us >= MAX_CONVERGENCE_S * SECOND_US
+        for quiet_us, end_us in bounds_us
+        for start_us in (quiet_us, *(t for t in heal_times_us if t > quiet_us))
+        if start_us < end_us
     ]
 
 
