@@ -2,11 +2,14 @@
 
 import contextlib
 import itertools
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
 from cellmesh.protocol.effects import StoreRecord
+from cellmesh.simulation.forking import fork_process
 from cellmesh.storage.recovery_log import MIN_COMPACTION_SIZE_BYTES, RECOVERY_LOG_NAME
 from cellmesh.storage.sqlite import COMMIT_COUNT_NAME, DATABASE_NAME, LOG_NAME, SqliteStore
 from cellmesh.storage.store import StoreError
@@ -110,3 +113,45 @@ def test_failed_rebuild_is_repeated_at_the_next_boot(tmp_path):
         (tmp_path / "store.tmp").unlink()
         store.open()
         assert store.get_inbox_size() == 5
+
+
+def test_recovery_log_alone_restores_the_database(tmp_path):
+    _, files = record_history(tmp_path / "store", 5, use_recovery_log=True)
+    assert restore_files(tmp_path / "copy", {RECOVERY_LOG_NAME: files[RECOVERY_LOG_NAME]}) == 5
+
+
+@pytest.mark.parametrize("rename_count", [1, 2, 3])
+@pytest.mark.parametrize("operation", [SqliteStore.open, SqliteStore.restore])
+def test_kill_before_any_rename_loses_no_commit(tmp_path, operation, rename_count):
+    def rename_or_exit(path, target):
+        if next(counter) == rename_count:
+            os._exit(0)
+        os.rename(path, target)
+
+    def run_operation():
+        pytest.MonkeyPatch().setattr(Path, "rename", rename_or_exit)
+        operation(store)
+
+    counter = itertools.count(1)
+    record_history(tmp_path / "store", 5, use_recovery_log=True)
+    with create_store(tmp_path / "store") as store:
+        store.snapshot()
+        (tmp_path / "store" / DATABASE_NAME).write_bytes(b"")
+        assert os.waitpid(fork_process(run_operation), 0)[1] == 0
+        store.open()
+        assert store.get_inbox_size() == 5
+        store.close()
+        shutil.rmtree(tmp_path / "store")
+        assert store.open() == {}
+
+
+def test_compaction_does_not_copy_a_database_that_lost_a_row(tmp_path):
+    with create_store(tmp_path / "store") as store:
+        store.open()
+        store.write([StoreRecord("large", bytes(MIN_COMPACTION_SIZE_BYTES))])
+        store.sync()
+        store._get_connection().executescript("DELETE FROM records")
+        with pytest.raises(StoreError, match="not those of one commit"):
+            commit_number(store, 1)
+        store.close()
+        assert store.open().keys() == {"large"}

@@ -111,6 +111,7 @@ class SqliteStore(Store):
         )
 
     def open(self) -> dict[str, bytes]:
+        self._complete_replacement(self._directory)
         try:
             try:
                 return self._load_records()
@@ -150,6 +151,7 @@ class SqliteStore(Store):
         return cursor or 0
 
     def wipe(self) -> None:
+        self._complete_replacement(self._directory)
         with self._translate_errors():
             if self._directory.exists():
                 shutil.rmtree(self._directory)
@@ -158,9 +160,11 @@ class SqliteStore(Store):
 
     def snapshot(self) -> None:
         """A closed store copies the files, which a frozen process may hold open."""
+        self._complete_replacement(self._directory)
         self._replace_directory(self._snapshot_directory, self._copy_database)
 
     def restore(self) -> None:
+        self._complete_replacement(self._snapshot_directory)
         if not self._snapshot_directory.exists():
             raise StoreError(f"{self._directory} has no snapshot")
         copy_snapshot = partial(shutil.copytree, self._snapshot_directory, dirs_exist_ok=True)
@@ -178,6 +182,7 @@ class SqliteStore(Store):
 
     def _replace_directory(self, directory: Path, write_files: Callable[[Path], object]) -> None:
         """`directory` is removed only once its replacement is complete and synced."""
+        self._complete_replacement(directory)
         temporary_directory = directory.with_name(f"{directory.name}.tmp")
         with self._translate_errors():
             shutil.rmtree(temporary_directory, ignore_errors=True)
@@ -185,11 +190,33 @@ class SqliteStore(Store):
             write_files(temporary_directory)
             if self._use_fsync:
                 sync_directory(temporary_directory)
+            self._swap_directory(directory, temporary_directory, temporary_directory)
+            shutil.rmtree(temporary_directory, ignore_errors=True)
+
+    def _swap_directory(self, directory: Path, replacement: Path, destination: Path) -> None:
+        """Move `directory`, if it exists, to `destination`, and `replacement` to `directory`."""
+        staged_directory = _get_staged_directory(directory)
+        for source, target in (
+            (replacement, staged_directory),
+            (directory, destination),
+            (staged_directory, directory),
+        ):
+            if source.exists():
+                source.rename(target)
+        if self._use_fsync:
+            sync_path(directory.parent)
+
+    def _complete_replacement(self, directory: Path) -> None:
+        """Finish an interrupted `_swap_directory`, or undo it if `directory` was not yet moved."""
+        staged_directory = _get_staged_directory(directory)
+        with self._translate_errors():
+            if not staged_directory.exists():
+                return
             if directory.exists():
-                shutil.rmtree(directory)
-            temporary_directory.rename(directory)
-            if self._use_fsync:
-                sync_path(directory.parent)
+                shutil.rmtree(staged_directory)
+            else:
+                staged_directory.rename(directory)
+                _logger.warning("completed the interrupted replacement of %s", directory)
 
     def _commit(
         self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
@@ -230,7 +257,8 @@ class SqliteStore(Store):
         )
 
     def _read_database(self) -> Commit:
-        records, inbox_payloads, _ = _read_rows(self._get_connection())
+        records, inbox_payloads, checksum_sum = _read_rows(self._get_connection())
+        _verify_state(self._get_connection(), checksum_sum)
         return Commit(self._commit_count, dict(records), inbox_payloads)
 
     def _write_commit_count(self) -> None:
@@ -285,7 +313,7 @@ class SqliteStore(Store):
         if not os.path.lexists(path):
             if (self._directory / LOG_NAME).exists():
                 raise _CorruptDatabaseError("only its log exists")
-            if self._commit_count_path.exists():
+            if self._commit_count_path.exists() or (self._directory / RECOVERY_LOG_NAME).exists():
                 raise _CorruptDatabaseError("its file is missing")
             self._creation_marker_path.touch(PRIVATE_FILE_MODE)
             if self._use_fsync:
@@ -399,10 +427,11 @@ class SqliteStore(Store):
         )
         destination = next(path for path in candidates if not path.exists())
         with self._translate_errors():
-            self._directory.rename(destination)
             if replacement_directory:
-                replacement_directory.rename(self._directory)
-            sync_path(destination.parent)
+                self._swap_directory(self._directory, replacement_directory, destination)
+            else:
+                self._directory.rename(destination)
+                sync_path(destination.parent)
         # Closing before the rename would apply the log to the database, and delete the log.
         self._disconnect()
         return destination
@@ -423,6 +452,11 @@ class SqliteStore(Store):
             if code in _CORRUPTION_ERROR_CODES:
                 raise _CorruptDatabaseError(error) from error
             raise StoreError(f"{self._directory}: {error}") from error
+
+
+def _get_staged_directory(directory: Path) -> Path:
+    """Return the path that only a complete replacement of `directory` has."""
+    return directory.with_name(f"{directory.name}.staged")
 
 
 def _list_table_definitions(version: int) -> tuple[str, ...]:
