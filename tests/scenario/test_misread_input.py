@@ -81,7 +81,9 @@ def test_column_without_a_header_gets_a_warning(load_nodes, caplog):
     assert ":1: ignored columns without a header: number 2" in caplog.text
 
 
-@pytest.mark.parametrize("text", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#N/D"])
+@pytest.mark.parametrize(
+    "text", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#N/D", "#SPILL!", "#CALC!"]
+)
 def test_spreadsheet_error_is_no_channel(text, load_nodes):
     with pytest.raises(InputError, match=r":2: channels=.* is a spreadsheet error"):
         load_nodes([[*HEADER, "Channels"], [*RADIO, text]])

@@ -57,7 +57,9 @@ TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
 # As a sheet saved as CSV spells them, in any language: #N/A, #REF!, #NAME?, #N/D, #NV, #WERT!.
 SPREADSHEET_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NV|[¡¿]?[A-Z/]+0?[!?])")
 # Any other match, such as #NV or #SOS!, can also be the name of a channel.
-UNAMBIGUOUS_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NAME\?|(?:REF|DIV/0|VALUE|NUM|NULL|ERROR)!)")
+UNAMBIGUOUS_ERROR_PATTERN = re.compile(
+    r"#(?:N/[A-Z]|NAME\?|(?:REF|DIV/0|VALUE|NUM|NULL|ERROR|SPILL|CALC)!)"
+)
 
 logger = logging.getLogger(__name__)
 
