@@ -7,6 +7,7 @@
 
 **Cause:** Printing the error raised another one, and Python's last flush failed again.
 
-**Fix:** `print_error` ignores the failure and discards what cannot be flushed.
+**Fix:** `print_error` ignores the failure and discards what cannot be flushed. An independent
+tester (a model) found that click printed usage errors itself; they now use it too.
 
 **Test:** `tests/simulation/test_unwritable_output.py`.

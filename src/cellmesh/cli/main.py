@@ -59,6 +59,11 @@ class LazyGroup(click.Group):
             for line in str(error).split("\n"):
                 print_error(f"error: {line}")
             ctx.exit(INPUT_ERROR_EXIT_STATUS)
+        except click.ClickException as error:
+            text = io.StringIO()
+            error.show(text)
+            print_error(text.getvalue().rstrip())
+            ctx.exit(error.exit_code)
         except KeyboardInterrupt:  # click would exit with 1, which means a broken promise.
             print_error("Interrupted.")
             ctx.exit(INTERRUPTED_EXIT_STATUS)
