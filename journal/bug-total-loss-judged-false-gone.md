@@ -8,9 +8,11 @@ run exited 1. Without them, it would have counted `late_gone`, so no protocol co
 **Cause:** The true links ignored `loss_probability`, so nodes that could receive nothing counted as
 connected.
 
-**Fix:** While `loss_probability` is exactly 1, no two nodes are connected, as under a partition of
-every node. At any lower value nothing changes. A report within 14.5 minutes of an accepted frame is
-still false, and the rules for late reports are untouched.
+**Fix:** Time in which `loss_probability` is exactly 1 does not count as connected time. At any lower
+value nothing changes. A report within 14.5 minutes of an accepted frame is still false.
+
+**Wrong guess:** Treating it as a partition of every node
+[excused too much](bug-short-outage-excuses-violations.md).
 
 **Options and cost:** A threshold below 1 would excuse reports under the loss that the protocol must
 survive, so there is none. The fault search never sets a loss of 1.

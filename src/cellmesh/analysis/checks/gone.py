@@ -12,6 +12,7 @@ from cellmesh.analysis.intervals import (
     Integers,
     IntervalSet,
     combine_keys,
+    expand_ranges,
 )
 from cellmesh.analysis.truth.connectivity import PairIntervals
 from cellmesh.analysis.truth.gone_reports import GoneReports
@@ -115,13 +116,7 @@ class GoneChecker:
         owners, times_us = self._reports.list_transitions(view)
         if not len(owners):
             return
-        sufficient = connected.replace_bounds(
-            connected.starts_us + SUFFICIENT_CONNECTION_US, connected.ends_us + 1
-        )
-        recently_connected = sufficient.replace_bounds(
-            sufficient.starts_us, sufficient.ends_us + EARLIEST_GONE_US - SUFFICIENT_CONNECTION_US
-        )
-        connected_us = recently_connected.find_starts(owners, times_us)
+        connected_us = self._find_sufficient_connections(connected, owners, times_us)
         accepted_us = self._recently_accepted.find_starts(
             self._get_pairs(view.reader, owners), times_us
         )
@@ -132,9 +127,25 @@ class GoneChecker:
             if accepted_us[index] >= 0:
                 detail = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
             else:
-                start_us = connected_us[index] - SUFFICIENT_CONNECTION_US
+                start_us = connected_us[index]
                 detail = f"it was connected for 8 minutes or more from {format_time(start_us)}"
             log.add(time_us, ViolationKind.FALSE_GONE, view.reader, owner, detail)
+
+    def _find_sufficient_connections(
+        self, connected: IntervalSet, owners: Integers, times_us: Integers
+    ) -> Integers:
+        """Return the start of the last connection that makes each report false, or -1."""
+        first_rows = connected.keys.searchsorted(owners)
+        counts = connected.keys.searchsorted(owners, "right") - first_rows
+        rows, reports = expand_ranges(first_rows, counts), np.arange(len(owners)).repeat(counts)
+        usable_us = self._run.outages.measure_usable_us(
+            np.maximum(connected.starts_us[rows], times_us[reports] - EARLIEST_GONE_US),
+            np.minimum(connected.ends_us[rows], times_us[reports]),
+        )
+        is_sufficient = usable_us >= SUFFICIENT_CONNECTION_US
+        starts_us = np.full(len(owners), -1)
+        np.maximum.at(starts_us, reports[is_sufficient], connected.starts_us[rows[is_sufficient]])
+        return starts_us
 
     def _is_after_shutdown(self, view: ReaderView, owner: int, time_us: int) -> bool:
         """A notice may arrive after the owner's next boot, until the reader shows that boot."""
@@ -162,7 +173,7 @@ class GoneChecker:
             )
         ]
         for owner, time_us, next_boot_us, holders in self._shutdowns:
-            deadline_us = time_us + SHUTDOWN_NOTICE_US
+            deadline_us = self._run.outages.add_usable_time(time_us, SHUTDOWN_NOTICE_US)
             if (
                 pairs.settled.find_ends(owner, time_us - 1) >= 0
                 and (pairs.connected.find_ends(holders, time_us) >= deadline_us).any()

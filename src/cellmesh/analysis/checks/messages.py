@@ -150,6 +150,8 @@ def _find_available_holder(run: Run, message: Message, reader: int, noticed_us: 
     """Return a holder that makes a gap notice avoidable, or None if the notice is justified."""
     if min(message.ring_exit_us, message.delivered_us.get(reader, NEVER_US)) <= noticed_us:
         return None
+    if run.outages.contains_time(noticed_us):
+        return None
     labels = run.connectivity.get_labels(noticed_us)
     connected: list[int] = np.flatnonzero(
         (labels == labels[reader]) & (labels != INACTIVE)
@@ -216,7 +218,7 @@ def _is_destroyed(run: Run, message: Message) -> bool:
 def _is_finally_connected_to_holder(run: Run, message: Message, reader: int) -> bool:
     """Return whether the reader ends the run with 120 s of connection to a holder."""
     end_us = run.history.end_us
-    start_us = end_us - SETTLED_CONNECTION_US
+    start_us = run.outages.subtract_usable_time(end_us, SETTLED_CONNECTION_US)
     connections = run.connectivity.compute_holder_connections(
         message.list_holdings(), np.array([reader]), start_us, end_us
     )

@@ -59,8 +59,9 @@ def check_stuck_copies(
             versions.is_missing[ranks], stored_us[newer_ranks], spread_us[newer_ranks]
         )
         since_us = np.maximum(starts_us, available_us)
-        stuck = np.flatnonzero(ends_us - since_us > STUCK_US)
-        stuck = stuck[(since_us - ends_us)[stuck].argsort(kind="stable")]
+        usable_us = run.outages.measure_usable_us(since_us, ends_us)
+        stuck = np.flatnonzero(usable_us > STUCK_US)
+        stuck = stuck[(-usable_us[stuck]).argsort(kind="stable")]
         for index in stuck[np.unique(owners[stuck], return_index=True)[1]].tolist():
             detail = (
                 f"shows {versions.describe_rank(ranks[index])} until "

@@ -47,15 +47,8 @@ class PeriodResult:
 
 def _list_heal_times_us(run: Run) -> list[int]:
     """The end of total loss counts, because it reconnects the nodes as a `heal` does."""
-    times_us = set()
-    loss_probability = run.history.scenario.settings.channel.loss_probability
-    for action in run.history.actions:
-        if action.action == "heal":
-            times_us.add(action.time_us)
-        elif action.action == "loss":
-            if float(action.value) < 1 <= loss_probability:
-                times_us.add(action.time_us)
-            loss_probability = float(action.value)
+    times_us = {action.time_us for action in run.history.actions if action.action == "heal"}
+    times_us.update(end_us for _, end_us in run.outages.intervals_us)
     return sorted(times_us)
 
 
@@ -179,10 +172,11 @@ class QuietPeriod:
             np.concatenate([*self._ends_us, [self.start_us, *(lag.end_us for lag in lags)]]),
         )
         converged_us = int(ends_us[0])
+        usable_us = int(self._run.outages.measure_usable_us(self.start_us, converged_us))
         return PeriodResult(
             self.start_us,
             self.end_us,
-            math.inf if converged_us >= self.end_us else (converged_us - self.start_us) / SECOND_US,
+            math.inf if converged_us >= self.end_us else usable_us / SECOND_US,
             heapq.nlargest(
                 MAX_LISTED_COUNT_PER_PERIOD, (lag for lag in lags if lag.start_us < converged_us)
             ),

@@ -22,17 +22,23 @@ def measure_isolation(run: Run) -> IsolationResult:
     """A node is cut off while it is active outside the component with the most radios.
 
     Times count from `warmup_s` to `duration_s`. Ties go to the component with the most nodes.
+    During an outage, each node is its own component.
     """
     history, connectivity = run.history, run.connectivity
     is_radio = np.array([node.kind is not NodeKind.REPEATER for node in history.scenario.nodes])
     weights = 1 + is_radio * history.node_count
-    durations_us = np.diff(connectivity.boundaries_us.clip(history.warmup_us, history.duration_us))
+    boundaries_us = connectivity.boundaries_us.clip(history.warmup_us, history.duration_us)
+    durations_us = np.diff(boundaries_us)
+    usable_us = run.outages.measure_usable_us(boundaries_us[:-1], boundaries_us[1:])
     cut_off_us, inactive_us = np.zeros((2, history.node_count), np.int64)
     for index in np.flatnonzero(durations_us):
-        labels = connectivity.labels[:, index]
-        is_active = labels != INACTIVE
-        main_label = np.bincount(labels[is_active], weights[is_active], 1).argmax()
-        cut_off_us[is_active & (labels != main_label)] += durations_us[index]
+        is_active = connectivity.labels[:, index] != INACTIVE
+        for labels, duration_us in (
+            (connectivity.labels[:, index], usable_us[index]),
+            (np.arange(history.node_count), durations_us[index] - usable_us[index]),
+        ):
+            main_label = np.bincount(labels[is_active], weights[is_active], 1).argmax()
+            cut_off_us[is_active & (labels != main_label)] += duration_us
         inactive_us[~is_active] += durations_us[index]
     cut_off_s = cut_off_us / SECOND_US
     figures = {

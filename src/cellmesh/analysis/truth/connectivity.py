@@ -14,7 +14,7 @@ from cellmesh.channel.propagation import Propagation
 
 SETTLED_CONNECTION_US = 120 * SECOND_US
 SETTLED_UPTIME_US = 300 * SECOND_US
-_TOPOLOGY_ACTIONS = ("partition", "heal", "block_link", "unblock_link", "loss")
+_TOPOLOGY_ACTIONS = ("partition", "heal", "block_link", "unblock_link")
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,12 +49,8 @@ class Connectivity:
         is_link_blocked = np.zeros((node_count, node_count), bool)
         is_pair_blocked = is_link_blocked
         groups_by_time = {0: groups.copy()}
-        loss_probability = history.scenario.settings.channel.loss_probability
         for index, start_us in enumerate(times_us[:-1]):
             for action in actions_by_time.get(start_us, ()):
-                if action.action == "loss":
-                    loss_probability = float(action.value)
-                    continue
                 if action.action == "partition":
                     groups[action.nodes] = np.setdiff1d(np.arange(1, node_count + 2), groups)[0]
                 elif action.action == "heal":
@@ -63,8 +59,7 @@ class Connectivity:
                     is_link_blocked[tuple(action.nodes)] = action.action == "block_link"
                     is_pair_blocked = is_link_blocked | is_link_blocked.T
                 groups_by_time[start_us] = groups.copy()
-            # No frame is received while every frame is lost. Any lower loss leaves the links.
-            active_groups = groups.copy() if loss_probability < 1 else nodes.astype(np.int16)
+            active_groups = groups.copy()
             active_groups[active.find_ends(nodes, start_us) < 0] = INACTIVE
             tracker.add_period(start_us, times_us[index + 1], active_groups, is_pair_blocked)
         self.boundaries_us: Integers = np.array([*tracker.times_us, history.end_us])
