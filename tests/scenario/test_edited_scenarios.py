@@ -15,7 +15,7 @@ from cellmesh.scenario import limits
 from cellmesh.scenario.generator import populate_scenario
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Waypoint
-from cellmesh.scenario.scaling import scale_radios
+from cellmesh.scenario.scaling import scale_messages, scale_radios
 from cellmesh.scenario.track_file import TRACK_SCHEMA
 from cellmesh.scenario.writing import write_scenario, write_table
 
@@ -65,6 +65,14 @@ def test_radio_factor_keeps_the_removed_nodes(create_directory):
     scenario = scale_radios(load_edited_scenario(str(directory), None, ("ridge",)), 0.5)
     assert (scenario.removed_nodes, scenario.removed_message_count) == (("ridge",), 1)
     assert len(scenario.nodes) == 1
+
+
+@pytest.mark.parametrize(("factor", "expected_count"), [(3, 6), (0.5, 1)])
+def test_message_factor_scales_the_removed_messages(factor, expected_count, create_directory):
+    rows = "time_s,sender,recipient,text\n" + "9,ridge,#all,a\n9,truck,#all,b\n" * 2
+    scenario = load_edited_scenario(str(create_directory({"messages.csv": rows})), None, ("ridge",))
+    scenario = scale_messages(scenario, factor)
+    assert scenario.removed_message_count == len(scenario.messages) == expected_count
 
 
 def test_longest_tracks_fit_their_file(tmp_path):

@@ -267,3 +267,50 @@ def test_recording_with_an_old_start_is_refused(old_times, expected, load_record
 def test_recording_that_lies_after_the_run_gets_a_warning(load_recorded_times, caplog):
     load_recorded_times("2026-07-31T20:00", "2026-08-01T10:00", "2026-08-01T10:01")
     assert "only 1 of the recording's 3 points are within duration_s=4500" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("root_name", "link_targets", "expected"),
+    [
+        ("doc.kml", ["layer.kml"], ["hall", "ridge"]),
+        ("main.kml", ["layer.kml"], ["hall", "ridge"]),
+        ("doc.kml", [], ["hall"]),
+    ],
+)
+def test_first_member_of_a_kmz_may_be_a_layer(tmp_path, root_name, link_targets, expected):
+    with zipfile.ZipFile(tmp_path / "a.kmz", "w") as archive:
+        archive.writestr("layer.kml", format_kml("ridge"))
+        archive.writestr(root_name, format_kml("hall", *link_targets))
+        archive.writestr("unused.kml", "not XML")
+    assert [node.name for node in load_scenario(tmp_path / "a.kmz").nodes] == expected
+
+
+@pytest.mark.parametrize("time", ["10-05", "10-05:30", "10+05", "10 -05"])
+def test_offset_directly_after_the_hour_is_refused(time, create_directory):
+    rows = f"name,date,time,latitude,longitude\ntruck,2026-08-01,{time},39.3,-121\n"
+    with pytest.raises(InputError, match="is not in ISO 8601"):
+        load_scenario(create_directory({"tracks.csv": rows}))
+
+
+def test_title_between_two_tables_is_skipped_with_a_warning(tmp_path, caplog):
+    rows = [HEADER, RADIO, [], ["Repeaters"], ["As of May"], [], HEADER, ["ridge", *RADIO[1:]]]
+    for nodes in (
+        load_csv_nodes(tmp_path, rows),
+        load_workbook_nodes(tmp_path, create_workbook(rows)),
+    ):
+        assert [node.name for node in nodes] == ["anna", "ridge"]
+    assert caplog.text.count("skipped 2 rows of a title") == 2
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [["ben"], [], HEADER],
+        [[], ["ben"]],
+        [[], ["ben"], ["cho", *RADIO[1:]], HEADER],
+        [[], ["ben", "handheld"], HEADER],
+    ],
+)
+def test_incomplete_row_is_no_title(tmp_path, rows):
+    with pytest.raises(InputError, match="is empty"):
+        load_csv_nodes(tmp_path, [HEADER, RADIO, *rows])

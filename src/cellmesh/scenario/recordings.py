@@ -21,6 +21,8 @@ DAY_S = 24 * 3600
 MAX_UNSET_CLOCK_S = DAY_S
 # `fromisoformat` also takes a fraction after the hour or the minute as a fraction of a second.
 FRACTION_PATTERN = re.compile(r"[^.,]*(?:[Tt ]\d\d:?\d\d:?\d\d[.,][^.,]*)?")
+# It also reads the time 10-05 as 10:00 at an offset of -5 hours.
+OFFSET_AFTER_HOUR_PATTERN = re.compile(r"[Tt ]\d\d\D?[+-]")
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +48,8 @@ def parse_timestamp(location: Location, text: str) -> float:
     try:
         if not FRACTION_PATTERN.fullmatch(text):
             raise ValueError("only the seconds may have a fraction")
+        if OFFSET_AFTER_HOUR_PATTERN.search(text):
+            raise ValueError("a time with an offset must have minutes")
         time = datetime.fromisoformat(text)
     except ValueError as error:
         raise location.create_error(

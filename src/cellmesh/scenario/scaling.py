@@ -56,7 +56,7 @@ def scale_messages(scenario: Scenario, factor: float) -> Scenario:
     rng = create_rng(scenario.settings.seed, "message-factor")
     counts = draw_copy_counts(rng, message_count, factor)
     return replace_messages(
-        scenario,
+        replace(scenario, removed_message_count=round(scenario.removed_message_count * factor)),
         [
             shift_message(rng, message, scenario.settings.duration_s) if number else message
             for message, count in zip(scenario.messages, counts, strict=True)

@@ -121,8 +121,10 @@ class Table:
                 f"the file exceeds the limit of {schema.max_row_count:,} rows"
             )
         self.rows: list[Row] = []
+        title_locations = []
         for line_number, cells in self._iterate_rows():
             if self._is_header(cells):
+                title_locations += self._remove_title_rows()
                 if cells != header.cells:
                     header = self._index_header(self.locate_line(line_number), cells)
             elif grid.delimiter and "".join(cells[header.column_count :]).strip():
@@ -133,6 +135,7 @@ class Table:
                 )
             else:
                 self.rows.append(Row(self, header, line_number, cells))
+        warn_of_skipped(title_locations, "row", "of a title between tables")
         if grid.sheet_title:
             self._validate_workbook_cells()
         if not schema.is_export:
@@ -158,6 +161,19 @@ class Table:
         columns = index_columns(self.schema, location, cells, self.errors)
         count = max((number for number, cell in enumerate(cells, 1) if cell.strip()), default=0)
         return Header(location, cells, columns, count)
+
+    def _remove_title_rows(self) -> list[Location]:
+        """Remove the last rows if they follow a blank row and have one cell each."""
+        start_index = len(self.rows)
+        for index in range(len(self.rows) - 1, 0, -1):
+            row = self.rows[index]
+            if sum(bool(cell.strip()) for cell in row.cells) > 1:
+                break
+            if row.line_number > self.rows[index - 1].line_number + 1:
+                start_index = index
+        locations = [row.location for row in self.rows[start_index:]]
+        del self.rows[start_index:]
+        return locations
 
     def _is_header(self, cells: list[str]) -> bool:
         return cells == self.grid.header or is_header(self.schema, cells)

@@ -1,5 +1,6 @@
 """The point placemarks of a KML or KMZ file as nodes. `ExtendedData` fields are columns."""
 
+import contextlib
 import logging
 import posixpath
 from collections.abc import Iterator
@@ -16,6 +17,9 @@ from cellmesh.scenario.header import normalize_keyword
 from cellmesh.scenario.kinds import KIND_COLUMN_SYNONYMS, KINDS
 from cellmesh.scenario.source import Location, quote_value, read_bytes, warn_of_skipped
 
+DEFAULT_ROOT_NAME = "doc.kml"
+MAX_ROOT_CANDIDATE_COUNT = 20  # Each may parse the whole archive.
+
 logger = logging.getLogger(__name__)
 
 
@@ -29,11 +33,11 @@ def read_document(path: Path) -> etree._Element:
     if path.suffix.lower() != ".kmz":
         return parse_xml(path, content)
     with open_archive(path, content) as archive:
-        unread_names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
-        if not unread_names:
+        names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
+        if not names:
             raise InputError(f"{path}: the archive holds no .kml file")
 
-        def read_member(name: str) -> etree._Element:
+        def read_member(name: str, unread_names: list[str]) -> etree._Element:
             unread_names.remove(name)
             document = parse_xml(path / name, archive.read(name))
             for link in list(document.iter("{*}NetworkLink")):
@@ -41,10 +45,19 @@ def read_document(path: Path) -> etree._Element:
                 for linked_name in map(posixpath.normpath, (target, unquote(target))):
                     if linked_name in unread_names:
                         link.tag = "Folder"
-                        link.append(read_member(linked_name))
+                        link.append(read_member(linked_name, unread_names))
             return document
 
-        root = read_member(min(unread_names, key=lambda name: name.count("/")))
+        names.sort(key=lambda name: name.count("/"))
+        root = read_member(names[0], unread_names := list(names))
+        if DEFAULT_ROOT_NAME in unread_names:
+            root = read_member(DEFAULT_ROOT_NAME, unread_names := list(names))
+        elif DEFAULT_ROOT_NAME not in names:  # The first member may be a layer of a later one.
+            for name in unread_names[:MAX_ROOT_CANDIDATE_COUNT]:
+                with contextlib.suppress(InputError):
+                    document = read_member(name, remaining_names := list(names))
+                    if set(remaining_names) < set(unread_names):
+                        root, unread_names = document, remaining_names
     for name in unread_names:
         logger.warning("warning: %s: %s is not read: no document links to it", path, name)
     return root
