@@ -1,6 +1,9 @@
 """The report agrees with the other commands, and with the history."""
 
 import json
+import os
+import shutil
+import signal
 
 import lxml.html
 import pytest
@@ -8,11 +11,13 @@ from click.testing import CliRunner
 
 from cellmesh.analysis import details
 from cellmesh.analysis.checker import check_run
+from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.report.page import render_report
 from cellmesh.analysis.report.results import load_results
 from cellmesh.cli.main import main
 from cellmesh.scenario.generator import populate_scenario
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.simulation.forking import fork_process
 from tests.support.history_builder import HistoryBuilder
 
 # Under seed 1 alone, no repeater's loss cuts off a radio.
@@ -92,3 +97,30 @@ def test_interrupted_check_leaves_the_earlier_results_whole(history, monkeypatch
     with pytest.raises(KeyboardInterrupt):
         check_run(history.output_directory)
     assert read_files() == expected
+
+
+def test_earlier_results_without_their_history_give_a_report(history, caplog):
+    history.deliver(1, 503, history.send(0, 500, "node-1"))
+    history.check()
+    path = history.output_directory / "details/messages.csv"
+    lines = path.read_text().splitlines()
+    path.write_text("".join(line.rsplit(",", 3)[0] + "\n" for line in lines))
+    shutil.rmtree(history.output_directory / "history")
+    page = render_page(history)
+    assert "100% of messages" in page.find_class("headline")[0].text
+    assert not page.xpath("//*[@id='messages']")
+    assert "omits the slowest messages" in caplog.text
+
+
+def test_check_removes_the_temporary_file_of_a_killed_check_only(history):
+    def kill_while_writing():
+        with open_replacement(history.output_directory / "summary.json"):
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    history.check()
+    os.waitpid(fork_process(kill_while_writing), 0)
+    running_check_path = history.output_directory / f".summary.json.{os.getppid()}.tmp"
+    running_check_path.touch()
+    assert len(list(history.output_directory.glob("*.tmp"))) == 2
+    check_run(history.output_directory)
+    assert list(history.output_directory.glob("*.tmp")) == [running_check_path]

@@ -11,6 +11,7 @@ from typing import TextIO
 def open_replacement(path: Path) -> Iterator[TextIO]:
     """Yield a UTF-8 file that becomes `path` if the block completes. An `OSError` names `path`."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    _remove_abandoned_files(path)
     try:
         with temporary_path.open("w", encoding="utf-8", newline="") as file:
             yield file
@@ -20,3 +21,13 @@ def open_replacement(path: Path) -> Iterator[TextIO]:
     finally:
         with contextlib.suppress(OSError):
             temporary_path.unlink()
+
+
+def _remove_abandoned_files(path: Path) -> None:
+    """Remove each temporary file of `path` whose process no longer exists."""
+    for temporary_path in path.parent.glob(f".{path.name}.[0-9]*.tmp"):
+        with contextlib.suppress(OSError, OverflowError, ValueError):
+            try:
+                os.kill(int(temporary_path.name.split(".")[-2]), 0)
+            except ProcessLookupError:
+                temporary_path.unlink()

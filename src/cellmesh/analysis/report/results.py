@@ -1,6 +1,7 @@
 """Loads what the checker wrote. An infinite figure is `inf`, and one without samples is NaN."""
 
 import csv
+import logging
 import math
 import tempfile
 from collections.abc import Iterator
@@ -14,7 +15,11 @@ from msgspec import Struct
 
 from cellmesh.analysis.checker import SUMMARY_FILE_NAME, SUMMARY_FORMAT_VERSION, check_run
 from cellmesh.analysis.details import DETAILS_DIRECTORY_NAME
-from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME
+from cellmesh.analysis.history.schema import (
+    HISTORY_DIRECTORY_NAME,
+    MANIFEST_FILE_NAME,
+    SCENARIO_DIRECTORY_NAME,
+)
 from cellmesh.analysis.verdicts import Outcome
 from cellmesh.errors import InputError
 from cellmesh.scenario.loading import load_written_scenario
@@ -22,6 +27,8 @@ from cellmesh.scenario.model import Scenario
 from cellmesh.scenario.table import escape_formula
 
 Row = TypeVar("Row")
+
+logger = logging.getLogger(__name__)
 
 
 class Distribution(Struct):
@@ -149,7 +156,15 @@ def load_results(output_directory: Path, results_directory: Path | None = None) 
         fields = msgspec.json.decode(summary_path.read_bytes(), type=dict)
         if (version := fields.get("format_version")) not in range(1, SUMMARY_FORMAT_VERSION + 1):
             raise ValueError(f"format_version={version!r} is not 1 to {SUMMARY_FORMAT_VERSION}")
-        if version != SUMMARY_FORMAT_VERSION or not _has_current_columns(results_directory):
+        is_current = version == SUMMARY_FORMAT_VERSION and _has_current_columns(results_directory)
+        history_path = output_directory / HISTORY_DIRECTORY_NAME / MANIFEST_FILE_NAME
+        if not is_current and version == SUMMARY_FORMAT_VERSION and not history_path.exists():
+            logger.warning(
+                "warning: the report omits the slowest messages: an earlier release wrote the "
+                "results, and %s is missing",
+                history_path,
+            )
+        elif not is_current:
             with tempfile.TemporaryDirectory(prefix="cellmesh-") as directory:
                 check_run(output_directory, results_directory=Path(directory))
                 return load_results(output_directory, Path(directory))
@@ -179,7 +194,7 @@ def load_results(output_directory: Path, results_directory: Path | None = None) 
         scenario,
         summary,
         [nodes[node.name] for node in scenario.nodes],
-        load_rows("messages", MessageRow),
+        load_rows("messages", MessageRow) if is_current else [],
         load_rows("delay_timeline", DelayRow),
         load_rows("timeline", StalenessRow),
         load_rows("violations", ViolationRow),
