@@ -22,8 +22,7 @@ runs each on a shared machine). The file takes up to twice the size of the rows,
 
 The log is not synced, which would be a third fsync for each commit. If a power loss also damages the
 database, the node can therefore boot from an earlier commit, as after a restore, and logs both
-counts. The rebuild uses `ADDRESS.tmp`, so within 4 bytes of SQLite's longest path it fails, and
-the boot is refused.
+counts.
 
 **Test:** `tests/storage/test_recovery_log.py`; `test_slow_copy_of_a_running_node_is_a_backup` in
 `tests/live/test_backup.py`; `test_copy_of_a_running_node_is_whole_or_set_aside` in

@@ -11,7 +11,13 @@ import pytest
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.simulation.forking import fork_process
 from cellmesh.storage.recovery_log import MIN_COMPACTION_SIZE_BYTES, RECOVERY_LOG_NAME
-from cellmesh.storage.sqlite import COMMIT_COUNT_NAME, DATABASE_NAME, LOG_NAME, SqliteStore
+from cellmesh.storage.sqlite import (
+    COMMIT_COUNT_NAME,
+    DATABASE_NAME,
+    LOG_NAME,
+    MAX_DATABASE_PATH_SIZE_BYTES,
+    SqliteStore,
+)
 from cellmesh.storage.store import StoreError
 from tests.storage.test_damaged_copies import (
     commit_number,
@@ -155,3 +161,12 @@ def test_compaction_does_not_copy_a_database_that_lost_a_row(tmp_path):
             commit_number(store, 1)
         store.close()
         assert store.open().keys() == {"large"}
+
+
+def test_database_with_the_longest_path_is_rebuilt(tmp_path):
+    history, _ = record_history(tmp_path / "store", 10, use_recovery_log=True)
+    directory = tmp_path.resolve() / ("a" * 250)
+    size_bytes = len(os.fsencode(directory / "node" / DATABASE_NAME))
+    directory.mkdir()
+    directory /= "b" * (MAX_DATABASE_PATH_SIZE_BYTES - size_bytes - 1)
+    assert restore_files(directory, history[10] | {DATABASE_NAME: b""}) == 10

@@ -100,6 +100,7 @@ class SqliteStore(Store):
         self._use_fsync = use_fsync
         self._speed = speed
         self._directory = directory
+        self._database_path = directory / DATABASE_NAME
         self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
         self._creation_marker_path = directory / CREATION_MARKER_NAME
         self._commit_count_path = directory / COMMIT_COUNT_NAME
@@ -309,7 +310,7 @@ class SqliteStore(Store):
     def _prepare_files(self) -> Path:
         """Create the database file if the store is absent, and return its path."""
         create_private_directory(self._directory)
-        path = self._directory / DATABASE_NAME
+        path = self._database_path
         if not os.path.lexists(path):
             if (self._directory / LOG_NAME).exists():
                 raise _CorruptDatabaseError("only its log exists")
@@ -407,10 +408,7 @@ class SqliteStore(Store):
             confirmed_count = self._read_commit_count()
             temporary_directory = self._directory.with_name(f"{self._directory.name}.tmp")
             shutil.rmtree(temporary_directory, ignore_errors=True)
-            store = SqliteStore(temporary_directory, use_fsync=self._use_fsync)
-            with contextlib.closing(store):
-                store.open()
-                store._commit_rows(commit.records, commit.inbox_payloads)
+            self._build_database(temporary_directory, commit)
             destination = self._set_aside(temporary_directory)
         _logger.warning(
             "%s is damaged or a copy of a running node (%s); it was moved to %s, and the node "
@@ -418,6 +416,19 @@ class SqliteStore(Store):
             *(self._directory, error.detail, destination, commit.commit_count, RECOVERY_LOG_NAME),
             *(COMMIT_COUNT_NAME, confirmed_count),
         )
+
+    def _build_database(self, directory: Path, commit: Commit) -> None:
+        store = SqliteStore(directory, use_fsync=self._use_fsync)
+        # A short name offsets the suffix of `directory` within `MAX_DATABASE_PATH_SIZE_BYTES`.
+        store._database_path = directory / "new"
+        with contextlib.closing(store):
+            store.open()
+            store._commit_rows(commit.records, commit.inbox_payloads)
+            # `close` would ignore a failed checkpoint, and leave the rows in the log.
+            store._get_connection().execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        store._database_path.rename(directory / DATABASE_NAME)
+        if self._use_fsync:
+            sync_directory(directory)
 
     def _set_aside(self, replacement_directory: Path | None = None) -> Path:
         """Return the new path of the directory."""
