@@ -18,7 +18,14 @@ from tests.support.gateways import (
     run_meshtastic_cli,
     start_meshtastic_cli,
 )
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh, create_backup, restore_backup, wait_until
+from tests.support.live_mesh import (
+    TIMEOUT_S,
+    LiveMesh,
+    create_backup,
+    restore_backup,
+    restore_node_afterwards,
+    wait_until,
+)
 from tests.support.meshtastic_client import BASE, BEN, Error, create_admin_packet, open_client
 
 READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
@@ -145,6 +152,24 @@ def test_text_that_reuses_a_read_cursor_after_restore_is_forwarded(tmp_path):
             finally:
                 gateway.process.send_signal(signal.SIGCONT)
             assert client.read_text().endswith("after the restore")
+
+
+def test_new_inbox_id_of_an_intact_inbox_repeats_no_text(tmp_path):
+    def send_text(sender, recipient, text):
+        with mesh.connect(sender) as node:
+            node.send_message(recipient, text, idempotency_key=text)
+
+    with (
+        LiveMesh(tmp_path) as mesh,
+        run_gateway("meshtastic", mesh.data_directory, "ana") as gateway,
+        open_reader(gateway, (69420, 69421)) as client,
+    ):
+        send_text("ben", "ana", "before the backup")
+        assert client.read_text().endswith("before the backup")
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
+            send_text("ana", "ben", "lost in the restore")
+        send_text("cho", "ana", "after the restore")
+        assert client.read_text().endswith("after the restore")
 
 
 @pytest.mark.parametrize("contents", ["{", '{"format_version": 9}'])

@@ -19,6 +19,7 @@ from tests.support.live_mesh import (
     LiveMesh,
     create_backup,
     restore_backup,
+    restore_node_afterwards,
     start_cellmesh,
     wait_until,
     write_test_scenario,
@@ -246,3 +247,19 @@ def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, t
     restore_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
         assert ana.list_sent_messages() or ana.get_info().inbox_id != inbox_id
+
+
+@pytest.mark.parametrize("lost_key", ["order 2", None])
+def test_restore_of_one_node_changes_the_inbox_id_if_it_loses_a_key(live_mesh, tmp_path, lost_key):
+    with live_mesh.connect("ana") as ana:
+        inbox_id = ana.get_info().inbox_id
+        ana.send_message("ben", "advance", idempotency_key="order 1")
+    with (
+        restore_node_afterwards(live_mesh, "ana", tmp_path / "backup"),
+        live_mesh.connect("ana") as ana,
+    ):
+        assert ana.get_info().inbox_id == inbox_id
+        ana.send_message("ben", "pull back", idempotency_key=lost_key)
+    with live_mesh.connect("ana") as ana:
+        assert len(ana.list_sent_messages()) == 1
+        assert (ana.get_info().inbox_id != inbox_id) == bool(lost_key)

@@ -1,5 +1,6 @@
 """A small live mesh for tests, run by the real `cellmesh up` command."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -134,6 +135,21 @@ def restore_backup(mesh, path):
     shutil.rmtree(mesh.data_directory)
     path.rename(mesh.data_directory)
     mesh.start()
+
+
+@contextlib.contextmanager
+def restore_node_afterwards(mesh, name, backup_path):
+    """Back up one node's directory before the block, and restore it after the block."""
+    with mesh.connect(name) as node:
+        directory = mesh.data_directory / "nodes" / str(node.get_info().address)
+    mesh.run_drill("kill", name)
+    shutil.copytree(directory, backup_path)
+    mesh.run_drill("start", name)
+    yield
+    mesh.run_drill("kill", name)
+    shutil.rmtree(directory)
+    backup_path.rename(directory)
+    mesh.run_drill("start", name)
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ from typing import Generic, Literal, TypeVar
 from msgspec import Struct
 
 API_VERSION = 1
+MAX_SENT_MESSAGE_COUNT = 1000  # A node lists only this many of its newest messages.
 
 T = TypeVar("T")
 

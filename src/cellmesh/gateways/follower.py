@@ -150,9 +150,12 @@ class NodeFollower(ABC):
     def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
         """Continue after `inbox_position`, or from the start if the node's disk was replaced."""
         inbox_id, cursor, received_at = self.inbox_position
-        if inbox_id == info.inbox_id:
+        # `inbox_id` also changes if only a sent message is lost. `received_at` is exact.
+        if inbox_id == info.inbox_id or received_at is not None:
             with contextlib.suppress(RequestRefusedError):
-                return node.subscribe(self._topics, cursor, received_at)
+                subscription = node.subscribe(self._topics, cursor, received_at)
+                self.inbox_position = InboxPosition(info.inbox_id, cursor, received_at)
+                return subscription
         self.inbox_position = InboxPosition(info.inbox_id, 0)
         return node.subscribe(self._topics, 0)
 

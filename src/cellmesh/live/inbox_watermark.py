@@ -1,8 +1,9 @@
-"""The highest inbox cursor that a node has shown to clients, kept outside its database.
+"""A node's highest shown inbox cursor and its newest idempotent send, kept outside its database.
 
 A database cannot tell that it was replaced by an older copy. See journal/inbox-identity.md.
 """
 
+from collections.abc import Container
 from pathlib import Path
 
 import msgspec
@@ -20,6 +21,7 @@ class _Watermark(msgspec.Struct, frozen=True):
     cursor: int
     received_at: float | None  # None if the inbox has no entry at `cursor`.
     max_reused_cursor: int = 0
+    keyed_message_id: str | None = None  # Of the newest sent message with an idempotency key.
     format_version: int = FORMAT_VERSION
 
 
@@ -30,13 +32,13 @@ class InboxWatermark:
         self._stored: _Watermark | None = None
         self.max_reused_cursor = 0  # The highest that clients were shown of any replaced inbox.
 
-    def is_inbox_intact(self, inbox_id: str) -> bool:
-        """Return whether the store has every entry that a client may have seen."""
+    def is_inbox_intact(self, inbox_id: str, sent_message_ids: Container[str]) -> bool:
+        """Return whether the store has every entry and idempotency key that clients rely on."""
         try:
             contents = self._path.read_bytes()
             self._stored = decode_versioned_json(self._path, contents, _Watermark, FORMAT_VERSION)
         except FileNotFoundError:
-            self._stored = self._create_watermark(inbox_id, 0)
+            self._stored = self._create_watermark(inbox_id, 0, None)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return False
         except InputError as error:
@@ -44,14 +46,15 @@ class InboxWatermark:
         except OSError as error:
             raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
         self.max_reused_cursor = self._stored.max_reused_cursor
-        if self._stored == self._create_watermark(inbox_id, self._stored.cursor):
-            return True
+        keyed_message_id = self._stored.keyed_message_id
+        if self._stored == self._create_watermark(inbox_id, self._stored.cursor, keyed_message_id):
+            return keyed_message_id is None or keyed_message_id in sent_message_ids
         self.max_reused_cursor = max(self.max_reused_cursor, self._stored.cursor)
         return False
 
-    def record_cursor(self, inbox_id: str, cursor: int) -> None:
-        """Call before a client learns of `cursor`."""
-        watermark = self._create_watermark(inbox_id, cursor)
+    def record_cursor(self, inbox_id: str, cursor: int, keyed_message_id: str | None) -> None:
+        """Call before a client learns of `cursor`, and before the message is transmitted."""
+        watermark = self._create_watermark(inbox_id, cursor, keyed_message_id)
         if watermark != self._stored:
             try:
                 write_private_file(self._path, msgspec.json.encode(watermark))
@@ -59,7 +62,9 @@ class InboxWatermark:
                 raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
             self._stored = watermark
 
-    def _create_watermark(self, inbox_id: str, cursor: int) -> _Watermark:
+    def _create_watermark(
+        self, inbox_id: str, cursor: int, keyed_message_id: str | None
+    ) -> _Watermark:
         entries = self._store.read_inbox(cursor - 1, 1) if cursor else []
         received_at = entries[0].wall_clock_s if entries else None
-        return _Watermark(inbox_id, cursor, received_at, self.max_reused_cursor)
+        return _Watermark(inbox_id, cursor, received_at, self.max_reused_cursor, keyed_message_id)

@@ -9,13 +9,11 @@ from typing import get_args
 
 import msgspec
 
-from cellmesh.client.model import MessageState, SentMessage
+from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMessage
 from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent
-
-MAX_SENT_MESSAGE_COUNT = 1000
 
 _API_PREFIX = "client-api/"  # The protocol is not given these records.
 _SETTINGS_KEY = f"{_API_PREFIX}settings"
@@ -42,6 +40,8 @@ class NodeStore(SqliteStore):
     cell_records: dict[str, bytes]  # Those of `write_cell_record`, as `open` found them.
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     _sent_indexes: dict[str, int]
+    _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
+    _has_new_message = False
     _watermark: InboxWatermark
 
     def __init__(
@@ -58,8 +58,15 @@ class NodeStore(SqliteStore):
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
         if _SETTINGS_KEY not in records:
             self._write_value(_SETTINGS_KEY, self.settings)
+        self.sent_messages, self._sent_indexes = {}, {}
+        for key, value in records.items():
+            if key.startswith(_SENT_PREFIX):
+                message = msgspec.json.decode(value, type=SentMessage)
+                self.sent_messages[message.message_id] = message
+                self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
+        self._keyed_message_id = self._find_keyed_message_id()
         self._watermark = InboxWatermark(self, self._directory)
-        if not self._watermark.is_inbox_intact(self.settings.inbox_id):
+        if not self._watermark.is_inbox_intact(self.settings.inbox_id, self.sent_messages):
             _logger.warning("%s was wiped or replaced; its inbox_id changes", self._directory)
             self.settings = _Settings(manual_cells=self.settings.manual_cells)
             self._write_value(_SETTINGS_KEY, self.settings)
@@ -70,12 +77,6 @@ class NodeStore(SqliteStore):
             for key, value in records.items()
             if key.startswith(_CELL_PREFIX)
         }
-        self.sent_messages, self._sent_indexes = {}, {}
-        for key, value in records.items():
-            if key.startswith(_SENT_PREFIX):
-                message = msgspec.json.decode(value, type=SentMessage)
-                self.sent_messages[message.message_id] = message
-                self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
         return {key: value for key, value in records.items() if not key.startswith(_API_PREFIX)}
 
     def write(
@@ -90,10 +91,18 @@ class NodeStore(SqliteStore):
         """
         super().write(records, inbox_events, time.time() - self._measure_lateness_s(wall_clock_s))
 
+    def sync(self) -> None:
+        super().sync()
+        if self._has_new_message:
+            self._has_new_message = False
+            if (message_id := self._find_keyed_message_id()) != self._keyed_message_id:
+                self._keyed_message_id = message_id
+                self.publish_newest_cursor()
+
     def publish_newest_cursor(self) -> int:
         """Return the newest cursor. Call before any client is shown an entry or a cursor."""
         cursor = self.get_inbox_size()
-        self._watermark.record_cursor(self.settings.inbox_id, cursor)
+        self._watermark.record_cursor(self.settings.inbox_id, cursor, self._keyed_message_id)
         return cursor
 
     def get_max_reused_cursor(self) -> int:
@@ -116,6 +125,7 @@ class NodeStore(SqliteStore):
         message = msgspec.structs.replace(message, idempotency_key=self.next_idempotency_key)
         self._sent_indexes[message.message_id] = next(reversed(self._sent_indexes.values()), 0) + 1
         self._write_sent_message(message)
+        self._has_new_message = True
         if len(self.sent_messages) > MAX_SENT_MESSAGE_COUNT:
             oldest_id = next(iter(self.sent_messages))
             self.write([StoreRecord(self._get_sent_key(oldest_id), None)])
@@ -144,6 +154,10 @@ class NodeStore(SqliteStore):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))
         return True
+
+    def _find_keyed_message_id(self) -> str | None:
+        messages = reversed(self.sent_messages.values())
+        return next((m.message_id for m in messages if m.idempotency_key), None)
 
     def _write_sent_message(self, message: SentMessage) -> None:
         self.sent_messages[message.message_id] = message

@@ -3,8 +3,7 @@
 import asyncio
 from collections.abc import Collection
 
-from cellmesh.client.model import CellWrite, SentMessage, Topic
-from cellmesh.live.node_store import MAX_SENT_MESSAGE_COUNT
+from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellWrite, SentMessage, Topic
 from cellmesh.protocol.values import CellCopy
 
 
