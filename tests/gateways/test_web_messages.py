@@ -321,6 +321,28 @@ def test_open_page_marks_a_message_that_was_lost_while_no_gateway_ran(browser, s
             expect(page.get_by_role("button", name="Notices 1")).to_be_visible()
 
 
+@pytest.mark.parametrize("is_gateway_restarted", [False, True])
+def test_delivered_message_that_the_node_lacks_is_marked(browser, stub_node, is_gateway_restarted):
+    with contextlib.ExitStack() as gateways:
+        gateway = gateways.enter_context(run_gateway("web", stub_node.data_directory, "base"))
+        with open_page(browser, gateway.address) as page:
+            row = page.locator("#message-list li")
+            expect(page.locator("#node-name")).to_have_text("base")
+            send_page_message(page, "ben", "pull back")
+            expect(row).to_contain_text("Pending")
+            stub_node.set_message_state(0, "delivered")
+            expect(row).to_contain_text("✓ Delivered")
+            if is_gateway_restarted:
+                gateways.close()
+            stub_node.stop()
+            stub_node.sent_messages.clear()
+            stub_node.start()
+            if is_gateway_restarted:
+                arguments = ("base", "--port", str(gateway.port))
+                gateways.enter_context(run_gateway("web", stub_node.data_directory, *arguments))
+            expect(row).to_contain_text("a restore may have erased it")
+
+
 def test_open_page_neither_shows_nor_uses_another_radio_on_its_port(browser, stub_node, tmp_path):
     views = [create_view(0, "cho"), create_view(1, "ana")]
     with contextlib.ExitStack() as stack, StubNode(tmp_path / "other", views) as other_node:

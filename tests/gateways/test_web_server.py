@@ -10,7 +10,10 @@ import time
 
 import gpxpy
 import pytest
+from msgspec.structs import replace
 
+from cellmesh.client import NodeClient
+from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT
 from cellmesh.errors import InputError
 from cellmesh.gateways.web import sightings
 from cellmesh.gateways.web.access import AccessPolicy
@@ -350,9 +353,6 @@ def test_messages_that_the_node_has_lost_are_marked(gateway, stub_node):
     assert get_states() == ["pending", "lost", "lost", "acknowledged", "delivered"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-page-lost-message-pending.md"
-)
 def test_lost_message_is_listed_after_a_restart_of_the_gateway(stub_node):
     with run_gateway("web", stub_node.data_directory, "base") as gateway:
         send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)
@@ -362,6 +362,33 @@ def test_lost_message_is_listed_after_a_restart_of_the_gateway(stub_node):
         wait_until(lambda: get_json(gateway, "/api/messages")["is_complete"])
         entries = get_json(gateway, "/api/messages")["entries"]
     assert [entry["state"] for entry in entries[-1:]] == ["lost"]
+
+
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [("wiped", ["lost"]), ("delivered, then wiped", []), ("evicted", []), ("kept", ["pending"])],
+)
+def test_state_of_an_unfinished_message_in_later_gateways(stub_node, case, expected):
+    def list_states():
+        with run_gateway("web", stub_node.data_directory, "base") as gateway:
+            wait_until(lambda: get_json(gateway, "/api/messages")["is_complete"])
+            entries = get_json(gateway, "/api/messages")["entries"]
+        return [entry["state"] for entry in entries if entry["text"] == "pull back"]
+
+    with NodeClient(stub_node.data_directory, "base") as node:
+        message = node.send_message("ben", "pull back")
+    assert list_states() == ["pending"]
+    if case == "delivered, then wiped":
+        stub_node.set_message_state(0, "delivered")
+        assert list_states() == ["delivered"]
+    if case != "kept":
+        stub_node.sent_messages.clear()
+    if case == "evicted":
+        stub_node.sent_messages.extend(
+            replace(message, message_id=f"later-{index}", text="later", sent_at=message.sent_at + 1)
+            for index in range(MAX_SENT_MESSAGE_COUNT)
+        )
+    assert [list_states(), list_states()] == [expected, expected]
 
 
 def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):

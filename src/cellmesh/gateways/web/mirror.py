@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellmesh.client import NodeClient
 from cellmesh.client.model import (
+    MAX_SENT_MESSAGE_COUNT,
     Change,
     InboxGap,
     InboxItem,
@@ -20,6 +21,7 @@ from cellmesh.client.model import (
     SentMessage,
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
+from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
 from cellmesh.gateways.web.polled_versions import PolledVersions
 from cellmesh.gateways.web.sightings import Sighting, SightingLog
@@ -62,6 +64,16 @@ class MessageEntry(Struct, frozen=True):
     delay_warning: str | None = None
     idempotency_key: str | None = None
     sort_key: float = 0  # `timestamp`, unless a step of the clock would reorder the entries.
+    is_unlisted: bool = False  # It was delivered, but the node no longer lists it.
+
+    def is_unfinished(self) -> bool:
+        is_direct = not self.recipient.startswith("#")
+        return self.state == "pending" or (self.state == "acknowledged" and is_direct)
+
+
+class StoredEntries(Struct):
+    entries: tuple[MessageEntry, ...] = ()  # The unfinished and the lost messages.
+    format_version: Literal[1] = 1
 
 
 class MessagePage(Struct):
@@ -86,6 +98,9 @@ class NodeMirror(NodeFollower):
         self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
         self._entries_by_key: dict[str, MessageEntry] = {}
         self._inbox_sort_key = self._sent_sort_key = 0.0  # The highest of each kind of entry.
+        self._entries_path = locator.get_state_path("page-messages", "json")
+        stored = read_state_file(self._entries_path, StoredEntries, "lost messages are not listed")
+        self._stored_entries = stored.entries if stored else ()
 
     def get_radio_snapshot(self) -> RadioSnapshot:
         now, sightings = time.time(), list(self._sighting_log.sightings.values())
@@ -156,7 +171,9 @@ class NodeMirror(NodeFollower):
     def handle_change(self, node: NodeClient, change: Change) -> None:
         newest_sort_key = max(self._inbox_sort_key, self._sent_sort_key)
         if isinstance(change, SentMessage):
-            self._add_sent_message(change, newest_sort_key)
+            entry = self._create_sent_entry(change, newest_sort_key)
+            self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it is shown.
+            self._add_entry(entry)
         elif isinstance(change, InboxMessage | InboxGap):
             is_new = change.cursor > self._initial_cursor
             self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
@@ -173,26 +190,43 @@ class NodeMirror(NodeFollower):
             self._inbox_sort_key = max(entry.timestamp, min_sort_key)
             self._add_entry(replace(entry, sort_key=self._inbox_sort_key))
 
-    def _add_sent_message(self, message: SentMessage, min_sort_key: float) -> None:
+    def _create_sent_entry(self, message: SentMessage, min_sort_key: float) -> MessageEntry:
         entry = create_entry(message, self.locator.node_name)
         if previous := self._entries_by_key.get(entry.key):
             sort_key = previous.sort_key
         else:
             sort_key = self._sent_sort_key = max(entry.timestamp, min_sort_key)
-        self._add_entry(replace(entry, sort_key=sort_key))
+        return replace(entry, sort_key=sort_key)
 
     def _reconcile_sent_messages(self, messages: list[SentMessage]) -> None:
         """A node whose disk was replaced neither sends nor follows the messages that it lacks."""
         message_ids = {message.message_id for message in messages}
-        for entry in list(self._entries_by_key.values()):
-            is_direct = not entry.recipient.startswith("#")
-            is_unfinished = entry.state == "pending" or (
-                entry.state == "acknowledged" and is_direct
-            )
-            if is_unfinished and entry.key not in message_ids:
+        evicted_until = messages[0].sent_at if len(messages) >= MAX_SENT_MESSAGE_COUNT else 0
+        for entry in self._stored_entries:
+            is_evicted = entry.state != "lost" and entry.timestamp < evicted_until
+            if not (entry.key in message_ids or entry.key in self._entries_by_key or is_evicted):
                 self._add_entry(replace(entry, state="lost"))
+        for entry in list(self._entries_by_key.values()):
+            if entry.key in message_ids:
+                continue
+            if entry.is_unfinished():
+                self._add_entry(replace(entry, state="lost"))
+            elif entry.state == "delivered":
+                self._add_entry(replace(entry, is_unlisted=True))
         for message in messages:
-            self._add_sent_message(message, self._sent_sort_key)
+            self._add_entry(self._create_sent_entry(message, self._sent_sort_key))
+        self._store_entries(self._entries_by_key)
+
+    def _store_entries(self, entries_by_key: dict[str, MessageEntry]) -> None:
+        """A later gateway needs these to tell which messages the node has lost."""
+        entries = tuple(
+            entry
+            for entry in entries_by_key.values()
+            if entry.is_unfinished() or entry.state == "lost"
+        )[-MAX_SENT_MESSAGE_COUNT:]
+        if entries or self._stored_entries:  # Even if equal: a restore may have replaced the file.
+            self._stored_entries = entries
+            write_state_file(self._entries_path, StoredEntries(entries))
 
     def _add_entry(self, entry: MessageEntry) -> None:
         if entry != self._entries_by_key.get(entry.key):

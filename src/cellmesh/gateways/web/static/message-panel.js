@@ -120,6 +120,7 @@ export class MessagePanel {
     for (const key of this.#unverifiedKeys) {
       const entry = this.#entries.get(key);
       if (isUnfinished(entry)) this.#entries.set(key, { ...entry, state: "lost" });
+      if (entry.state === "delivered") this.#entries.set(key, { ...entry, is_unlisted: true });
     }
     this.#unverifiedKeys.clear();
   }

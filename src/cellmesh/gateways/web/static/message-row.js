@@ -4,7 +4,7 @@ import { isChannel, isInboxNotice, isIncomingDirect, isOutgoing } from "./conver
 import { createBadge, createElement } from "./dom.js";
 import { formatTimestamp } from "./format.js";
 
-function createStateBadge({ state, recipient, delay_warning }) {
+function createStateBadge({ state, recipient, delay_warning, is_unlisted }) {
   switch (state) {
     case "pending":
       return createBadge("Pending: no other radio has it yet", "warning");
@@ -13,7 +13,9 @@ function createStateBadge({ state, recipient, delay_warning }) {
         ? createBadge("Acknowledged: another radio has it")
         : createBadge("Acknowledged, not delivered yet", "warning");
     case "delivered":
-      return createBadge("✓ Delivered", "success");
+      return is_unlisted
+        ? createBadge("Was delivered, but a restore may have erased it", "warning")
+        : createBadge("✓ Delivered", "success");
     case "expired":
       return createBadge("Expired: no receipt, and your radio has stopped trying", "danger");
     case "lost":
