@@ -161,7 +161,7 @@ class StubNode:
                     except InputError:
                         response = {"error": requests.Error("refused", f"no record: {request}")}
                     self._send_line(connection, response)
-                    if isinstance(request, requests.Subscribe):
+                    if isinstance(request, requests.Subscribe) and "error" not in response:
                         self._topics_by_subscriber[connection] = request.topics
                         for item in self.inbox[request.after_cursor :]:
                             self._send_line(connection, item)
@@ -179,6 +179,11 @@ class StubNode:
                 return find_record(view for view in self.views if view.name == name)
             case requests.ReadInbox(after_cursor=after_cursor, limit=limit):
                 return self.inbox[after_cursor:][:limit]
+            case requests.Subscribe(after_cursor=cursor, after_received_at=float(received_at)):
+                find_record(
+                    i for i in self.inbox if (i.cursor, i.received_at) == (cursor, received_at)
+                )
+                return self._get_result(msgspec.structs.replace(request, after_received_at=None))
             case requests.ListSentMessages():
                 return self.sent_messages
             case requests.GetSentMessage(message_id=message_id):
