@@ -11,6 +11,7 @@ MARGIN_SMOOTHING = 0.25  # Averages 7 frames, which reduces fading of 3 dB to ab
 PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by distance.
 NEARNESS_SCALE = 1.7  # The range of a relay, as a multiple of the median distance of those heard.
 MIN_NEARNESS = 0.1  # Two relays at the limit of their range still share some readers.
+SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
 NEIGHBOUR_TIMEOUT_LAPS = 7  # A link that loses half of its frames times out once in 128 laps.
 

@@ -5,7 +5,7 @@ from enum import Enum, auto
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.duty import AirtimeBudget
-from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
@@ -42,7 +42,6 @@ from cellmesh.protocol.wire.frames import (
 )
 
 ABSENCE_LAPS = 3  # A relay sends an entry in about this many turns, so all may have been missed.
-SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,

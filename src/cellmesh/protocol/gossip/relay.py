@@ -112,7 +112,7 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
         self.queue.set_peers(peers, relay_count)
-        self.rows.is_single_path = not self.queue.has_parallel_paths()
+        self.rows.is_single_path = self._repair.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
             for address in self._grid.repeaters:
                 if held := self._state.store.entries.get(("site", address)):
@@ -268,10 +268,11 @@ class Relay:
             Form.FULL, body.free_bits // MIN_ROW_SIZE_BITS, now_us
         )
         due_bits = count_row_bits(body, rows[:due_count])
-        is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog
-        has_sketch = is_idle and rng.random() < SKETCH_SHARE
-        digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
-        repair.add_digests(body, digest_count, now_us)
+        is_idle = 2 * due_bits < body.free_bits and not backlog
+        has_sketch = is_idle and has_spare_airtime and rng.random() < SKETCH_SHARE
+        # Digests are short, and a relay that has spent its airtime is the likeliest to differ.
+        has_digest_room = is_idle and not has_sketch and (has_spare_airtime or self.queue.peers)
+        repair.add_digests(body, SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT, now_us)
         unsent_bits = 0  # On a single path, no other relay carries an entry that does not fit here.
         if self.queue.has_parallel_paths() and not self.has_dependent_radio:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable
 
-from cellmesh.protocol.access.neighbours import MIN_NEARNESS
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
@@ -61,6 +61,7 @@ class Repair:
         self.settle_us = SETTLE_ROUNDS * grid.round_us
         self.gap_timer = GapTimer(grid, state)
         self.is_relay = False
+        self.is_single_path = False
         self.unanswered_count = 0  # Of requests that were sent again since the last progress.
         self.has_progress = False  # A request was answered since the caller last cleared this.
         self.has_oversized_request = False  # The last frame was too small for one, even if empty.
@@ -372,7 +373,9 @@ class Repair:
             if scope not in self._surpluses:  # Else another relay has listed entries that it lacks.
                 self._requests.pop(scope, None)
             advertised_us = self._advertised_us.get(scope, 0)
-            self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
+            # On a single path, the peer on the other side has not heard that digest.
+            share = exposure * (SINGLE_PATH_EXPOSURE if self.is_single_path else 1)
+            self._advertised_us[scope] = advertised_us + share * (now_us - advertised_us)
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
                 self._unconfirmed_topics.discard(scope.topic)
