@@ -117,7 +117,7 @@ class TurnScheduler:
             for key, each in self._neighbours.items()
             if each.usage
             and max(each.turn_us, each.usage_us) > since_us
-            and (key in self.peers or each.margin_db > GOOD_MARGIN_DB)
+            and (key in self.peers or each.margin_db > GOOD_MARGIN_DB or each.turn_us <= since_us)
         ]
         claims = [Claim(self._context.address, self._colour)]
         if usages:

@@ -4,6 +4,7 @@ from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
+from cellmesh.protocol.access.discovery import GroupDiscovery
 from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
@@ -70,6 +71,7 @@ class Gossip:
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
         self._session_coder = SessionCoder(state, grid.owner_count)
         self._liveness = Liveness(context, clock, state.replica)
+        self._discovery = GroupDiscovery(context, grid, state.replica)
         self._repair = Repair(context, grid, state, self._offer_entry)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, clock, state, self._fragmenter)
@@ -185,6 +187,8 @@ class Gossip:
                     self.uplink.note_exceptions(item, origin.time_us)
             else:
                 self._receive_beacon_item(item, frame, margin_db, now_us)
+        if not origin.is_turn and self._is_sparse_relay():
+            self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
         if origin.is_turn and state.inbox.blocked_messages:
             self._entries.review_gaps(frame.items, now_us)
@@ -251,9 +255,9 @@ class Gossip:
         self._turns.note_usage(item, now_us)
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
             received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
-            self._window.are_turns_lost = self._turns.are_turns_lost()
-            if not self._window.are_turns_lost:
+            if self._window.are_turns_lost and not self._turns.are_turns_lost():
                 self.uplink.announce_usage(None, now_us)
+            self._window.are_turns_lost = self._turns.are_turns_lost()
             self._borrower.release_colours(lost_mask)
             relay.note_received_turns(received_mask, sender, frame.slot)
             if not relay.queue.has_parallel_paths():
@@ -324,17 +328,20 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
-        frame = None
+        frame, is_probe = None, False
         if activity is Activity.REPORT:
             row = uplink.start_report(slot, now_us)
             self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
                 self._queue_own_items(self.relay, row, now_us)
-                if not self._needs_own_report(now_us):
+                is_probe = not self._needs_own_report(now_us)
+                if is_probe and not self._claim_probe(now_us):
                     return
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             return
-        if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
+        if is_probe:
+            frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+        elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.WINDOW:
             frame = self._build_window(slot, now_us)
@@ -367,6 +374,26 @@ class Gossip:
     def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
         return self._backbone.has_probed(now_us) and not relay.queue.list_keys()
+
+    def _is_sparse_relay(self) -> bool:
+        relay = self.relay
+        return (
+            relay is not None and bool(relay.queue.peers) and not relay.queue.has_parallel_paths()
+        )
+
+    def _claim_probe(self, now_us: int) -> bool:
+        """A repeater sends none, because it would destroy the reports that share its slot."""
+        may_probe = self._is_sparse_relay() and not self._context.is_repeater
+        return may_probe and self._discovery.claim_probe(now_us)
+
+    def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
+        """Send the own claim in a window if the sender is a relay whose turns are not heard."""
+        is_from_relay = not frame.items or TurnUsage in map(
+            type, frame.items
+        )  # A probe or a claim.
+        if is_from_relay and frame.origin.sender not in self._neighbours.list_relays(now_us):
+            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            self.uplink.announce_usage(usage, now_us)
 
     def _needs_recruiting_report(self, now_us: int) -> bool:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)

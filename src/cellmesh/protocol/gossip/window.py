@@ -16,6 +16,7 @@ from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 4  # A report has room for one receipt, and a window for this many.
+CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 OFFER_LOAD = 8  # Offers in a window, if all owners had one. Few hold the same entry.
 
 
@@ -87,10 +88,12 @@ class Window:
         self.backoff.note_idle_window()
 
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
+        share = 1.0
         if not (is_fresh := self.has_due_entries(is_relay, now_us)):
             self.backoff.reset_probability()
+            share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
-        return self._context.rng.random() < self.backoff.get_probability(slot, is_fresh)
+        return self._context.rng.random() < share * self.backoff.get_probability(slot, is_fresh)
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
