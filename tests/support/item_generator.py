@@ -130,7 +130,10 @@ class ItemGenerator:
         session, kind = self._draw_session(), self._rng.choice(CELL_KINDS)
         if kind in ROW_KINDS:
             sequence, value = self._draw_cell(kind)
-            return CellWrite(session, kind, sequence, value, sequence)
+            lineage = self._draw_tuple(
+                lambda: (self._draw_integer(), self._rng.getrandbits(SHORT_ID_BITS))
+            )
+            return CellWrite(session, kind, sequence, value, sequence, (), lineage)
         sequence, stamp = 1 + self._draw_integer(), self._draw_integer(1 << 40)
         short_ids = self._draw_tuple(lambda: self._rng.getrandbits(SHORT_ID_BITS))
         return CellWrite(session, kind, sequence, self._draw_text(), stamp, short_ids)

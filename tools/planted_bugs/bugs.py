@@ -87,8 +87,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "never adopt a later write from a lost disk",
         "cells/owner.py",
-        "if own is None or not self._is_own_write_later(own, other):",
-        "if own is None:",
+        "        if own.kind in self.written_us:\n",
+        "        if True:\n",
     ),
     PlantedBug(
         "let a republished row displace a later write",

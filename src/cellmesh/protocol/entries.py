@@ -85,6 +85,8 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     stamp: int
     # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
     clockless_ids: tuple[int, ...] = ()
+    # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
+    earlier_sessions: tuple[tuple[int, int], ...] = ()
 
     @cached_property
     def key(self) -> Key:
@@ -92,7 +94,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
 
     @cached_property
     def order(self) -> tuple[int, ...]:
-        return (self.stamp, *self.session.order, self.sequence)
+        return (self.stamp, *self.session.order, self.sequence) + (0,) * len(self.earlier_sessions)
 
 
 class SessionEnd(SessionEntry, frozen=True, tag=2):

@@ -208,7 +208,7 @@ class ReplicatedState:
                 now_us - owner.written_us[kind] if kind in owner.written_us else None,
             )
             for kind, cell in enumerate(owner.cells)
-            if cell is not None
+            if cell is not None and not owner.has_conflict(kind)
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
 

@@ -1,7 +1,7 @@
 """The node's own session and cells."""
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -15,6 +15,14 @@ from cellmesh.protocol.cells.rows import (
     TEXT_KINDS,
     TICK_US,
     Cell,
+)
+from cellmesh.protocol.cells.write_order import (
+    MAX_CLOCKLESS_ID_COUNT,
+    RowOrigin,
+    WriteOrder,
+    compare_row_writes,
+    compare_text_writes,
+    extend_lineage,
 )
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -35,16 +43,8 @@ LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
-MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
-
-
-class RowOrigin(NamedTuple):
-    """The run in which a client wrote a row cell. Its mesh clock may have been behind."""
-
-    session: Session
-    clock_offset_s: int | None  # Its wall clock, if that was set, minus its mesh clock.
 
 
 class Owner:
@@ -142,16 +142,27 @@ class Owner:
             self._supersede_lost_session(session, now_us)
 
     def note_other_write(self, other: CellWrite, now_us: int) -> None:
-        """Take a write from a lost disk: adopt it, or stamp the present value above it."""
+        """Take a write from a lost disk: adopt it, or stamp the present value above it.
+
+        If their order is unknown, neither replaces the other until a client writes again.
+        """
         own = self._writes.get(other.kind)
         if self.is_ended or (own is not None and own.order >= other.order):
             return
-        if own is None or not self._is_own_write_later(own, other):
+        if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
-            self._republish_write(other, now_us)
-        else:
+            self._republish_write(other, now_us, earlier_sessions=())
+        elif order is WriteOrder.OWN_IS_LATER:
+            self._set_conflict(own.kind, False)
             self._republish_write(own, now_us, stamp=other.stamp + 1)
+        else:
+            self._set_conflict(own.kind, True)
+
+    def has_conflict(self, kind: int) -> bool:
+        """Return whether a write of a lost disk may be later than the stored one."""
+        origin = self._origins.get(kind)
+        return origin is not None and origin.has_conflict
 
     def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
         """Take proof that another node holds `cell`, of the current session."""
@@ -169,22 +180,14 @@ class Owner:
         history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
         self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
 
-    def _is_own_write_later(self, own: CellWrite, other: CellWrite) -> bool:
-        """`other` has the higher stamp, which proves nothing if `own` had no wall clock."""
+    def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
         if own.kind in self.written_us:
-            return True
-        if (origin := self._origins.get(own.kind)) and origin.session != other.session:
-            is_other_history = origin.session.history_id != other.session.history_id
-            if not is_other_history and other.session.epoch > origin.session.epoch:
-                return False  # `other` may descend from `own`, which no clock can rule out.
-            tick_count, offset_s = 0, self._get_clock_offset_s()
-            if origin.clock_offset_s is not None and offset_s is not None:
-                tick_count = round((origin.clock_offset_s - offset_s) * SECOND_US / TICK_US)
-                tick_count += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
-            return tick_count > 0 if tick_count else is_other_history
-        if not own.clockless_ids or len(other.clockless_ids) == MAX_CLOCKLESS_ID_COUNT:
-            return False
-        return own.clockless_ids[-1] not in other.clockless_ids
+            return WriteOrder.OWN_IS_LATER
+        if own.kind in TEXT_KINDS:
+            return compare_text_writes(own, other)
+        if origin := self._origins.get(own.kind):
+            return compare_row_writes(own, origin, other, self._get_clock_offset_s())
+        return WriteOrder.OTHER_IS_LATER  # `own` was adopted or migrated.
 
     def _get_clock_offset_s(self) -> int | None:
         if self._context.boot_wall_clock_s < MIN_SET_WALL_CLOCK_S:
@@ -195,6 +198,10 @@ class Owner:
         if origin != self._origins.get(kind):
             self._origins[kind] = origin
             self._context.store_record(f"{ORIGIN_KEY_PREFIX}{kind}", origin)
+
+    def _set_conflict(self, kind: int, has_conflict: bool) -> None:
+        if origin := self._origins.get(kind):
+            self._set_origin(kind, origin._replace(has_conflict=has_conflict))
 
     def _get_tick_stamp(self, time_us: int) -> int:
         return (time_us + self._clock.offset_us) // TICK_US << SUBTICK_BITS
@@ -209,6 +216,9 @@ class Owner:
         context.emit_event(SessionStarted(epoch, session_id))
         self._publish_entry(self.session, now_us, now_us)
         for write in list(self._writes.values()):
+            if origin := self._origins.get(write.kind):
+                later_sessions = extend_lineage(origin.later_sessions, self.session)
+                self._set_origin(write.kind, origin._replace(later_sessions=later_sessions))
             self._republish_write(write, now_us)
 
     def _republish_write(self, write: CellWrite, now_us: int, **changes: Any) -> None:

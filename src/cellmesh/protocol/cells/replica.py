@@ -247,9 +247,7 @@ class Replica:
             if shown is None or shown.session == record.session:
                 continue
             if cell is None or cell.sequence < shown.cell.sequence:
-                self.lost_writes.append(
-                    CellWrite(shown.session, kind, *shown.cell, shown.cell.sequence)
-                )
+                self.lost_writes.append(self._shown_rows.create_write(record.session.owner, kind))
 
     @staticmethod
     def _has_text_cells(record: OwnerRecord, kinds: Sequence[int] = TEXT_KINDS) -> bool:

@@ -7,11 +7,13 @@ can then be overwritten.
 from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import CELL_KINDS, Cell
+from cellmesh.protocol.cells.write_order import ShortSession, extend_lineage
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Effects
-from cellmesh.protocol.entries import Session
+from cellmesh.protocol.entries import CellWrite, Session
 
 SHOWN_ROWS_KEY_PREFIX = "shown-rows/"
+SHOWN_SESSIONS_KEY_PREFIX = "shown-sessions/"
 LOG_RECORD_COUNT = 32  # So many turns hold as many cells as record 0 does in a large mesh.
 
 
@@ -19,6 +21,10 @@ class ShownCell(NamedTuple):
     session: Session
     cell: Cell
     written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
+
+
+def _get_cell_index(owner: int, kind: int) -> int:
+    return owner * len(CELL_KINDS) + kind
 
 
 class ShownRowLog:
@@ -32,12 +38,21 @@ class ShownRowLog:
         ):
             cell = Cell(sequence, tuple(value) if isinstance(value, list) else value)
             self._cells[index] = ShownCell(session, cell, DISTANT_PAST_US)
+        lineages = context.load_records(SHOWN_SESSIONS_KEY_PREFIX, tuple[ShortSession, ...])
+        self._earlier_sessions = {int(index): lineage for index, lineage in lineages}
         self._record_index = -1
         self._record = self._cells
         self._effects: Effects | None = None  # Those that sync `_record`.
 
     def get_cell(self, owner: int, kind: int) -> ShownCell | None:
-        return self._cells.get(owner * len(CELL_KINDS) + kind)
+        return self._cells.get(_get_cell_index(owner, kind))
+
+    def create_write(self, owner: int, kind: int) -> CellWrite:
+        """Return the entry that takes a shown cell back to its owner."""
+        index = _get_cell_index(owner, kind)
+        session, cell, _ = self._cells[index]
+        lineage = self._earlier_sessions.get(index, ())
+        return CellWrite(session, kind, *cell, cell.sequence, earlier_sessions=lineage)
 
     def store_cell(self, kind: int, shown: ShownCell) -> None:
         context = self._context
@@ -46,5 +61,9 @@ class ShownRowLog:
             self._record_index = (self._record_index + 1) % LOG_RECORD_COUNT
             self._record = {} if self._record_index else self._cells
             context.require_record(f"{SHOWN_ROWS_KEY_PREFIX}{self._record_index}", self._record)
-        index = shown.session.owner * len(CELL_KINDS) + kind
+        index = _get_cell_index(shown.session.owner, kind)
+        if (previous := self._cells.get(index)) and previous.session != shown.session:
+            lineage = extend_lineage(self._earlier_sessions.get(index, ()), previous.session)
+            self._earlier_sessions[index] = lineage
+            context.require_record(f"{SHOWN_SESSIONS_KEY_PREFIX}{index}", lineage)
         self._cells[index] = self._record[index] = shown

@@ -106,6 +106,10 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
     write_value(writer, write.kind, write.value)
     if write.kind in ROW_KINDS:
         write_row_sequence(writer, write.sequence)
+        writer.write_unsigned(len(write.earlier_sessions))
+        for epoch, short_id in write.earlier_sessions:
+            writer.write_unsigned(epoch, 2)
+            writer.write_bits(short_id, SHORT_ID_BITS)
         return
     writer.write_unsigned(write.sequence - 1)
     writer.write_unsigned(write.stamp, STAMP_ORDER)
@@ -119,7 +123,11 @@ def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
     value = read_value(reader, kind)
     if kind in ROW_KINDS:
         sequence = read_row_sequence(reader)
-        return CellWrite(session, kind, sequence, value, sequence)
+        earlier_sessions = tuple(
+            (reader.read_unsigned(2), reader.read_bits(SHORT_ID_BITS))
+            for _ in range(reader.read_unsigned())
+        )
+        return CellWrite(session, kind, sequence, value, sequence, (), earlier_sessions)
     sequence, stamp = reader.read_unsigned() + 1, reader.read_unsigned(STAMP_ORDER, MAX_STAMP)
     short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
     return CellWrite(session, kind, sequence, value, stamp, short_ids)

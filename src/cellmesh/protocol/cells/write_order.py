@@ -1,0 +1,76 @@
+"""Orders an owner's stored write against one of a lost disk, which has a higher stamp.
+
+The stamps alone prove nothing: the stored write may have been made on a clock that was behind.
+"""
+
+from enum import Enum, auto
+from typing import NamedTuple
+
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.entries import CellWrite, Session, get_short_id
+
+MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+MAX_LINEAGE_LENGTH = 8  # Of `RowOrigin.later_sessions` and `CellWrite.earlier_sessions`.
+
+ShortSession = tuple[int, int]  # (epoch, short id)
+
+
+class WriteOrder(Enum):
+    OWN_IS_LATER = auto()
+    OTHER_IS_LATER = auto()
+    UNKNOWN = auto()
+
+
+class RowOrigin(NamedTuple):
+    """The run in which a client wrote a row cell. Its mesh clock may have been behind."""
+
+    session: Session
+    clock_offset_s: int | None  # Its wall clock, if that was set, minus its mesh clock.
+    later_sessions: tuple[ShortSession, ...] = ()  # The last ones that republished the write.
+    has_conflict: bool = False  # Its order against a write of a lost disk was `UNKNOWN`.
+
+
+def get_short_session(session: Session) -> ShortSession:
+    return session.epoch, get_short_id(session.session_id)
+
+
+def extend_lineage(lineage: tuple[ShortSession, ...], session: Session) -> tuple[ShortSession, ...]:
+    return (*lineage, get_short_session(session))[-MAX_LINEAGE_LENGTH:]
+
+
+def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
+    if (
+        own.clockless_ids
+        and len(other.clockless_ids) < MAX_CLOCKLESS_ID_COUNT
+        and own.clockless_ids[-1] not in other.clockless_ids
+    ):
+        return WriteOrder.OWN_IS_LATER
+    return WriteOrder.OTHER_IS_LATER
+
+
+def compare_row_writes(
+    own: CellWrite, origin: RowOrigin, other: CellWrite, clock_offset_s: int | None
+) -> WriteOrder:
+    """`clock_offset_s` is the present counterpart of `origin.clock_offset_s`.
+
+    Either clock may have jumped, so the clocks only confirm an order that the sessions suggest.
+    """
+    own_lineage = {get_short_session(origin.session), *origin.later_sessions}
+    other_lineage = {*other.earlier_sessions, get_short_session(other.session)}
+    if own_lineage & other_lineage:
+        return WriteOrder.OTHER_IS_LATER
+    lead_ticks = None  # By how much `own` is later on the wall clock.
+    if origin.clock_offset_s is not None and clock_offset_s is not None:
+        lead_ticks = round((origin.clock_offset_s - clock_offset_s) * SECOND_US / TICK_US)
+        lead_ticks += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
+    is_concurrent = (
+        other.session.history_id != origin.session.history_id
+        or other.session.epoch < origin.session.epoch
+        or any(epoch == origin.session.epoch for epoch, _ in other_lineage)
+    )
+    if is_concurrent and (lead_ticks is None or lead_ticks >= 0):
+        return WriteOrder.OWN_IS_LATER
+    if not (is_concurrent or origin.has_conflict) and lead_ticks is not None and lead_ticks <= 0:
+        return WriteOrder.OTHER_IS_LATER
+    return WriteOrder.UNKNOWN

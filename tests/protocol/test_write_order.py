@@ -1,0 +1,85 @@
+"""A write made after a disk loss survives a restart, and a write on an old disk never returns."""
+
+import pytest
+
+from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.values import CellKind
+
+POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
+STATUSES = [StatusWrite("all clear"), StatusWrite("need evacuation")]
+READERS = ["ridge", "ben", "cho"]
+
+
+def restart_nodes(mesh, nodes, *disk_actions):
+    for action in ("crash", *disk_actions, "start"):
+        mesh.apply_action(action, nodes)
+
+
+def read_values(mesh, kind, nodes=("ana", *READERS)):
+    copies = [mesh.read_cell(node, "ana", kind) for node in nodes]
+    return {copy and copy.value for copy in copies}
+
+
+def publish_write(mesh, write):
+    copy = mesh.write_cell("ana", write)
+    mesh.wait_until(lambda: read_values(mesh, copy.kind) == {copy.value}, 180)
+    return copy
+
+
+def write_before_rejoin(mesh, disk_action, write):
+    """Lose the disk, write and restart, all out of range; then rejoin."""
+    mesh.advance(120)
+    mesh.apply_action("partition", ["ana"])
+    restart_nodes(mesh, ["ana"], disk_action)
+    copy = mesh.write_cell("ana", write)
+    mesh.advance(1)
+    restart_nodes(mesh, ["ana"])
+    mesh.apply_action("heal")
+    mesh.advance(300)
+    return copy
+
+
+@pytest.mark.parametrize("writes", [POSITIONS, STATUSES], ids=["position", "status"])
+@pytest.mark.parametrize("is_clock_set", [True, False])
+@pytest.mark.parametrize("disk_action", ["restore", "wipe"])
+def test_write_survives_a_restart_before_the_rejoin(start_mesh, disk_action, is_clock_set, writes):
+    mesh = start_mesh(duration_s=1300)
+    if not is_clock_set:
+        mesh.apply_action("clock_unset", ["ana"])
+    mesh.apply_action("snapshot", ["ana"])
+    for write in (POSITIONS[2], writes[0]):
+        restart_nodes(mesh, ["ana"])
+        publish_write(mesh, write)
+    expected = write_before_rejoin(mesh, disk_action, writes[1])
+    assert read_values(mesh, expected.kind) == {expected.value}
+    assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("is_stored_write_later", [True, False])
+def test_positions_of_unknown_order_wait_for_the_next_write(start_mesh, is_stored_write_later):
+    """No reader shows a session of epoch 2, and the wall clock favours the stored write."""
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("partition", ["ana"])
+    mesh.apply_action("snapshot", ["ana"])
+    restart_nodes(mesh, ["ana"])
+    mesh.write_cell("ana", POSITIONS[1])
+    mesh.advance(1)
+    if not is_stored_write_later:
+        mesh.apply_action("snapshot", ["ana"])
+    restart_nodes(mesh, ["ana"])
+    mesh.apply_action("heal")
+    shown = publish_write(mesh, POSITIONS[0])
+    if is_stored_write_later:
+        write_before_rejoin(mesh, "restore", POSITIONS[1])
+    else:
+        mesh.apply_action("clock_step", ["ana"], -3600)
+        restart_nodes(mesh, ["ana"], "restore")
+        mesh.advance(300)
+    for _ in range(2):
+        assert read_values(mesh, CellKind.POSITION, ["ana"]) == {None}
+        assert read_values(mesh, CellKind.POSITION, READERS) == {shown.value}
+        mesh.apply_action("clock_step", ["ana"], 7200)
+        restart_nodes(mesh, ["ana"])
+        mesh.advance(240)
+    publish_write(mesh, POSITIONS[2])
+    assert mesh.finish().violations == []
