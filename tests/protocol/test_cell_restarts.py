@@ -4,7 +4,7 @@ import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.cells.rows import POSITION, Form
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import CellKind
 
@@ -122,3 +122,64 @@ def test_adopted_status_is_not_dated_to_its_adoption(start_mesh):
     mesh.wait_until(lambda: shows_status("need help"), 180)
     age_us = mesh.get_owner("ben", "ana").cells[CellKind.STATUS].value_age_us
     assert age_us is None or age_us >= 400 * SECOND_US
+
+
+@pytest.mark.parametrize("is_shut_down", [False, True])
+def test_gone_owner_that_is_heard_in_an_unknown_session_is_catching_up(ana, ben, is_shut_down):
+    address, replica = ana.session.owner, ben.state.replica
+    if is_shut_down:
+        ana.state.owner.end_session(0)
+        ben.merge_entries(ana.state.store.get_entry(("end", address)))
+        replica.note_evidence([address], 30 * SECOND_US, 60 * SECOND_US)
+        assert replica.get_state(address) is OwnerState.GONE
+    replica.expire_owners(1000 * SECOND_US)
+    replica.note_evidence([address], 90 * SECOND_US, 1000 * SECOND_US)
+    assert replica.get_state(address) is OwnerState.GONE
+    replica.note_evidence([address], 990 * SECOND_US, 1000 * SECOND_US)
+    assert ben.context.effects.changed_owners == [address]
+    while replica.next_expiry_us < 1890 * SECOND_US:
+        replica.expire_owners(replica.next_expiry_us)
+    assert replica.get_state(address) is OwnerState.CATCHING_UP
+    assert replica.next_expiry_us <= 1900 * SECOND_US
+    replica.expire_owners(replica.next_expiry_us)
+    assert replica.get_state(address) is OwnerState.GONE
+
+
+def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben):
+    address = ana.session.owner
+    ben.state.replica.expire_owners(600 * SECOND_US)
+    ben = ben.boot_successor()
+    ben.state.replica.note_evidence([address], -605 * SECOND_US, 10 * SECOND_US)
+    replica = ben.boot_successor().state.replica
+    replica.expire_owners(300 * SECOND_US)
+    assert replica.get_state(address) is OwnerState.GONE
+
+
+@pytest.mark.parametrize(
+    ("evidence_s", "expected"), [(-120, OwnerState.GONE), (60, OwnerState.CATCHING_UP)]
+)
+def test_notice_without_an_age_yields_only_to_later_evidence(ana, ben, evidence_s, expected):
+    address, replica = ana.session.owner, ben.state.replica
+    ana.state.owner.end_session(0)
+    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
+    replica.note_evidence([address], evidence_s * SECOND_US, 90 * SECOND_US)
+    replica.expire_owners(160 * SECOND_US)
+    assert replica.get_state(address) is expected
+
+
+@pytest.mark.parametrize("running_time_s", [0.1, 5, 15])
+@pytest.mark.parametrize("stop_action", ["crash", "shutdown"])
+def test_shutdown_soon_after_a_wipe_is_reported(start_mesh, stop_action, running_time_s):
+    mesh = start_mesh(duration_s=1200)
+    for _ in range(2):
+        mesh.apply_action(stop_action, ["ana"])
+        mesh.advance(60)
+        mesh.apply_action("start", ["ana"])
+        mesh.advance(120)
+    assert get_state(mesh) is OwnerState.ALIVE
+    restart_node(mesh, "ana", "wipe")
+    mesh.advance(running_time_s)
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(120)
+    assert get_state(mesh) is OwnerState.GONE
+    assert mesh.finish().violations == []

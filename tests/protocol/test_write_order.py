@@ -83,3 +83,40 @@ def test_positions_of_unknown_order_wait_for_the_next_write(start_mesh, is_store
         mesh.advance(240)
     publish_write(mesh, POSITIONS[2])
     assert mesh.finish().violations == []
+
+
+def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_mesh):
+    mesh, step_s = start_mesh(duration_s=1200), 30 * 365 * 86400
+    mesh.apply_action("clock_step", ["ana"], -step_s)
+    restart_nodes(mesh, ["ana"])
+    publish_write(mesh, STATUSES[0])
+    mesh.apply_action("snapshot", ["ana"])
+    mesh.apply_action("clock_step", ["ana"], step_s)
+    restart_nodes(mesh, ["ana"])
+    expected = publish_write(mesh, STATUSES[1])
+    restart_nodes(mesh, ["ana"], "restore")
+    mesh.advance(240)
+    assert read_values(mesh, expected.kind) == {expected.value}
+    assert mesh.finish().violations == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")
+@pytest.mark.parametrize("reader", ["ana", "ben"])
+def test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back(start_mesh, reader):
+    mesh = start_mesh(duration_s=1200)
+    old_copy = publish_write(mesh, STATUSES[0])
+    mesh.apply_action("snapshot", ["ana", "ben"])
+    publish_write(mesh, STATUSES[1])
+    mesh.apply_action("partition", ["ana", "ben"])
+    restart_nodes(mesh, ["ana", "ben"], "restore")
+    mesh.advance(400)
+    assert read_values(mesh, old_copy.kind, [reader]) != {old_copy.value}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-write-lost-before-rejoin.md")
+def test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+    publish_write(mesh, STATUSES[0])
+    mesh.apply_action("clock_step", ["ana"], -3600)
+    expected = write_before_rejoin(mesh, "wipe", STATUSES[1])
+    assert read_values(mesh, expected.kind) == {expected.value}

@@ -81,8 +81,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "never raise the epoch after a wipe",
         "cells/owner.py",
-        "if other != self.session and other.epoch >= self.session.epoch and",
-        "if False and",
+        "if other != self.session and other.epoch >= self.session.epoch:",
+        "if False:",
     ),
     PlantedBug(
         "never adopt a later write from a lost disk",

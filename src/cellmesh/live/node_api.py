@@ -267,7 +267,7 @@ class NodeApi:
     def _observe_effects(self, time_us: int, effects: events.Effects) -> None:
         for copy in effects.shown_copies:
             self._shown_copies[copy.owner][copy.kind] = copy
-        self._notify_owners([copy.owner for copy in effects.shown_copies])
+        self._notify_owners([copy.owner for copy in effects.shown_copies] + effects.changed_owners)
         for event in effects.events:
             match event:
                 case events.CellStored(copy):

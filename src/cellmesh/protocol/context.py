@@ -82,6 +82,7 @@ class NodeContext:
             self.flush_deferred_records()
         elif not (
             effects.shown_copies
+            or effects.changed_owners
             or effects.events
             or effects.held_copies
             or effects.transmission

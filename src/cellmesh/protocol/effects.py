@@ -170,3 +170,4 @@ class Effects:
     events: list[Event] = field(default_factory=list)
     transmission: Transmission | None = None
     sense_carrier: bool = False
+    changed_owners: list[int] = field(default_factory=list)  # Views that changed in another way.

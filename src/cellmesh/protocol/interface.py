@@ -13,7 +13,7 @@ from cellmesh.protocol.values import CellCopy, CellKind, MessageId
 
 class OwnerState(StrEnum):
     ALIVE = "alive"
-    CATCHING_UP = "catching_up"  # No evidence from the owner since this reader booted.
+    CATCHING_UP = "catching_up"  # No cell is proven current, and the owner is not known gone.
     GONE = "gone"
 
 

@@ -179,10 +179,6 @@ class ReplicatedState:
         """Return the held row in `form`, or in the fullest form that is held."""
         owner, offset_us = self.owner, self._clock.offset_us
         if address == self._context.address:
-            if (
-                self.sessions.get_session(address) != owner.session
-            ):  # Superseded during the shutdown.
-                form = Form.HEARTBEAT
             tick = (now_us + offset_us) // TICK_US
             return build_row(address, form, tick, owner.cells, owner.text_sequences)
         record = self.replica.records[address]

@@ -17,6 +17,7 @@ from cellmesh.protocol.cells.rows import (
     Cell,
 )
 from cellmesh.protocol.cells.write_order import (
+    CLOCK_SET_MARKER,
     MAX_CLOCKLESS_ID_COUNT,
     RowOrigin,
     WriteOrder,
@@ -103,13 +104,13 @@ class Owner:
         if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
-        clockless_ids = () if previous is None else previous.clockless_ids
+        clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
             self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
-            clockless_ids = ()
+            clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
             stamp = 1
             short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
@@ -132,7 +133,7 @@ class Owner:
         """Raise the epoch above that of a session which this disk does not know of."""
         if other.history_id != self.session.history_id and not self.has_lost_disk:
             self._record_lost_disk()
-        if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
+        if other != self.session and other.epoch >= self.session.epoch:
             self._supersede_lost_session(other, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
@@ -179,6 +180,8 @@ class Owner:
         self._record_lost_disk()
         history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
         self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
+        if self.is_ended:  # A store keeps only the notice of the highest epoch.
+            self.end_session(now_us)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
         if own.kind in self.written_us:

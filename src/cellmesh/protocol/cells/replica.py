@@ -61,6 +61,7 @@ class OwnerRecord:
     # What a client last saw, perhaps of an earlier session. It stays while the owner is gone.
     shown_cells: dict[int, ShownCell] = field(default_factory=dict)
     ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
+    end_learned_us: int = DISTANT_PAST_US  # When this node first held that notice.
     is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
 
 
@@ -70,7 +71,6 @@ class Replica:
         self._clock = clock
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT  # The evidence of any session.
-        self.next_expiry_us = MIN_CATCH_UP_US
         self.catch_up_us = MIN_CATCH_UP_US  # The time that evidence needs to reach this node.
         self.lost_writes: list[CellWrite] = []  # To be returned to their owners.
         self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
@@ -80,6 +80,7 @@ class Replica:
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context)
         self._silences = SilenceLog(context)
+        self.next_expiry_us = TICK_US if self._silences.stored_us else MIN_CATCH_UP_US
         row_floors = context.load_record(ROW_FLOORS_KEY, b"")
         for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(row_floors)):
             owner, kind_index = divmod(index, len(ROW_KINDS))
@@ -164,12 +165,16 @@ class Replica:
 
     def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
         record = self.records[end.owner]
-        if record is not None and record.session == end.session:
+        if record is None:
+            return
+        if record.session == end.session:
             position, telemetry = (cell and Cell(*cell) for cell in (end.position, end.telemetry))
             row = Row(end.owner, Form.FULL, 0, position, telemetry, end.text_sequences)
             self._merge_full_row(record, row, created_us)
-            record.ended_us = created_us
-            self._update_view(end.owner, now_us)
+        elif created_us < record.learned_us:
+            return  # Otherwise `end` is of a later session, whose epoch a lost disk has lowered.
+        record.ended_us, record.end_learned_us = created_us, now_us
+        self._update_view(end.owner, now_us)
 
     def expire_owners(self, now_us: int) -> None:
         next_scan_us, silences_us = NEVER_US, {}
@@ -204,9 +209,22 @@ class Replica:
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
         self.heard_us[address] = evidence_us
         if address in self._silences.stored_us:
-            self._silences.remove_silence(address)
+            self._silences.shorten_silence(address, now_us - evidence_us, self.catch_up_us)
         if address in self._gone_addresses:
             self._update_view(address, now_us)
+        if address in self._gone_addresses and self._is_running(address, now_us):
+            self._schedule_expiry(address, now_us)
+            self._withdraw_gone_report(address)
+
+    def _is_running(self, address: int, now_us: int) -> bool:
+        """Return whether the owner has recent evidence, from after any shutdown."""
+        record, heard_us = self.records[address], self.heard_us[address]
+        return heard_us + GONE_TIMEOUT_US > now_us and (
+            record is None or self._is_heard_after_notice(record)
+        )
+
+    def _is_heard_after_notice(self, record: OwnerRecord) -> bool:
+        return self.heard_us[record.session.owner] > record.end_learned_us + MAX_SHUTDOWN_US
 
     def _merge_cell(self, record: OwnerRecord, kind: int, cell: Cell, written_us: int) -> bool:
         held = record.cells[kind]
@@ -280,9 +298,11 @@ class Replica:
 
     def _get_expiry_us(self, address: int) -> int:
         record = self.records[address]
-        if record and record.ended_us is not None:
+        if record and record.ended_us is not None and not self._is_heard_after_notice(record):
             has_restarted = self.heard_us[address] > record.ended_us + MAX_SHUTDOWN_US
             if record.evidence_us < record.required_evidence_us:
+                if record.ended_us == DISTANT_PAST_US:  # The held evidence may precede the notice.
+                    return record.end_learned_us + MAX_SHUTDOWN_US + self.catch_up_us
                 if not has_restarted:  # Evidence of a later session may still be on its way.
                     return max(self.catch_up_us, record.learned_us + MIN_CATCH_UP_US)
             elif not has_restarted or record.ended_us == DISTANT_PAST_US:
@@ -325,26 +345,33 @@ class Replica:
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
-        address, context = record.session.owner, self._context
+        address = record.session.owner
         is_gone = address in self._gone_addresses
         if (
             record.evidence_us < record.required_evidence_us
             or not (record.shown_cells or record.full_row_us >= 0)
             or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
             or address not in self._member_addresses
-            or (is_gone and record.ended_us is not None)
+            or (record.ended_us is not None and (is_gone or self._is_heard_after_notice(record)))
         ):
             return False
         self._alive_addresses.add(address)
+        self._schedule_expiry(address, now_us)
+        if is_gone:
+            self._withdraw_gone_report(address)
+        # The host reports events after copies, so an unreported one would hide the new copies.
+        if OwnerGone(address) in self._context.effects.events:
+            self._context.effects.events.remove(OwnerGone(address))
+        return True
+
+    def _schedule_expiry(self, address: int, now_us: int) -> None:
         expiry_us = self.heard_us[address] + GONE_TIMEOUT_US
         self.next_expiry_us = min(self.next_expiry_us, expiry_us, now_us + self.catch_up_us)
-        if is_gone:
-            self._gone_addresses.remove(address)
-            context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
-            # The host reports events after copies, so an unreported one would hide the new copies.
-            if OwnerGone(address) in context.effects.events:
-                context.effects.events.remove(OwnerGone(address))
-        return True
+
+    def _withdraw_gone_report(self, address: int) -> None:
+        self._gone_addresses.remove(address)
+        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
+        self._context.effects.changed_owners.append(address)
 
     def _report_gone(self, address: int) -> None:
         self._alive_addresses.discard(address)

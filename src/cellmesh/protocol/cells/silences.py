@@ -1,7 +1,7 @@
 """For how long overdue owners have been unheard, so that a restart does not renew their timeout.
 
 A node cannot tell how long it was off, or how old its disk is. So a stored silence counts as if the
-boot had followed the last sync at once, and it is removed in the sync that brings newer evidence.
+boot had followed the last sync at once, and it shrinks in the sync that brings newer evidence.
 """
 
 from cellmesh.protocol.context import NodeContext
@@ -24,6 +24,12 @@ class SilenceLog:
             self.stored_us = silences_us
             self._context.require_record(SILENCES_KEY, silences_us)
 
-    def remove_silence(self, address: int) -> None:
-        del self.stored_us[address]
+    def shorten_silence(self, address: int, silence_us: int, min_silence_us: int) -> None:
+        """Take evidence of the age `silence_us`. After a boot, it may be what the disk counts."""
+        if silence_us >= self.stored_us[address]:
+            return
+        if silence_us >= min_silence_us:
+            self.stored_us[address] = silence_us
+        else:
+            del self.stored_us[address]
         self._context.require_record(SILENCES_KEY, self.stored_us)

@@ -11,6 +11,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.entries import CellWrite, Session, get_short_id
 
 MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+CLOCK_SET_MARKER = 0  # No short id. It ends the `clockless_ids` of a write that had a wall clock.
 MAX_LINEAGE_LENGTH = 8  # Of `RowOrigin.later_sessions` and `CellWrite.earlier_sessions`.
 
 ShortSession = tuple[int, int]  # (epoch, short id)
@@ -42,6 +43,7 @@ def extend_lineage(lineage: tuple[ShortSession, ...], session: Session) -> tuple
 def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
     if (
         own.clockless_ids
+        and own.clockless_ids[-1] != CLOCK_SET_MARKER
         and len(other.clockless_ids) < MAX_CLOCKLESS_ID_COUNT
         and own.clockless_ids[-1] not in other.clockless_ids
     ):
