@@ -1,5 +1,9 @@
 """What a node sends when its airtime is scarce."""
 
+from dataclasses import replace
+
+import pytest
+
 from cellmesh.node.writes import PositionWrite
 from cellmesh.protocol.access.duty import HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
 from cellmesh.protocol.context import SECOND_US
@@ -7,6 +11,7 @@ from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
 
@@ -51,3 +56,11 @@ def test_backlog_of_long_messages_is_sent_in_order_and_about_once(start_mesh):
     mesh.wait_until(lambda: read_texts(mesh, "ben") == texts, 700, 5)
     airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
     assert airtime_us < 1.6 * 4 * SECOND_US * len(texts)
+
+
+@pytest.mark.xfail(strict=True, reason="A node may send for only 3.6 s in an hour.")
+def test_lowest_duty_cycle_limit_gives_no_false_gone_report(tmp_path):
+    scenario = create_close_scenario(duration_s=2400)
+    settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.001))
+    mesh = Simulation(RunSetup(replace(scenario, settings=settings)), tmp_path)
+    assert mesh.finish().summary["false_gone_count"] == 0

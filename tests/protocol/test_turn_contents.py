@@ -8,7 +8,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.entries import Receipt
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Rows, Update
+from cellmesh.protocol.wire.frames import Digest, Rows, Update
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -91,3 +91,12 @@ def test_undelivered_message_is_repeated_with_a_backoff(ana, ridge, has_receipt)
     assert set(attempts.values()) == {second if has_receipt else first}
     assert TIMEOUT_US <= min(attempts) * SECOND_US < 2 * TIMEOUT_US
     assert 5 < len(attempts) < 20
+
+
+def test_idle_relay_without_spare_airtime_advertises_several_digests(start_mesh):
+    ridge = DetachedNode(start_mesh(), "ridge")
+    ridge.advance(30)
+    gossip, slot = ridge.node._gossip, ridge.wait_for_slot(kind=SlotKind.TURN)
+    body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+    gossip.relay.fill_turn(body, slot, False, ridge.now_us)
+    assert len({item.scope for item in body.items if type(item) is Digest}) > 1

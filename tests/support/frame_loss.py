@@ -3,12 +3,14 @@
 from cellmesh.protocol.wire.envelope import Envelope
 
 
-def drop_frames(monkeypatch, is_dropped):
-    """Make every node refuse the frames for which `is_dropped(frame, grid)` is true."""
+def drop_frames(monkeypatch, is_dropped, receiver=None):
+    """Make `receiver`, or every node, refuse the frames for which `is_dropped(frame, grid)`."""
     open_frame = Envelope.open_frame
 
     def open_kept_frame(envelope, request_us, payload):
         frame = open_frame(envelope, request_us, payload)
-        return None if frame is None or is_dropped(frame, envelope._grid) else frame
+        if frame is None or receiver not in (None, envelope._context.address):
+            return frame
+        return None if is_dropped(frame, envelope._grid) else frame
 
     monkeypatch.setattr(Envelope, "open_frame", open_kept_frame)

@@ -236,7 +236,7 @@ class Backbone:
         if address not in self._grid.repeaters:
             cost += RADIO_COST
             score += RADIO_COST + BYPASS_COST * context.is_repeater
-        elif context.is_repeater:
+        elif context.is_repeater and not neighbour.is_one_way():
             cost = route.cost + HOP_COST  # A constant, so that fading does not move the radios.
         if cost > MAX_COST:
             return None

@@ -13,6 +13,7 @@ NEARNESS_SCALE = 1.7  # The range of a relay, as a multiple of the median distan
 MIN_NEARNESS = 0.1  # Two relays at the limit of their range still share some readers.
 SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 GOOD_MARGIN_DB = 7  # Fading of 3 dB loses 1% of the frames at this margin.
+ONE_WAY_MISSED_COUNT = 4  # Successive turns. After two, a relay has looked for another colour.
 NEIGHBOUR_TIMEOUT_LAPS = 7  # A link that loses half of its frames times out once in 128 laps.
 
 
@@ -25,7 +26,11 @@ class Neighbour:
     usage: TurnUsage | None = None
     usage_us: int = DISTANT_PAST_US
     failure_count: float = 0  # This node's reports that had no echo while it was the parent.
+    missed_turn_count: int = 0  # This node's successive turns that it has reported as missed.
     delivery_ratio: float = 0.5  # The share of laps in which this node receives one of its turns.
+
+    def is_one_way(self) -> bool:
+        return self.missed_turn_count >= ONE_WAY_MISSED_COUNT
 
     def compute_interference(self) -> float:
         """Return how often this node's frames reach it. RSSI overrates a link that fades out."""

@@ -137,13 +137,19 @@ class SlotGrid:
         count = self._cycle_report_count
         return (self.count_slots(SlotKind.REPORT, slot) - address % count) // count
 
-    def find_report_slot(self, address: int, first_slot: int) -> int:
-        """Return the owner's next report slot. Successive addresses have successive slots."""
+    def find_report_slot(self, address: int, first_slot: int, member_count: int = 0) -> int:
+        """Return the owner's next report slot. Successive addresses have successive slots.
+
+        If walk-ins make `member_count` a multiple of what a cycle holds, they alternate by cycle.
+        """
+        group_size = max(REPORT_COUNT, self.owner_count)
+        group_count = max(1, round(member_count / group_size))
         count, cycle = self._cycle_report_count, max(0, self.get_cycle(address, first_slot))
         while True:
             # Wrapping the index would at times put two cycles between an owner's slots.
             index = address % count + _get_lane_offset(cycle, address // count, count)
-            if (slot := self.get_slot(SlotKind.REPORT, cycle * count + index)) >= first_slot:
+            slot = self.get_slot(SlotKind.REPORT, cycle * count + index)
+            if slot >= first_slot and (cycle - address // group_size) % group_count == 0:
                 return slot
             cycle += 1
 

@@ -79,9 +79,13 @@ class TurnScheduler:
     def note_heard_turn(self, slot: int, sender: int) -> None:
         self._heard_turns.append((self._grid.count_slots(SlotKind.TURN, slot), sender))
 
+    def get_missed_count(self, peer: int) -> int:
+        """Among many repeaters, lost turns are normal and other paths exist, so none count."""
+        return 0 if self._is_colour_fixed else self._peer_reports.get(peer, (0, 0))[1]
+
     def are_turns_lost(self) -> bool:
         """Return whether a peer misses this relay's turns, or none has received one yet."""
-        missed_counts = (self._peer_reports.get(peer, (0, 0))[1] for peer in self.peers)
+        missed_counts = map(self.get_missed_count, self.peers)
         return (
             bool(self.peers)
             and not self._is_colour_fixed

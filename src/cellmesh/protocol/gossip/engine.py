@@ -101,7 +101,8 @@ class Gossip:
             return self._review_us
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
-            slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
+            address, member_count = self._context.address, self._state.directory.count_members()
+            slots[Activity.REPORT] = grid.find_report_slot(address, first_slot, member_count)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
         if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():
@@ -255,6 +256,7 @@ class Gossip:
         self._turns.note_usage(item, now_us)
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
             received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
+            neighbour.missed_turn_count = self._turns.get_missed_count(sender)
             if self._window.are_turns_lost and not self._turns.are_turns_lost():
                 self.uplink.announce_usage(None, now_us)
             self._window.are_turns_lost = self._turns.are_turns_lost()

@@ -178,8 +178,9 @@ class Uplink:
         unheard_cycle_count = reporter.count_unheard_cycles(now_us)
         self._is_unheard = unheard_cycle_count > UNHEARD_CYCLES
         if parent is not None:
+            is_failing = self._is_unheard or parent.is_one_way()
             parent.failure_count = (
-                parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
+                parent.failure_count + 1 if is_failing else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
         is_overdue = (

@@ -18,6 +18,9 @@ class Directory:
     def get_member(self, address: int) -> Member | None:
         return self._context.network.roster.get(address) or self._walk_ins.get(address)
 
+    def count_members(self) -> int:
+        return len(self._context.network.roster) + len(self._walk_ins)
+
     def list_members(self) -> list[Member]:
         members = {**self._context.network.roster, **self._walk_ins}
         return [members[address] for address in sorted(members)]

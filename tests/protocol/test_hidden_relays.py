@@ -1,0 +1,53 @@
+"""Relays that are in range of each other, but do not receive each other's turns."""
+
+import math
+from itertools import pairwise
+
+from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.frame_loss import drop_frames
+
+
+def start_line(names, seed=1, other_pairs=()):
+    """Return a mesh with a repeater at either end, in which each node hears its neighbours."""
+    nodes = tuple(
+        Node(name, NodeKind.REPEATER, 45, -120 + index / 100, 5, 27, ())
+        if name in (names[0], names[-1])
+        else Node(name, NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
+        for index, name in enumerate(names)
+    )
+    pairs = {*pairwise(range(len(names))), *other_pairs}
+    links = tuple(
+        Link(first, second, 110 if (first, second) in pairs else math.inf)
+        for second in range(len(names))
+        for first in range(second)
+    )
+    settings = Settings(seed=seed, duration_s=1800)
+    return Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
+
+
+def test_radios_whose_turns_all_collide_learn_each_others_colours(monkeypatch):
+    mesh = start_line(["west", "ana", "ben", "east"])
+    mesh.advance(100)
+    mesh.apply_action("partition", ["ben", "east"])
+    mesh.advance(500)
+    radios = mesh.get_index("ana"), mesh.get_index("ben")
+    for radio, other in (radios, radios[::-1]):
+        drop_frames(
+            monkeypatch,
+            lambda frame, _, sender=other: frame.origin.is_turn and frame.origin.sender == sender,
+            receiver=radio,
+        )
+    mesh.apply_action("heal")
+    mesh.advance(120)
+    for radio, other in (radios, radios[::-1]):
+        neighbour = mesh.get_node(radio)._gossip._neighbours.get(other)
+        assert neighbour is not None and neighbour.usage_us > 500_000_000
+
+
+def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
+    mesh = start_line(["west", "ana", "east"], other_pairs=[(0, 2)])
+    mesh.advance(600)
+    mesh.set_link_blocked("east", "west", True)
+    mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)

@@ -1,0 +1,37 @@
+"""Meshes whose slot grid, which follows the roster, does not suit the radios that run."""
+
+import random
+
+import pytest
+
+from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+
+
+def run_mesh(output_directory, roster_count, walk_in_count=0, idle_count=0):
+    """Run radios within 2 km of one repeater. The idle ones are on the roster, and stay off."""
+    rng, nodes = random.Random(1), [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())]
+    for index in range(roster_count + idle_count + walk_in_count):
+        position = 45 + rng.random() * 0.015, -120 + rng.random() * 0.015
+        on_roster = index < roster_count + idle_count
+        nodes.append(
+            Node(f"radio-{index}", NodeKind.HANDHELD, *position, 1.5, 22, ("#all",), on_roster)
+        )
+    settings = Settings(warmup_s=600, duration_s=1500)
+    idle_nodes = tuple(range(1 + roster_count, 1 + roster_count + idle_count))
+    events = (Event(settings.end_s + 1, Action.START, idle_nodes),) if idle_nodes else ()
+    scenario = Scenario("field", settings, tuple(nodes), events=events)
+    return Simulation(RunSetup(scenario), output_directory).finish()
+
+
+def test_walk_ins_that_outnumber_the_roster_get_report_slots(tmp_path):
+    result = run_mesh(tmp_path, roster_count=3, walk_in_count=40)
+    assert (result.violations, result.stuck_copies) == ([], [])
+    assert result.summary["telemetry_staleness_s"]["p95"] <= 60
+
+
+@pytest.mark.xfail(strict=True, reason="The slots of radios that are off stay unused.")
+def test_idle_radios_on_the_roster_do_not_slow_the_others(tmp_path):
+    result = run_mesh(tmp_path, roster_count=19, idle_count=200)
+    assert result.summary["telemetry_staleness_s"]["p95"] <= 60
