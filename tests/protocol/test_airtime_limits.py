@@ -4,13 +4,16 @@ from dataclasses import replace
 
 import pytest
 
-from cellmesh.node.writes import PositionWrite
+from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.access.duty import HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.detached_node import DetachedNode
+from tests.support.frame_loss import drop_frames
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
@@ -29,14 +32,52 @@ def test_restarts_do_not_refill_the_airtime_budget(ana):
     assert 0.9 * MAX_RADIO_DUTY_CYCLE < airtime_us / HOUR_US <= MAX_RADIO_DUTY_CYCLE
 
 
-def test_reports_leave_airtime_for_a_message_under_a_low_duty_cycle_limit():
-    radios = range(1, 11)
+def start_limited_mesh(radios, max_duty_cycle):
     nodes = [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())] + [
         Node(f"radio-{index}", NodeKind.HANDHELD, 45 + index * 4e-4, -120, 1.5, 22, ("#all",))
         for index in radios
     ]
-    settings = Settings(duration_s=3000, radio=RadioConfig(max_duty_cycle=0.02))
-    mesh, message_ids = Simulation(RunSetup(Scenario("low", settings, tuple(nodes)))), []
+    settings = Settings(duration_s=3000, radio=RadioConfig(max_duty_cycle=max_duty_cycle))
+    return Simulation(RunSetup(Scenario("low", settings, tuple(nodes))))
+
+
+def test_windows_leave_a_repeater_airtime_for_its_turns(monkeypatch):
+    mesh = start_limited_mesh(range(1, 4), 0.01)
+    mesh.advance(600)
+    slot_kinds = set()
+
+    def record_frame(frame, grid):
+        if frame.origin.sender == 0:
+            slot_kinds.add(grid.get_kind(frame.slot))
+
+    drop_frames(monkeypatch, record_frame)
+    for index in range(120):  # Each new status is due in a window.
+        mesh.write_cell("ridge", StatusWrite(f"status {index}"))
+        mesh.advance(5)
+    assert SlotKind.TURN in slot_kinds
+
+
+def test_routine_frames_leave_airtime_for_a_shutdown_notice():
+    mesh = start_limited_mesh(range(1, 7), 0.01)
+    mesh.advance(1800)
+    frames = mesh.capture_frames()
+    mesh.apply_action("shutdown", range(1, 7))
+    mesh.advance(30)
+    assert {frame.sender for frame in frames} >= set(range(1, 7))
+
+
+def test_radio_that_hears_of_its_lost_disk_has_no_full_budget(start_mesh):
+    mesh = start_mesh()
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.advance(150)
+    ana = DetachedNode(mesh, "ana")
+    assert not ana.node._gossip._budget.has_surplus(ana.now_us)
+
+
+def test_reports_leave_airtime_for_a_message_under_a_low_duty_cycle_limit():
+    radios = range(1, 11)
+    mesh, message_ids = start_limited_mesh(radios, 0.02), []
     mesh.advance(60)
     for step in range(80):
         for radio in radios:

@@ -95,8 +95,8 @@ def test_undelivered_message_is_repeated_with_a_backoff(ana, ridge, has_receipt)
 
 def test_idle_relay_without_spare_airtime_advertises_several_digests(start_mesh):
     ridge = DetachedNode(start_mesh(), "ridge")
-    ridge.advance(30)
     gossip, slot = ridge.node._gossip, ridge.wait_for_slot(kind=SlotKind.TURN)
     body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+    gossip.relay.rows._lags = [[0.0] * 1024 for _ in Form]
     gossip.relay.fill_turn(body, slot, False, ridge.now_us)
     assert len({item.scope for item in body.items if type(item) is Digest}) > 1

@@ -1,5 +1,7 @@
 """Receipts, requests and shutdown notices on their way to a relay."""
 
+import pytest
+
 from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
@@ -59,3 +61,26 @@ def test_wiped_reader_requests_its_mail_without_extra_frames(start_mesh, monkeyp
         mesh.write_cell(reader, TelemetryWrite(battery_percent, 20))
         mesh.advance(4)
     assert read_texts(mesh, reader) == ["history"]
+
+
+def test_radio_passes_on_a_shutdown_notice_that_only_it_heard_once(start_mesh):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    owner, holder = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
+    for receiver in set(range(7)) - {owner, holder}:
+        mesh.set_link_blocked(owner, receiver, True)
+    mesh.get_node(holder)._gossip._window.add_offers = lambda *_: None  # As in busy windows.
+    mesh.apply_action("shutdown", [owner])
+    mesh.wait_until(lambda: mesh.get_owner(holder, owner).state is OwnerState.GONE, 30, 0.1)
+    mesh.set_link_blocked(owner, holder, True)
+    mesh.wait_until(lambda: mesh.get_owner("ridge", owner).state is OwnerState.GONE, 90)
+
+
+@pytest.mark.xfail(strict=True, reason="A radio stops after 30 s, even if no node has its notice.")
+def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["ana"])
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(30)
+    mesh.apply_action("heal")
+    mesh.advance(120)
+    assert mesh.get_owner("ben", "ana").state is OwnerState.GONE

@@ -7,6 +7,7 @@ MAX_RADIO_DUTY_CYCLE = 0.10  # On a battery.
 MAX_REPEATER_DUTY_CYCLE = 0.33
 HOUR_US = 3600 * SECOND_US
 BURST_SHARE = 0.15  # Of an hour's allowance. The rest accrues evenly.
+NOTICE_COUNT = 2  # Reports whose airtime is kept for the notice of a shutdown.
 BALANCE_KEY = "airtime"
 
 
@@ -16,8 +17,9 @@ class AirtimeBudget:
         own_limit = MAX_REPEATER_DUTY_CYCLE if context.is_repeater else MAX_RADIO_DUTY_CYCLE
         duty_cycle = min(own_limit, context.radio.max_duty_cycle)
         allowance_us = duty_cycle * HOUR_US
-        # The bucket must hold the longest frame beside a report, or that frame is never sent.
-        min_capacity_us = min(2 * grid.airtimes_us[SlotKind.TURN], allowance_us / 2)
+        # The bucket must hold the longest frame beside the reserves, or that frame is never sent.
+        self.notice_reserve_us = NOTICE_COUNT * grid.airtimes_us[SlotKind.REPORT]
+        min_capacity_us = min(3 * grid.airtimes_us[SlotKind.TURN], allowance_us / 2)
         self._capacity_us = max(BURST_SHARE * allowance_us, min_capacity_us)
         self._rate = (allowance_us - self._capacity_us) / HOUR_US
         # The balance is synced with the clock, so it omits the frames of at most one clock lease.
@@ -26,6 +28,12 @@ class AirtimeBudget:
         if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
             self._balance_us = 0
         self._updated_us = 0
+        self._initial_us = self._balance_us
+
+    def revoke_initial_balance(self, now_us: int) -> None:
+        """Call this on proof of a lost disk, whose sessions may have spent that balance."""
+        balance_us = max(0, self.get_balance_us(now_us) - self._initial_us)
+        self._balance_us, self._updated_us, self._initial_us = balance_us, now_us, 0
 
     def get_balance_us(self, now_us: int) -> float:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)

@@ -86,10 +86,12 @@ class TurnScheduler:
     def are_turns_lost(self) -> bool:
         """Return whether a peer misses this relay's turns, or none has received one yet."""
         missed_counts = map(self.get_missed_count, self.peers)
+        # A usage covers one lap, so it seldom confirms turns that a duty cycle limit makes rare.
+        is_confirmed = self._is_claim_confirmed or self._grid.turn_interval_us > self._grid.lap_us
         return (
             bool(self.peers)
             and not self._is_colour_fixed
-            and (not self._is_claim_confirmed or max(missed_counts) >= MAX_MISSED_COUNT)
+            and (not is_confirmed or max(missed_counts) >= MAX_MISSED_COUNT)
         )
 
     def note_peer_usage(self, usage: TurnUsage, peer: int, slot: int) -> tuple[int, int]:

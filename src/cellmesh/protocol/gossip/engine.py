@@ -91,7 +91,8 @@ class Gossip:
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
-        self._has_clock = False
+        self._has_clock = self._has_free_window = False
+        self._boot_session = state.owner.session
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
         """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
@@ -315,6 +316,7 @@ class Gossip:
             state.new_entries += self._window.offered_entries.values()
             self._window.offered_entries.clear()
         self._entries.relay = self.relay
+        self._entries.review_overheard_ends(now_us)
         self._repair.review_blocked_messages(now_us)
         self._entries.request_missing_messages(now_us)
 
@@ -339,6 +341,8 @@ class Gossip:
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
                     return
+        if self._state.owner.session != self._boot_session:  # It has heard of a lost session.
+            self._budget.revoke_initial_balance(now_us)
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             return
         if is_probe:
@@ -357,6 +361,8 @@ class Gossip:
         if frame is None:
             return
         self._last_slot, (form, body) = slot, frame
+        if grid.get_kind(slot) is not SlotKind.REPORT:
+            self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
         transmission = self._envelope.seal_frame(form, slot, body, message_ids)
         context.effects.transmission = transmission
@@ -365,13 +371,18 @@ class Gossip:
             self._store_clock_us = now_us
 
     def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
-        """Short reports must leave airtime for the longer frames that carry messages."""
+        """A frame must leave airtime for the longer ones that carry messages, and for a stop."""
         airtimes_us, kind = self.grid.airtimes_us, self.grid.get_kind(slot)
-        if kind is SlotKind.REPORT and self.relay is not None:
-            return airtimes_us[kind] + airtimes_us[SlotKind.TURN]
+        if self._state.owner.is_ended:
+            return airtimes_us[kind]
+        balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
+        # A radio's turns may reach no relay, so it can use one window between any two of them.
+        has_free_window = kind is SlotKind.WINDOW and self._has_free_window
+        if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
+            return balance_us + airtimes_us[SlotKind.TURN]
         if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
-            return airtimes_us[kind] + airtimes_us[SlotKind.WINDOW]
-        return airtimes_us[kind]
+            return balance_us + airtimes_us[SlotKind.WINDOW]
+        return balance_us
 
     def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""

@@ -53,6 +53,7 @@ class EntryReceiver:
         self._fragmenter = fragmenter
         self._uplink = uplink
         self._overheard_messages: dict[Key, tuple[Message, int]] = {}  # Not yet heard in a turn.
+        self._overheard_ends: dict[Key, tuple[SessionEnd, int]] = {}  # The same.
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
@@ -82,6 +83,7 @@ class EntryReceiver:
             self._state.unacknowledged_entries,
             self._uplink.window.offered_entries,
             self._overheard_messages,
+            self._overheard_ends,
             [*self.relay.queue.list_keys(), *self.relay.acknowledgements.demands]
             if self.relay
             else (),
@@ -118,6 +120,13 @@ class EntryReceiver:
             if now_us > heard_us + self._repair.settle_us:
                 del self._overheard_messages[key]
                 self._repair.request_scope(Scope(message.recipient))
+
+    def review_overheard_ends(self, now_us: int) -> None:
+        """Take custody of the shutdown notices that no relay has echoed: their owners stop."""
+        for key, (end, heard_us) in list(self._overheard_ends.items()):
+            if now_us > heard_us + self._repair.settle_us:
+                del self._overheard_ends[key]
+                self._state.take_custody(end)
 
     def review_gaps(self, items: tuple[Item, ...], now_us: int) -> None:
         """A gap notice that only waited for a relay's matching digest need not wait for a lap."""
@@ -174,6 +183,8 @@ class EntryReceiver:
         elif is_new:
             if isinstance(entry, Message):
                 self._overheard_messages[entry.key] = (entry, now_us)
+            elif isinstance(entry, SessionEnd):
+                self._overheard_ends[entry.key] = (entry, now_us)
         elif isinstance(entry, SessionEnd):
             uplink.window.offer_entry(entry, now_us)  # Its owner has no echo, and soon stops.
         elif isinstance(entry, Session):
@@ -181,6 +192,7 @@ class EntryReceiver:
 
     def _note_echo(self, entry: Entry, now_us: int) -> None:
         self._overheard_messages.pop(entry.key, None)
+        self._overheard_ends.pop(entry.key, None)
         if self._uplink.window.note_echo(entry, now_us):
             self._uplink.add_token()
             if self.relay is not None:

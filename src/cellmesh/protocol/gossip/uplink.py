@@ -170,7 +170,7 @@ class Uplink:
         grid, offset_us = self._grid, self._clock.offset_us
         slot = grid.find_report_slot(self._context.address, grid.find_next_slot(now_us + offset_us))
         is_in_time = grid.get_start_us(slot) - offset_us < deadline_us
-        self._retry_us = NEVER_US if is_in_time else now_us + grid.round_us
+        self._retry_us = NEVER_US if is_in_time else now_us
 
     def start_report(self, slot: int, now_us: int) -> Row | None:
         """Begin this owner's report slot; return the row that is due."""
