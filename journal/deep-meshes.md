@@ -88,5 +88,5 @@ to dense meshes made since `3123bca`; with those alone, `district` gave 13 / 65 
 
 - Message p99 and convergence miss the target. In the traced runs, the readers that had not converged
   were mostly behind a link with a margin near 0 dB, which RSSI overrates.
-- A recruited radio that hears many repeaters can hold a message that its child never gets;
-  `test_radio_that_no_repeater_hears_works_through_other_radios[(80, 7)]` fails for this reason.
+- A recruited radio that heard many repeaters could hold a message that its child never got. That is
+  [since fixed](bug-messages-starved-in-turns.md).

@@ -12,3 +12,11 @@ QUICK_SEEDS = [seed for seed in range(1, 17) if draw_size_class(seed).name in ("
 def test_seed_breaks_no_promise(seed):
     key = CaseKey(seed)
     assert evaluate_case(key).findings == [], key.format_replay_command()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="journal/bug-slow-convergence.md")
+def test_medium_meshes_converge():
+    """Over half of these cases fail, so they cannot all pass by chance."""
+    for seed in (each for each in range(1, 301) if draw_size_class(each).name == "medium"):
+        assert evaluate_case(CaseKey(seed)).findings == [], f"{seed=}"

@@ -1,0 +1,19 @@
+# A restart or a wipe refilled the airtime budget
+
+**Found by** two independent testers (models), the core and the client record.
+
+**Symptom.** A busy radio used 12.4% of an hour with two restarts, and 11.4% with one wipe. The limit is 10%.
+
+**Cause.** Without a legal limit, each boot started with a full bucket.
+
+**Fix.** The balance is stored with the mesh clock, less the airtime that can follow that sync. A node that hears of a
+lost session of its own gives up the balance with which it booted. The cases now give 9.8% and 9.9%.
+
+**Rejected.** An empty bucket at every first boot: relays would have no airtime for repeats in a cold start.
+
+**Cost.** A wiped or restored relay sends no repeats for some minutes.
+
+**What remains.** A wiped node that has not heard of its lost session takes itself for new, and can spend one bucket
+(15% of an hour's allowance) more. A `max_duty_cycle` below 1 holds in any case, because each boot then starts empty.
+
+**Tests.** `test_restarts_do_not_refill_the_airtime_budget`, `test_radio_that_hears_of_its_lost_disk_has_no_full_budget`.

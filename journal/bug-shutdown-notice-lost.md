@@ -1,0 +1,25 @@
+# Radios that stopped together stayed `alive` for 15 minutes (open in part)
+
+**Found by** two independent testers (models), the client record.
+
+**Symptom.** Of ten radios that stopped at once beside one repeater, 2 to 4 were not reported gone. After a first fix,
+about one in 20 still was not in `district`.
+
+**Cause.** The notice travelled only in windows, of which a shutdown has about eight. In a large mesh, a radio's report
+slot seldom falls into those 29 s, and a notice that only other radios had heard stayed with them.
+
+**Fix.** A report with a full row and a shutdown item stands for the notice. If the own slot comes too late, extra frames
+carry it. A radio that hears a notice, and no relay's echo within five rounds, sends it as it would its own entry.
+[Airtime is reserved](bug-duty-limit-starves-messages.md) for it.
+
+| `district`, 64 crews of ten on 8 seeds | Not gone at the coordinator after 120 s |
+|---|---|
+| Notice in reports | 40 of 640 |
+| Other radios pass it on, from their next report slot | 5 |
+| They do so within a lap, and the first extra frame is a round earlier | 3 |
+
+**Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
+minutes, as after a crash. The last three of the table were not traced.
+
+**Tests.** Three in tests/protocol/test_uplink.py; `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` is an
+expected failure.
