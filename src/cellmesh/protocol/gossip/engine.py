@@ -14,6 +14,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.reception import EntryReceiver, Reception
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS, Repair
@@ -28,9 +29,11 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     Acknowledgement,
+    Congestion,
     Digest,
     Inventory,
     LivenessSet,
+    ParityRequest,
     Reservation,
     Route,
     Rows,
@@ -70,12 +73,21 @@ class Gossip:
         self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
         self._session_coder = SessionCoder(state, grid.owner_count)
+        self._parity_requests = ParityRequests(grid, self._session_coder)
         self._liveness = Liveness(context, clock, state.replica)
         self._repair = Repair(context, grid, state, self._offer_entry)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, clock, state, self._fragmenter)
         self.uplink = Uplink(
-            context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window
+            context,
+            grid,
+            clock,
+            state,
+            self._envelope,
+            self._backbone,
+            self._repair,
+            self._window,
+            self._parity_requests,
         )
         self._entries = EntryReceiver(
             context, clock, state, self._repair, self._fragmenter, self.uplink
@@ -178,13 +190,12 @@ class Gossip:
                 difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
                 if self.relay is not None:
                     self.relay.note_session_differences(difference_count, len(item.addresses))
+            elif isinstance(item, ParityRequest):
+                if self.relay is not None:
+                    self._parity_requests.note_request(item, now_us)
             elif isinstance(item, LivenessSet):
-                self._liveness.merge_set(item, now_us)
-                if item.mask >> self._context.address & 1:
-                    self.uplink.reporter.note_evidence(item.step * LIVENESS_STEP_US // TICK_US)
-                elif self.uplink.reporter.count_unheard_cycles(now_us) >= 1:
-                    self.uplink.note_exceptions(item, origin.time_us)
-            else:
+                self._receive_liveness_set(item, frame, now_us)
+            elif not isinstance(item, Congestion):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
         if origin.is_turn and state.inbox.blocked_messages:
@@ -203,13 +214,18 @@ class Gossip:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
+            self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
+            self.uplink.admission.note_turn(Congestion in map(type, frame.items))
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
                 exposure = DEPENDENT_EXPOSURE
+            parity = next((each for each in frame.items if isinstance(each, SessionParity)), None)
+            self._parity_requests.note_turn(parity, exposure, now_us)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
         else:
-            self.uplink.note_report(sender, frame.slot)
+            self.uplink.voucher.note_neighbour(sender)
+            self.uplink.note_report(sender, frame.slot, Digest in map(type, frame.items))
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
@@ -220,6 +236,24 @@ class Gossip:
         if self.relay is not None:
             self.relay.note_sender(sender, demand, now_us)
         return Reception(origin, exposure, demand)
+
+    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
+        uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
+        if not frame.origin.is_turn:  # A radio vouches for its neighbour.
+            uplink.voucher.note_neighbour(item.span.start)
+            if self.relay is not None:
+                self.relay.rows.note_rows(
+                    [Row(item.span.start, Form.HEARTBEAT, tick)], (), 0, now_us
+                )
+        self._liveness.merge_set(item, now_us)
+        if frame.origin.is_turn:
+            uplink.voucher.note_set(item)
+            if item.mask >> self._context.address & 1:
+                uplink.reporter.note_evidence(tick)
+            elif uplink.reporter.count_unheard_cycles(now_us) >= 1:
+                if lag := dict(item.exceptions).get(self._context.address):
+                    uplink.reporter.note_evidence(tick - lag * LIVENESS_STEP_US // TICK_US)
+                uplink.note_exceptions(item, frame.origin.time_us)
 
     def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:
         origin, rows = frame.origin, frame.items[0]
@@ -301,6 +335,7 @@ class Gossip:
                 self._repair,
                 self._fragmenter,
                 self._session_coder,
+                self._parity_requests,
                 self._liveness,
                 now_us,
             )
@@ -467,6 +502,8 @@ class Gossip:
         if needs_topology and (route := backbone.get_advertisement(now_us)) is not None:
             body.add_item(route)
             backbone.note_advertisement(True, now_us)
+        if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
+            body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot, now_us)
@@ -483,6 +520,7 @@ class Gossip:
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
         if origin.is_turn:
+            self.uplink.voucher.note_rows(rows)
             owners = [row.address for row in rows if row.form]
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:

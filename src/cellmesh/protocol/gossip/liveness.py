@@ -23,8 +23,11 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
+LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
+SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
+SENDER_AGES_STEPS = (5, 9)  # Between these ages of the set, all other relays join them.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
@@ -32,18 +35,19 @@ def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
     """Return the size of the exceptions of a set. In `steps`, -1 means no evidence."""
     older = np.flatnonzero(steps < step)
     sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
+    bitmap_bits = min(len(steps), sizes_bits.sum() - LAG_SIZE_BITS * len(older))
     # The owners of a run that has no evidence share one exception.
     sizes_bits[1:] *= (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
-    return float(sizes_bits.sum())
+    has_lags = (steps[older] >= 0).any()
+    return float(sizes_bits.sum() if has_lags else min(sizes_bits.sum(), bitmap_bits))
 
 
 def _choose_step(
-    steps: NDArray[np.int64], frame_step: int, max_size_bits: int
+    steps: NDArray[np.int64], frame_step: int, limits_bits: tuple[float, int]
 ) -> tuple[int, float]:
     """Return the newest step whose set fits, or else the oldest, and the size of its exceptions."""
     for age in range(1, MAX_AGE_STEPS + 1):
         size_bits = _estimate_size_bits(steps, frame_step - age)
-        limits_bits = LIVENESS_SIZE_BITS, max_size_bits
         limit_bits = np.interp(age, (SAFE_AGE_STEPS, URGENT_AGE_STEPS), limits_bits)
         if size_bits <= limit_bits - HEADER_SIZE_BITS:
             break
@@ -57,6 +61,7 @@ class Liveness:
         self._replica = replica
         catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * get_slot_grid(context.network).cycle_us
         replica.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
+        self.relay_count = 0  # The other relays that this node hears.
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
@@ -94,8 +99,13 @@ class Liveness:
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
         max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
-        step, size_bits = _choose_step(steps, frame_step, max_size_bits)
-        if rng.random() > ((frame_step - step) / SAFE_AGE_STEPS) ** 2:
+        # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
+        share = min(1, SENDER_COUNT / (1 + self.relay_count))
+        limits_bits = min(LIVENESS_SIZE_BITS / share, max_size_bits), max_size_bits
+        step, size_bits = _choose_step(steps, frame_step, limits_bits)
+        age = frame_step - step
+        share = np.interp(age, SENDER_AGES_STEPS, (share, 1))
+        if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
             return
         # An old set renews little. Without its exceptions' ages, a newer one is as short.
         if frame_step - step > URGENT_AGE_STEPS and rng.random() < 0.5:

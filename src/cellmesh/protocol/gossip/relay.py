@@ -12,6 +12,7 @@ from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
@@ -31,6 +32,7 @@ REQUEST_SIZE_BITS = 60  # One digest with its scope.
 TYPICAL_ROW_COUNT = 40  # In a turn of a large mesh.
 # These are tuned, not derived: journal/exposure.md and journal/cold-start.md have the measurements.
 TRANSIT_EXPOSURE_LIMIT = 2  # For a message of which this relay hears no recipient.
+RESTART_EXPOSURE_LIMIT = 2.5  # For a session, where few others are missing.
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
@@ -68,6 +70,7 @@ class Relay:
         repair: Repair,
         fragmenter: Fragmenter,
         session_coder: SessionCoder,
+        parity_requests: ParityRequests,
         liveness: Liveness,
         now_us: int,
     ) -> None:
@@ -82,6 +85,7 @@ class Relay:
         self._reader_timeout_us = READER_TIMEOUT_CYCLES * grid.cycle_us
         self._readers_us: dict[int, int] = {}  # When this relay last heard each node directly.
         self._session_coder = session_coder
+        self._parity_requests = parity_requests
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
@@ -112,6 +116,7 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
         self.queue.set_peers(peers, relay_count)
+        self._liveness.relay_count = relay_count
         self.rows.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
             for address in self._grid.repeaters:
@@ -165,14 +170,15 @@ class Relay:
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
-        if is_solved and self.queue.has_parallel_paths():
+        is_restart = self._is_restart(held.entry)
+        if is_solved and self.queue.has_parallel_paths() and not is_restart:
             return  # It was solved for, and the readers that lack it can do the same.
         if isinstance(held.entry, Receipt) and (
             message := self._state.store.get_message(held.entry.id)
         ):
             for content in self._split_entry(message):
                 self.queue.remove_item(content.key)
-        limit = EXPOSURE_LIMITS[type(held.entry)]
+        limit = RESTART_EXPOSURE_LIMIT if is_restart else EXPOSURE_LIMITS[type(held.entry)]
         if (
             isinstance(held.entry, Message)
             and self.queue.has_parallel_paths()
@@ -228,6 +234,7 @@ class Relay:
             is_pending = type(self._state.unacknowledged_entries.get(key)) is Message or (
                 isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
             )
+            is_pending |= deficit > 0 and self._is_restart(item.content)
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
         if any(
             item.demand > 0 and type(item.content) in (Message, Fragment) for _, item in backlog
@@ -236,6 +243,7 @@ class Relay:
             backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
             recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
+        self._parity_requests.add_request(body, 0, now_us)
         self._liveness.add_set(body, now_us, self._count_message_bits(body, recent_items + backlog))
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
@@ -288,6 +296,7 @@ class Relay:
             self._add_updates(body, messages, message_reserve_bits)
         else:
             backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
+        self._parity_requests.add_answer(body, overdue_bits, now_us)
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
             self._add_updates(body, backlog, reserved_bits)
@@ -333,6 +342,14 @@ class Relay:
             pairs,
             key=lambda pair: (pair[1].content.key not in self._lost_keys, self._is_repeat(pair[1])),
         )
+
+    def _is_restart(self, content: Entry | Fragment) -> bool:
+        """A few missing sessions make most turns useless, and readers solve for only one.
+
+        On a single path, every entry is repeated until the next relay has it anyway.
+        """
+        is_dense = self.queue.has_parallel_paths()
+        return isinstance(content, Session) and is_dense and not self.are_sessions_missing()
 
     def _is_repeat(self, item: QueuedItem) -> bool:
         """Return whether this relay has sent `item`, and no node is known to have missed it."""

@@ -32,6 +32,7 @@ class Reporter:
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
+        self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
@@ -49,7 +50,8 @@ class Reporter:
             self._grid.get_cycle(self._address, slot)
             + get_bucket_scope(CELLS_TOPIC, self._address).prefix
         )
-        self._is_full_row_due |= phase % self._full_row_cycle_count == 0
+        self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
+        self._is_full_row_lost = False
 
     def choose_row(self, now_us: int) -> Row | None:
         """Return the row that is due, if any."""
@@ -70,12 +72,15 @@ class Reporter:
 
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
-        tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
-        tick_count = tick - self._echoed_tick - self._heartbeat_tick_count
+        tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
         return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
 
+    def get_unheard_us(self, now_us: int) -> int:
+        """Return the age of the newest evidence of this owner that a relay has sent."""
+        return min(self._count_unheard_ticks(now_us) * TICK_US, now_us)
+
     def needs_retry(self) -> bool:
-        """Return whether the last report seems lost. Telemetry lost once waits for the next."""
+        """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
         return row is not None and (
             row.tick > self._echoed_tick + 1
@@ -120,7 +125,7 @@ class Reporter:
             self._unechoed_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
-                self._partial_echo_count = 0
+                self._partial_echo_count, self._is_full_row_lost = 0, False
             self._echoed_full_row = row
         if row.position and (not self._echoed_position or row.position > self._echoed_position):
             self._echoed_position = row.position
@@ -130,13 +135,18 @@ class Reporter:
         # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.
         if row.tick < sent.tick - (row.form is Form.FIX):
             return
-        if sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry():
+        is_partial = sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry()
+        if is_partial:
             # The echo may be of a successor's report, which repeats no telemetry.
             if self._partial_echo_count >= MAX_UNECHOED_COUNT:
                 return
             self._partial_echo_count += 1
         self.unechoed_row = None
         self._is_full_row_due &= sent.form is not Form.FULL
+        self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
+
+    def _count_unheard_ticks(self, now_us: int) -> int:
+        return self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick - self._echoed_tick
 
     def _get_echoed_telemetry(self) -> Cell | None:
         return None if self._echoed_full_row is None else self._echoed_full_row.telemetry

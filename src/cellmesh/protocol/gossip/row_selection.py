@@ -14,6 +14,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.gossip.reporter import MAX_FULL_ROW_CYCLE_COUNT
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -24,7 +25,7 @@ MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
-TELEMETRY_WEIGHT = 0.1
+TELEMETRY_WEIGHT = 0.15  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.15  # Added if the position is old, because they cannot show that from a fix.
 NEIGHBOUR_GAIN = 2  # A row beside another costs half as much, so it may go along with that one.
@@ -74,9 +75,10 @@ class RowSelector:
             if form is Form.FULL:
                 if position and position.sequence >> SUBTICK_BITS < tick - 2:
                     full_lags[address] += STILL_WEIGHT  # An old fix alone would not be shown.
-                is_changed = telemetry != self._telemetry[address]
-                self._telemetry[address] = telemetry
-                full_lags[address] += TELEMETRY_WEIGHT if is_changed else unchanged_weight
+                previous, self._telemetry[address] = self._telemetry[address], telemetry
+                cycle_count = 1 + self._count_skipped_cycles(previous, telemetry)
+                weight = TELEMETRY_WEIGHT * min(cycle_count, MAX_FULL_ROW_CYCLE_COUNT)
+                full_lags[address] += weight if telemetry != previous else unchanged_weight
         factor = MISS_SHARE**exposure
         cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
         for address, form, tick, _, _, _ in rows:

@@ -7,7 +7,7 @@ collects them until Gaussian elimination yields its missing sessions.
 
 import hashlib
 import random
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache, reduce
@@ -16,12 +16,13 @@ from operator import xor
 
 import msgspec
 
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.entries import SESSION_ID_BITS, SHORT_ID_BITS, Session
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import CHECK_BITS, SessionParity
+from cellmesh.protocol.wire.frames import CHECK_BITS, ParityRequest, SessionParity
 
 BLOCK_SIZE = 100  # The set of a block's addresses then takes at most a tenth of a frame.
 MAX_UNVERIFIED_COUNT = 8  # For each block. Any one verified item confirms most of the block.
@@ -85,26 +86,47 @@ class _Block:
 class SessionCoder:
     def __init__(self, state: ReplicatedState, owner_count: int) -> None:
         self._state = state
-        self._stride = -(-owner_count // BLOCK_SIZE)
+        self.block_count = -(-owner_count // BLOCK_SIZE)
         self._blocks: dict[int, _Block] = {}
 
     def add_parity(self, body: FrameBody, rng: random.Random) -> None:
         """Fill `body` with sums of a random block."""
-        known = self._get_values(range(rng.randrange(self._stride), MAX_NODE_COUNT, self._stride))
+        self.add_sums(body, rng.randrange(self.block_count), MAX_NODE_COUNT, 0)
+
+    def add_sums(self, body: FrameBody, index: int, max_count: int, reserved_bits: int) -> bool:
+        """Add as many sums of block `index` as fit; return whether any did."""
+        known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
         if len(known) == 1:
-            return  # A sum of one session is longer than the session.
+            return False  # A sum of one session is longer than the session.
         values, salt = list(known.values()), body.origin.salt
         sums = tuple(
-            _sum_values(values, _get_coefficients(salt, index, len(values)))
-            for index in range(min(body.free_bits // SESSION_ID_BITS, len(values)))
+            _sum_values(values, _get_coefficients(salt, number, len(values)))
+            for number in range(min(body.free_bits // SESSION_ID_BITS, len(values), max_count))
         )
-        item = SessionParity(self._stride, tuple(known), sums, _compute_check(values))
-        while item.sums and not body.add_item(item):
+        item = SessionParity(self.block_count, tuple(known), sums, _compute_check(values))
+        while item.sums and not body.add_item(item, None, reserved_bits):
             item = item._replace(sums=item.sums[:-1])
+        return bool(item.sums)
+
+    def list_requests(self, min_count: int, now_us: int) -> list[ParityRequest]:
+        """Return a request for each block that lacks the sessions of `min_count` live owners."""
+        list_unknown_owners = self._state.sessions.list_unknown_owners
+        addresses = [
+            address
+            for address, heard_us in enumerate(self._state.replica.heard_us)
+            if heard_us > now_us - GONE_TIMEOUT_US
+        ]
+        counts = Counter(each % self.block_count for each in list_unknown_owners(addresses))
+        requests = []
+        for index in [key for key, count in counts.items() if count >= min_count]:
+            pivots = self._blocks[index].equations if index in self._blocks else ()
+            equation_count = len(list_unknown_owners([each.bit_length() - 1 for each in pivots]))
+            requests.append(ParityRequest(index, max(1, counts[index] - equation_count)))
+        return requests
 
     def merge_parity(self, item: SessionParity, salt: int, now_us: int) -> int:
         """Take the sessions that can now be solved for; return how many were unknown."""
-        known, index = self._get_values(item.addresses), item.addresses[0] % self._stride
+        known, index = self._get_values(item.addresses), item.addresses[0] % self.block_count
         if len(known) == len(item.addresses):
             self._merge_values(item, known, now_us)
             return 0  # Parity cannot replace an outdated session; digests do that.
@@ -119,7 +141,7 @@ class SessionCoder:
             for number, value in enumerate(item.sums)
         ]
         # Substitute the sessions that arrived in other ways since the earlier equations.
-        all_known = self._get_values(range(index, MAX_NODE_COUNT, self._stride))
+        all_known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
         unknowns = reduce(int.__or__, block.equations.values(), 0)
         equations += (
             value << MAX_NODE_COUNT | 1 << key

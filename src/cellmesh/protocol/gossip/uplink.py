@@ -5,13 +5,17 @@ one in each cycle and one for each answered request, so a failing channel carrie
 """
 
 from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.congestion import RequestAdmission
+from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.entries import Receipt, Session, SessionEnd
+from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
+from cellmesh.protocol.gossip.vouching import Voucher
 from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
@@ -37,6 +41,8 @@ MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a wind
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
 WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
+MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
+MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
@@ -54,6 +60,7 @@ class Uplink:
         backbone: Backbone,
         repair: Repair,
         window: Window,
+        parity_requests: ParityRequests,
     ) -> None:
         self._context = context
         self._grid = grid
@@ -64,6 +71,9 @@ class Uplink:
         self._repair = repair
         self.window = window
         self.reporter = Reporter(context, grid, state)
+        self._parity_requests = parity_requests
+        self.voucher = Voucher(context, clock, state.replica)
+        self.admission = RequestAdmission(context.rng)
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
         self._mail_cost_us = max(grid.cycle_us // MAIL_REQUEST_COUNT, grid.lap_us)
         self._token_us = 0  # When the token bucket was empty.
@@ -74,6 +84,7 @@ class Uplink:
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
+        self._needs_route = False  # In that window, so that a neighbour can offer a better one.
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
         if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
@@ -86,28 +97,34 @@ class Uplink:
     def draw_extra_slot(self, first_slot: int, now_us: int) -> int | None:
         # No request gets an answer before the parent relays, so its recruitment gets the tokens.
         has_requests = self._repair.has_requests() and not self._backbone.has_idle_parent(now_us)
+        has_requests = has_requests and self._is_admitted()
         if self._repair.has_progress:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
         if (
-            self._has_token(now_us, self._repair.has_message_requests())
-            and self._has_room()
-            and (
-                has_requests
-                or self._envelope.has_lagging_neighbour
-                or (now_us >= self._retry_us and self._is_unanswered())
-                or self._backbone.needs_advertisement(now_us)
+            self._parity_requests.is_request_due(now_us)
+            or (
+                self._has_token(now_us, self._repair.has_message_requests())
+                and self._has_room()
+                and (
+                    has_requests
+                    or self._envelope.has_lagging_neighbour
+                    or (now_us >= self._retry_us and self._is_unanswered())
+                    or self._backbone.needs_advertisement(now_us)
+                )
+                and not self._is_end_pending()
             )
-            and not self._is_end_pending()
-        ) or (now_us >= self._retry_us and self._is_end_pending()):
+            or (now_us >= self._retry_us and self._is_end_pending())
+        ):
             skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
             return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
         return None
 
-    def note_report(self, sender: int, slot: int) -> None:
+    def note_report(self, sender: int, slot: int, has_request: bool) -> None:
         if self._grid.get_kind(slot) is SlotKind.REPORT:
             is_extra = self._grid.find_report_slot(sender, slot) != slot
             self._extra_share += EXTRA_SHARE_SMOOTHING * (is_extra - self._extra_share)
+            self.admission.note_report(is_extra and has_request)
         else:
             self.window.backoff.note_busy_window(slot)
 
@@ -176,18 +193,20 @@ class Uplink:
         """Begin this owner's report slot; return the row that is due."""
         reporter, parent = self.reporter, self._backbone.get_parent()
         unheard_cycle_count = reporter.count_unheard_cycles(now_us)
+        # Where a cycle takes minutes, a count of cycles would use up the gone timeout.
+        is_stale = parent is not None and reporter.get_unheard_us(now_us) > MAX_UNHEARD_US
         self._is_unheard = unheard_cycle_count > UNHEARD_CYCLES
         if parent is not None:
             parent.failure_count = (
                 parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
-        is_overdue = (
-            unheard_cycle_count > OVERDUE_CYCLES
-            or self._repair.unanswered_count > MAX_UNANSWERED_COUNT
+        is_overdue = unheard_cycle_count > OVERDUE_CYCLES or (
+            self._repair.unanswered_count > MAX_UNANSWERED_COUNT and self._is_admitted()
         )
         self._report_count += 1
         reporter.start_cycle(slot)
+        self.admission.start_cycle()
         reporter.unechoed_row = reporter.choose_row(now_us)
         retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
@@ -200,6 +219,9 @@ class Uplink:
             self._request_window(now_us)
         elif is_overdue and self._is_window_free(WINDOW_ROW_ROUNDS, now_us):
             self._needs_window, self._window_row_us = True, now_us
+        if is_stale and self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT:
+            self._needs_window = self._needs_route = True
+            self.add_token()
         self.window.expire_offers(now_us)
         return reporter.unechoed_row
 
@@ -209,6 +231,10 @@ class Uplink:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
         if self._is_end_pending() and (frame := self._build_notice(slot, now_us)):
             return frame
+        if is_extra and self._parity_requests.is_request_due(now_us):
+            body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+            self._parity_requests.add_request(body, 0, now_us)
+            return (HeaderForm.WITH_SESSION, body) if body.items else None
         if is_extra and (self._is_end_pending() or not self._has_room()):
             return None
         # A report has room for one item, so mail gets a token before the retry of a row does.
@@ -260,6 +286,11 @@ class Uplink:
             body.add_item(announcement)
         needs_row = is_due and not has_mail and reporter.unechoed_row is not None
         own_row = reporter.unechoed_row
+        row_bits = body.count_bits(Rows((own_row,))) if own_row and needs_row else 0
+        if not is_extra:
+            self.voucher.add_sets(body, row_bits, now_us)
+        if not has_mail:
+            self._parity_requests.add_request(body, row_bits, now_us)
         if own_row and any(
             body.add_item(Rows((*rows[index:], own_row))) for index in range(len(rows))
         ):
@@ -279,7 +310,8 @@ class Uplink:
             self._repair.request_audit(now_us)
             self._repair.request_unconfirmed_channels()
         # A window carries all requests and the session, which a restarted radio's relays may lack.
-        if is_extra or not (self._are_mail_requests_stalled() and self._request_window(now_us)):
+        is_stalled = self._are_mail_requests_stalled() and self._is_admitted()
+        if is_extra or not (is_stalled and self._request_window(now_us)):
             self._repair.add_requests(body)
         self._needs_window |= self._repair.has_oversized_request and form is HeaderForm.SHORT
         if not body.items and form is not HeaderForm.WITH_CLOCK:
@@ -306,10 +338,15 @@ class Uplink:
             self._needs_window = False
             backbone = self._backbone
             if Route not in map(type, body.items) and (
-                backbone.has_radio_parent() or backbone.needs_advertisement(now_us)
+                self._needs_route
+                or backbone.has_radio_parent()
+                or backbone.needs_advertisement(now_us)
             ):
                 self._add_route(body, now_us)
+            self._needs_route = False
             self._add_row(body, now_us)
+            self.voucher.add_sets(body, 0, now_us)
+            self._parity_requests.add_request(body, 0, now_us)
             self._repair.add_requests(body)
             self._repair.unanswered_count = 0
         self.window.add_offers(body, slot)
@@ -328,6 +365,9 @@ class Uplink:
             return repair.has_message_requests()
         is_announced = state.owner.session.key not in state.unacknowledged_entries
         return repair.has_inbox_requests() and not (is_announced and self._has_room())
+
+    def _is_admitted(self) -> bool:
+        return self.admission.is_admitted(self._repair.has_message_requests())
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us

@@ -40,12 +40,14 @@ from cellmesh.protocol.wire.frames import (
     SKETCH_FIELD_COUNT,
     Acknowledgement,
     Claim,
+    Congestion,
     Digest,
     Fragment,
     FrameOrigin,
     Inventory,
     Item,
     LivenessSet,
+    ParityRequest,
     Reservation,
     Route,
     Rows,
@@ -87,6 +89,8 @@ PURPOSES: dict[type, Purpose] = {
     LostSession: Purpose.LIVENESS,
     Reservation: Purpose.SCHEDULING,
     Shutdown: Purpose.LIVENESS,
+    Congestion: Purpose.SCHEDULING,
+    ParityRequest: Purpose.REPAIR,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -292,8 +296,10 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type is Shutdown:
-            items.append(Shutdown())
+        elif item_type in (Shutdown, Congestion):
+            items.append(item_type())
+        elif item_type is ParityRequest:
+            items.append(ParityRequest(reader.read_unsigned(2), reader.read_unsigned(4)))
         elif item_type is Digest:
             items.append(_read_digest(reader))
         elif item_type is Inventory:
@@ -354,6 +360,9 @@ class FrameBody:
                 writer.write_unsigned(item.predecessor_count)
             case Reservation() if origin.is_turn:
                 writer.write_bits(item.address, ADDRESS_BITS)
+            case ParityRequest():
+                writer.write_unsigned(item.block_index, 2)
+                writer.write_unsigned(item.sum_count, 4)
             case Digest():
                 _write_digest(writer, item)
             case Inventory():

@@ -53,6 +53,11 @@ class Shutdown:
     """The sender's full row in this report is its last. It stands for the longer `SessionEnd`."""
 
 
+@dataclass(frozen=True)
+class Congestion:
+    """Too many of the frames that the sender receives in report slots are extra ones."""
+
+
 class Digest(NamedTuple):
     scope: Scope
     value: int
@@ -99,6 +104,13 @@ class Sketch(NamedTuple):
     check: int
 
 
+class ParityRequest(NamedTuple):
+    """The sender lacks `sum_count` equations for the sessions of a block."""
+
+    block_index: int
+    sum_count: int
+
+
 class SessionParity(NamedTuple):
     """XORs of the sessions of `addresses`; see `gossip/session_parity.py`."""
 
@@ -136,12 +148,14 @@ Item = (
     | Acknowledgement
     | Reservation
     | Shutdown
+    | Congestion
     | Digest
     | Inventory
     | Rows
     | LivenessSet
     | Sketch
     | SessionParity
+    | ParityRequest
     | Route
     | TurnUsage
 )

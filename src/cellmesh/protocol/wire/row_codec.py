@@ -224,14 +224,26 @@ def write_liveness_set(writer: BitWriter, item: LivenessSet, origin: FrameOrigin
         else:
             runs.append([address - next_address, lag, 1])
         next_address = address + 1
+    # Without lags and long runs, the distances alone are shorter: at most one bit for each owner.
+    is_bitmap = not any(lag for _, lag, _ in runs) and len(item.exceptions) < 3 * len(runs)
+    if is_bitmap:
+        runs = [
+            [distance * (not index), 0, 1]
+            for distance, _, length in runs
+            for index in range(length)
+        ]
     order = _choose_rice_order(len(item.span) - len(item.exceptions), len(runs) + 1)
     writer.write_unsigned(origin.time_us // LIVENESS_STEP_US - item.step, 3)
     if writer.write_flag(item.span.start > 0):
         writer.write_bits(item.span.start, ADDRESS_BITS)
     writer.write_bits(order, RICE_ORDER_BITS)
     writer.write_unsigned(len(runs), 3)
+    if runs:
+        writer.write_flag(is_bitmap)
     for distance, lag, length in runs:
         writer.write_rice(distance, order)
+        if is_bitmap:
+            continue
         if writer.write_flag(lag > 0):
             writer.write_rice(lag - 1, 0)
         else:
@@ -245,9 +257,13 @@ def read_liveness_set(reader: BitReader, origin: FrameOrigin) -> LivenessSet:
     address = first_address = reader.read_bits(ADDRESS_BITS) if reader.read_flag() else 0
     order = reader.read_bits(RICE_ORDER_BITS)
     exceptions: list[tuple[int, int]] = []
-    for _ in range(reader.read_unsigned(3)):
+    run_count = reader.read_unsigned(3)
+    is_bitmap = run_count > 0 and reader.read_flag()
+    for _ in range(run_count):
         address += reader.read_rice(order)
-        if reader.read_flag():
+        if is_bitmap:
+            lag, length = 0, 1
+        elif reader.read_flag():
             lag, length = reader.read_rice(0) + 1, 1
         else:
             lag, length = 0, reader.read_unsigned(0, MAX_NODE_COUNT - address) + 1

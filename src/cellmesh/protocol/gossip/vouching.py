@@ -1,0 +1,57 @@
+"""Evidence that a radio passes on for a neighbour whose own frames reach no relay."""
+
+from collections.abc import Sequence
+
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, Replica
+from cellmesh.protocol.cells.rows import TICK_US, Row
+from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+
+STALE_AGE_US = GONE_TIMEOUT_US // 3  # Longer than the cycle of the largest mesh.
+MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
+MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
+
+
+class Voucher:
+    def __init__(self, context: NodeContext, clock: MeshClock, replica: Replica) -> None:
+        self._context = context
+        self._clock = clock
+        self._heard_us = replica.heard_us
+        # The newest evidence in any turn, of the neighbours that this node has heard since.
+        self._relayed_us: dict[int, int] = {}
+
+    def note_neighbour(self, address: int) -> None:
+        """Take a frame outside the turns, before its evidence is merged."""
+        self._relayed_us.setdefault(address, max(0, self._heard_us[address]))
+
+    def note_rows(self, rows: Sequence[Row]) -> None:
+        for row in rows:
+            if row.address in self._relayed_us:
+                self.note_relayed_evidence(row.address, row.tick * TICK_US)
+
+    def note_set(self, item: LivenessSet) -> None:
+        for address in [each for each in self._relayed_us if item.mask >> each & 1]:
+            self.note_relayed_evidence(address, item.step * LIVENESS_STEP_US)
+
+    def note_relayed_evidence(self, address: int, mesh_us: int) -> None:
+        if (relayed_us := self._relayed_us.pop(address, None)) is not None:
+            relayed_us = max(relayed_us, mesh_us - self._clock.offset_us)
+            if relayed_us + LIVENESS_STEP_US < self._heard_us[address]:
+                self._relayed_us[address] = relayed_us
+
+    def add_sets(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+        """Add a set of one owner for the neighbours whose relayed evidence is the oldest."""
+        addresses = [
+            address
+            for address, relayed_us in self._relayed_us.items()
+            if relayed_us < now_us - STALE_AGE_US
+            and self._heard_us[address] > max(relayed_us, now_us - GONE_TIMEOUT_US) + MIN_GAIN_US
+        ]
+        # The jitter keeps the neighbours of several such owners from all choosing the same one.
+        rng = self._context.rng
+        addresses.sort(key=lambda each: self._relayed_us[each] + rng.random() * MIN_GAIN_US)
+        for address in addresses[:MAX_SET_COUNT]:
+            step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
+            body.add_item(LivenessSet(step, range(address, address + 1), ()), None, reserved_bits)
