@@ -261,3 +261,9 @@ class ItemGenerator:
 
     def _draw_shutdown(self):
         return frames.Shutdown()
+
+    def _draw_congestion(self):
+        return frames.Congestion()
+
+    def _draw_parity_request(self):
+        return frames.ParityRequest(self._draw_integer(), self._draw_integer())

@@ -1,0 +1,34 @@
+"""A reader can use a turn's rows only with all their sessions, so those must reach it soon."""
+
+from tests.support.valley import generate_valley, list_nodes, start_valley
+
+
+def count_missing_sessions(mesh, reader, owners):
+    sessions = mesh.get_node(reader)._state.sessions
+    return sum(
+        sessions.get_session(owner) != mesh.get_node(owner)._state.owner.session for owner in owners
+    )
+
+
+def test_wiped_nodes_of_a_large_mesh_get_the_sessions_within_ten_minutes():
+    mesh = start_valley(generate_valley(250, 16, duration_s=1800))
+    radios = list_nodes(mesh, is_repeater=False)
+    readers = [list_nodes(mesh, is_repeater=True)[0], radios[0], radios[-1]]
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, readers)
+    mesh.wait_until(
+        lambda: max(count_missing_sessions(mesh, each, radios) for each in readers) <= 6, 600, 10
+    )
+
+
+def test_restarts_in_a_large_mesh_reach_nearly_all_readers_within_three_minutes():
+    mesh = start_valley(generate_valley(250, 16, duration_s=1800))
+    radios = list_nodes(mesh, is_repeater=False)
+    owners = radios[::12]
+    for owner in owners:
+        mesh.apply_action("crash", [owner])
+        mesh.apply_action("start", [owner])
+        mesh.advance(5)
+    mesh.advance(180)
+    missing_count = sum(count_missing_sessions(mesh, reader, owners) for reader in radios)
+    assert missing_count < 0.01 * len(radios) * len(owners)
