@@ -61,9 +61,7 @@ class Reporter:
             self._echoed_position = self._echoed_full_row = None
             self._partial_echo_count = 0
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
-        is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
-        is_flush_due = is_idle and (echoed is None or row[3:5] != echoed[3:5])
-        if is_flush_due or (self._is_full_row_due and row != echoed):
+        if self._is_flush_due(row, now_us) or (self._is_full_row_due and row != echoed):
             return row
         if row.position != self._echoed_position:
             return state.get_row(self._address, Form.FIX, now_us)
@@ -87,6 +85,11 @@ class Reporter:
             or row.position not in (None, self._echoed_position)
             or self._partial_echo_count >= MAX_UNECHOED_COUNT
         )
+
+    def needs_window(self, now_us: int) -> bool:
+        """Return whether cells lack an echo that no later report is likely to get them."""
+        row = self._state.get_row(self._address, Form.FULL, now_us)
+        return self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
 
     def note_evidence(self, tick: int) -> None:
         """Take a relay's evidence of this owner."""
@@ -144,6 +147,10 @@ class Reporter:
         self.unechoed_row = None
         self._is_full_row_due &= sent.form is not Form.FULL
         self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
+
+    def _is_flush_due(self, row: Row, now_us: int) -> bool:
+        is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row
+        return is_idle and (echoed is None or row[3:5] != echoed[3:5])
 
     def _count_unheard_ticks(self, now_us: int) -> int:
         return self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick - self._echoed_tick

@@ -82,11 +82,16 @@ class Uplink:
         self._usage: TurnUsage | None = None
         self._is_unheard = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
-        self._retry_us = NEVER_US
+        self._retry_us = self._window_retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
+        if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
+            self._window_retry_us = NEVER_US
+            if self.reporter.needs_window(now_us):
+                self._needs_window = True
+                self.add_token()
         if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
             (self.window.offered_entries or self._needs_window or self._usage)
             and self._has_token(now_us)
@@ -102,7 +107,7 @@ class Uplink:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
         if (
-            self._parity_requests.is_request_due(now_us)
+            self._is_parity_request_due(now_us)
             or (
                 self._has_token(now_us, self._repair.has_message_requests())
                 and self._has_room()
@@ -211,6 +216,11 @@ class Uplink:
         retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
         self._retry_us = min(self._retry_us, retry_us) if self._has_receipts() else retry_us
+        # A weak radio loses every slot that it shares, and a successor repeats only its fix.
+        is_full = reporter.unechoed_row is not None and reporter.unechoed_row.form is Form.FULL
+        is_shared = self._grid.lane_count > 1 and not self._backbone.is_relay
+        window_retry_us = retry_us + self._grid.lap_us
+        self._window_retry_us = window_retry_us if is_full and is_shared else NEVER_US
         # A parent that is a radio captures few extra frames, since each shares a report's slot.
         has_requests = self._backbone.has_radio_parent() and (
             self._repair.has_requests() or self._backbone.has_idle_parent(now_us)
@@ -219,7 +229,7 @@ class Uplink:
             self._request_window(now_us)
         elif is_overdue and self._is_window_free(WINDOW_ROW_ROUNDS, now_us):
             self._needs_window, self._window_row_us = True, now_us
-        if is_stale and self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT:
+        if is_stale and self._are_windows_idle(slot):
             self._needs_window = self._needs_route = True
             self.add_token()
         self.window.expire_offers(now_us)
@@ -231,7 +241,7 @@ class Uplink:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
         if self._is_end_pending() and (frame := self._build_notice(slot, now_us)):
             return frame
-        if is_extra and self._parity_requests.is_request_due(now_us):
+        if is_extra and self._is_parity_request_due(now_us):
             body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
             self._parity_requests.add_request(body, 0, now_us)
             return (HeaderForm.WITH_SESSION, body) if body.items else None
@@ -366,8 +376,14 @@ class Uplink:
         is_announced = state.owner.session.key not in state.unacknowledged_entries
         return repair.has_inbox_requests() and not (is_announced and self._has_room())
 
+    def _is_parity_request_due(self, now_us: int) -> bool:
+        return self._parity_requests.is_request_due(now_us) and self.admission.is_admitted(True)
+
     def _is_admitted(self) -> bool:
         return self.admission.is_admitted(self._repair.has_message_requests())
+
+    def _are_windows_idle(self, slot: int) -> bool:
+        return self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us
