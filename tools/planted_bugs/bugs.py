@@ -81,14 +81,14 @@ PLANTED_BUGS = (
     PlantedBug(
         "never raise the epoch after a wipe",
         "cells/owner.py",
-        "if other != self.session and other.epoch >= self.session.epoch and",
-        "if False and",
+        "if other != self.session and other.epoch >= self.session.epoch:",
+        "if False:",
     ),
     PlantedBug(
         "never adopt a later write from a lost disk",
         "cells/owner.py",
-        "if own is None or not self._is_own_write_later(own, other):",
-        "if own is None:",
+        "        if own.kind in self.written_us:\n",
+        "        if True:\n",
     ),
     PlantedBug(
         "let a republished row displace a later write",

@@ -202,8 +202,9 @@ class Uplink:
         is_stale = parent is not None and reporter.get_unheard_us(now_us) > MAX_UNHEARD_US
         self._is_unheard = unheard_cycle_count > UNHEARD_CYCLES
         if parent is not None:
+            is_failing = self._is_unheard or parent.is_one_way()
             parent.failure_count = (
-                parent.failure_count + 1 if self._is_unheard else parent.failure_count / 2
+                parent.failure_count + 1 if is_failing else parent.failure_count / 2
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
         is_overdue = unheard_cycle_count > OVERDUE_CYCLES or (
