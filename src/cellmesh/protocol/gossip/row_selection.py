@@ -81,8 +81,6 @@ class RowSelector:
                 full_lags[address] += weight if telemetry != previous else unchanged_weight
         factor = MISS_SHARE**exposure
         cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
-        # Telemetry has less lag than a fix, so distant senders would stop it before the far side.
-        full_factor = cell_factor ** (1 if self.is_single_path else exposure**2)
         for address, form, tick, _, _, _ in rows:
             if tick > self._ticks[address]:
                 advance_us = min((tick - self._ticks[address]) * TICK_US, self._heartbeat_us)
@@ -95,10 +93,8 @@ class RowSelector:
                 lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
             heartbeat_lags[address] *= factor
-            if form is not Form.HEARTBEAT:
-                fix_lags[address] *= cell_factor
-            if form is Form.FULL:
-                full_lags[address] *= full_factor
+            for lags in self._lags[1 : form + 1]:
+                lags[address] *= cell_factor
         if self.is_single_path and exposure:
             self._note_outdated_rows(rows)
 

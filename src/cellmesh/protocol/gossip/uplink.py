@@ -220,7 +220,7 @@ class Uplink:
         # A weak radio loses every slot that it shares, and a successor repeats only its fix.
         is_full = reporter.unechoed_row is not None and reporter.unechoed_row.form is Form.FULL
         is_shared = self._grid.lane_count > 1 and not self._backbone.is_relay
-        window_retry_us = retry_us + self._grid.lap_us
+        window_retry_us = min(self._window_retry_us, retry_us + self._grid.lap_us)
         self._window_retry_us = window_retry_us if is_full and is_shared else NEVER_US
         # A parent that is a radio captures few extra frames, since each shares a report's slot.
         has_requests = self._backbone.has_radio_parent() and (
