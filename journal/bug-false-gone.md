@@ -1,7 +1,60 @@
 # Running radios are reported gone
 
-**Open under overload and faults.** Found by the checker on the reference scenarios.
+**Fixed without faults; open under overload, and rarely under faults.** Found by the checker on the
+reference scenarios.
 
-Liveness sets of 100 bits covered the roster too slowly. A set may now grow to one bit for each owner as
-it ages, which removes the reports of `millbrook`. An owner that no relay hears for 15 minutes is still
-reported gone: 1,221 reports on `implosion` (3,300 s), 489 on `churn` and 8,258 on `surge` (2,400 s).
+## The budget
+
+A report is false if the owner was connected for 8 of the last 14.5 minutes. A partition or a crash can come
+at any time, so every reader needs evidence of every owner that is at most 510 s old. A cycle of `millbrook`
+takes 183 s. Two lost reports in a row therefore exceed the budget, before any delay in the turns.
+
+## Causes and fixes
+
+1. **Liveness sets were too short.** At 100 bits a set covered a sixteenth of the roster, or was 10 minutes
+   old. It may now grow to one bit for each owner. A set that would still be old alternates with a newer one
+   without its exceptions' ages, which is coded as distances alone.
+2. **Every relay sent the same set.** That took 7 to 30% of the turns. Now about six of the relays that a
+   node hears send a longer, newer one.
+3. **An unheard owner did nothing more.** In a partition of `implosion`, three trucks heard repeaters that
+   did not hear them. Each sent one report in a cycle and a window in about 400 s. The rule for windows divided
+   by the number of stale owners, of which the other side of the partition supplied 300. An owner without an
+   echo for 7 minutes now uses an idle window in each cycle, with its route.
+4. **Its neighbours' evidence was not used.** Up to 20 radios had heard such an owner within the last minute.
+   They now vouch for it in their own reports, which takes no further frame.
+5. **Requests destroyed reports.** Radios sent 340 to 940 requests in 300 s into the slots of 980 reports, and
+   relays captured 62 to 84% of the reports instead of 92%. A radio hears too few others to notice. Relays now
+   signal congestion.
+
+## Measurements
+
+False gone reports in single runs on each scenario's own seed, with the duration in seconds. Each row includes
+those above it, so causes 2 to 5 were not each measured alone. [Benchmarks](../docs/benchmarks.md) has the
+present figures.
+
+| Fixes | `millbrook` | `implosion` | `churn` | `surge`, seed 1 |
+|---|---|---|---|---|
+| None | 647 (2,400) | 5,736 (3,900) | 9,305 (3,000) | |
+| 1, and the other fixes of repair and access | 0 (4,500) | 1,221 (3,300) | 489 (4,500) | 8,258 (2,400) |
+| 2, and [sessions](bug-missing-sessions.md) | 0 (2,400) | | 581 (2,400) | |
+| 5 | 0 (2,400) | | 91 (2,400) | 7,148 (2,400) |
+| 4 for a random neighbour; 3 without the route, in busy windows too | 0 (3,300) | 1,248 (3,000) | 8 (3,000) | 11,558 (2,400) |
+| **4 for the stalest neighbour; 3 as above** | 0 (3,300) | 9 (2,800) | 34 (4,500) | 105 (2,400) |
+
+- **Wrong guess: six senders are always enough.** Under overload rows carry no evidence, and the 99th percentile
+  of its age rose from 540 to 690 s on `surge`. All relays now send a set as it ages.
+- **Wrong guess: any stale neighbour is worth a report's spare bits.** On `surge` a fifth of the owners are 5
+  minutes stale, so a random choice rarely met the few that were about to expire.
+- Windows for unheard owners cost messages under overload: `surge` delivered 0.990 instead of 0.999 in the row
+  that used busy windows, which also answered requests for parity before messages.
+
+## What remains
+
+On `thousand`, a cycle takes 251 s and the cold start over 25 minutes, so one lost report exceeds the budget.
+On `churn`, the remaining reports are at a few readers. A dead owner and one whose frames are all lost look
+alike, so no protocol can remove the last of these; a shorter cycle could remove most.
+
+## Tests
+
+`tests/protocol/test_liveness.py`, `test_vouching.py` and `test_congestion.py`. The remainder is
+`test_overloaded_mesh_reports_no_running_radio_gone`.

@@ -1,6 +1,46 @@
 # Copies are stale or stuck
 
-**Open.** Found by the checker on the reference scenarios.
+**Fixed on `district`; open at 640 nodes and at the slowest modem settings.** Found by the checker on the
+reference scenarios.
 
-A cycle of `millbrook` takes 183 s, and telemetry ranks below every fix, so 372,034 pairs are stuck.
-At the slowest modem settings, the cold start alone takes over 15 minutes.
+## A weak radio's telemetry never reached a relay
+
+On `district`, 0 to 147 pairs were stuck, all of one or two owners. Such an owner loses every report slot that
+it shares. Its successor repeats its fix and heartbeat, so it took their echo as the answer to its full row.
+
+An owner now repeats a full row in the next cycle if the echo lacks its telemetry. After three such echoes, or
+when its client has stopped writing, it uses an idle window. A retry in another report slot alone left 1 to 125
+pairs stuck; with the window, four runs had none. Test: `tests/protocol/test_last_rows.py`.
+
+## Relays starved telemetry
+
+Changed telemetry had a tenth of a fix's weight, although a full row of `millbrook` covers four cycles. It now
+weighs 0.15 for each cycle. Seed 3, in seconds, about the means from 2,400 to 3,300 s of single runs:
+
+| Weight of a full row | Position p95 | Telemetry p50 | Telemetry p95 |
+|---|---|---|---|
+| 0.1 | 195 | 880 | never shown |
+| **0.6** | 240 | 360 | 1,650 |
+| 1.2 | 330 | 270 | 850 |
+| 0.44, and distant relays' sends count less | 340 | 320 | 1,300 |
+| 0.6, likewise | 360 | 290 | 950 |
+
+I chose 0.6, because positions rank above telemetry. The cost is a quarter more position staleness.
+Test: `test_telemetry_of_millbrook_is_not_starved`.
+
+**Wrong guess: the frontier relays only need a push.** A quarter of the owners reach only half of the valley,
+since relays in the middle overhear a row and do not repeat it. Discounting distant sends was no better than
+a higher weight.
+
+## What remains
+
+- **Stuck pairs.** Even a weight of 1.2 leaves 215,931 in 3,300 s. Many date from the cold start, in which no row
+  is usable for about 900 s. Later, a full row comes every 732 s, so one miss makes a pair stuck. With 409,000 pairs
+  and five rows each, none stuck needs a miss rate under one in a million; the median owner has 6%. That takes coded
+  repair of telemetry under load, which is a new mechanism.
+- **60 s.** One report from each owner takes 76 s on `district` and 183 s on `millbrook`. 640 reports of 248 ms
+  take 159 s of air, so 60 s would need nearly three in every slot, with no time left for any relay.
+- **Slow modems.** Their cold start alone takes over 15 minutes.
+
+Tests: `test_millbrook_has_no_stuck_copy`, `test_no_copy_of_district_is_over_a_minute_stale` and
+`test_slow_modem_leaves_no_copy_stuck`. These misses do not change the exit status of `run`.

@@ -16,9 +16,13 @@ def expect_failure(journal_name):
     )
 
 
-def run_reference(tmp_path, name, duration_s):
-    scenario = truncate_scenario(load_scenario(name), duration_s)
-    return run_scenario(RunSetup(scenario), tmp_path / "run").summary
+def run_reference(tmp_path, name, duration_s, seed=3):
+    scenario = truncate_scenario(load_scenario(name).replace_seed(seed), duration_s)
+    return run_scenario(RunSetup(scenario), tmp_path / f"run-{seed}").summary
+
+
+def test_telemetry_of_millbrook_is_not_starved(tmp_path):
+    assert run_reference(tmp_path, "millbrook", 2400)["telemetry_staleness_s"]["p50"] < 600
 
 
 @expect_failure("false-gone")
@@ -39,9 +43,10 @@ def test_no_copy_of_district_is_over_a_minute_stale(tmp_path):
 
 @expect_failure("slow-convergence")
 def test_district_converges_within_two_minutes_of_quiet(tmp_path):
-    convergence_s = run_reference(tmp_path, "district", 1500)["convergence_s"]
-    assert convergence_s is not None
-    assert convergence_s <= 120
+    for seed in (1, 2, 3):
+        convergence_s = run_reference(tmp_path, "district", 1500, seed)["convergence_s"]
+        assert convergence_s is not None
+        assert convergence_s <= 120
 
 
 @expect_failure("slow-convergence")

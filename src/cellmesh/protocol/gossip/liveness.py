@@ -27,7 +27,7 @@ LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
-SENDER_AGES_STEPS = (5, 9)  # Between these ages of the set, all other relays join them.
+SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of the set, all other relays join them.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
@@ -104,11 +104,11 @@ class Liveness:
         limits_bits = min(LIVENESS_SIZE_BITS / share, max_size_bits), max_size_bits
         step, size_bits = _choose_step(steps, frame_step, limits_bits)
         age = frame_step - step
-        share = np.interp(age, SENDER_AGES_STEPS, (share, 1))
+        share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, 1))
         if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
             return
         # An old set renews little. Without its exceptions' ages, a newer one is as short.
-        if frame_step - step > URGENT_AGE_STEPS and rng.random() < 0.5:
+        if age > URGENT_AGE_STEPS and rng.random() < 0.5:
             step = frame_step - SAFE_AGE_STEPS
             steps = np.where(steps < step, -1, steps)
             size_bits = _estimate_size_bits(steps, step)
