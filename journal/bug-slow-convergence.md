@@ -1,19 +1,28 @@
-# Meshes often need more than 120 s to converge after faults (open)
+# Copies do not agree within two minutes of quiet
 
-**Found by** the fault search. From seed 5100001, 22 of the first 500 `tiny` and `small` cases failed, and 28 of the first
-45 `medium` ones; at `5bce3e4`, 29 of those 45.
+**Open.** Found by the checker on the reference scenarios, and by the fault search.
 
-**Fixed.** A relay without spare airtime advertised one digest in an otherwise empty turn, and a matching digest from one
-side of a chain postponed its own for the other side. One difference went unnoticed for 280 s. Both are changed
-(`test_idle_relay_without_spare_airtime_advertises_several_digests`), but the number of failed cases did not fall: 19
-before, 21 after.
+## One stall, fixed
 
-**Traced, and not fixed.**
+`district` did not converge in 300 s, because the [last row of a weak radio](bug-stale-copies.md) reached no relay.
 
-- Hundreds of short messages and receipts, each repeated by every relay, exceed what the turns carry in 120 s.
-- With 30 or more nodes, three to four own entries compete for each window. A long message needs eight windows, and no
-  relay says which fragments it lacks.
-- Recruited radios take the colours that repeaters had reused, and collide with repeaters that they do not hear.
-- A gap notice needs over 80 s without any sign of a holder, which leaves little of the 120 s.
+| Run of `district` | Before | After |
+|---|---|---|
+| Seed 1, 1,500 s | 232 s | 119 s |
+| Seed 2, 1,500 s | 214 s | 161 s |
+| Seed 3, 1,500 s | never | 152 s |
+| Seed 2, 4,500 s | never | 120 s |
 
-**Test.** `test_medium_meshes_converge` in tests/soak/test_quick_seeds.py, a slow expected failure.
+## What remains
+
+An owner learns of the quiet only when a fix is 37 s overdue. It then waits up to a cycle for its slot, and a lost
+report takes another 2.2 laps. On `district` that is 37 + 76 + 29 s, and a lap or two for the turns.
+
+On `millbrook` the cycle alone takes 183 s. The last rows are 640 times 55 bits, and a turn reaches 69% of the nodes,
+so each is sent about nine times: 317 kbit. All turns together carry about 1.3 kbit/s, so that takes over 240 s.
+
+Messages share those turns. On `churn`, wiped nodes fetch their history, messages take a third of the turns, and
+about 2 deliveries in 10,000 are still missing after 300 s of quiet. No message is lost: its holders keep it.
+
+Tests: `test_district_converges_within_two_minutes_of_quiet` and
+`test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet`.

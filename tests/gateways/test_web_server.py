@@ -12,6 +12,7 @@ import gpxpy
 import pytest
 
 from cellmesh.errors import InputError
+from cellmesh.gateways.web import sightings
 from cellmesh.gateways.web.access import AccessPolicy
 from cellmesh.gateways.web.sightings import SightingLog
 from tests.support.gateways import get_json, read_page_radios, run_gateway, send_request
@@ -230,6 +231,33 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
     wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
     radio = read_page_radios(gateway)["ana"]
     assert (radio["state"], radio["latitude"], radio["status"]) == ("gone", 39.5, "leaving")
+    assert radio["fix_at"] <= time.time() - 20
+
+
+def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_node):
+    def publish_and_stop():
+        stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))
+        stub_node.publish_change("nodes", create_view(2, "ben", position=(10, -121), sequence=0))
+        stub_node.stop()
+
+    stub_node.handle_list_request = publish_and_stop  # That poll gets no response.
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+    (path,) = (stub_node.data_directory / "gateways").iterdir()
+    stored = SightingLog(path).sightings
+    assert stored[1].latitude == 39.5
+    assert stored[1].fix_at <= time.time() - 20
+    assert stored[2].latitude == stub_node.views[2].position.value.latitude
+
+
+def test_streamed_cell_is_stored_before_the_next_poll(gateway, stub_node):
+    def read_log_and_publish():
+        (path,) = (stub_node.data_directory / "gateways").glob("*.sqlite")
+        latitudes.append(SightingLog(path).sightings[1].latitude)
+        stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))
+
+    latitudes, stub_node.handle_list_request = [], read_log_and_publish
+    wait_until(lambda: len(latitudes) > 1)
+    assert latitudes[1] == 39.5
 
 
 def test_log_is_written_whole_after_its_directory_is_replaced(tmp_path):
@@ -242,7 +270,7 @@ def test_log_is_written_whole_after_its_directory_is_replaced(tmp_path):
     assert len(log.sightings) == 2
 
 
-def test_gone_radio_that_is_heard_again_is_catching_up(tmp_path, monkeypatch):
+def test_second_shutdown_of_a_gone_radio_leaves_it_gone(tmp_path, monkeypatch):
     def record_view(now, last_heard_s):
         monkeypatch.setattr(time, "time", lambda: now)
         log.record_views([remove_cells(create_view(0, "ana"), "gone", last_heard_s)], speed=1)
@@ -251,8 +279,19 @@ def test_gone_radio_that_is_heard_again_is_catching_up(tmp_path, monkeypatch):
     log = SightingLog(tmp_path / "page.sqlite")
     assert record_view(1000, 5) == "gone"
     assert record_view(1030, 5) == "gone"  # It was repeating its shutdown notice.
-    assert record_view(1200, 60) == "catching_up"
+    assert record_view(1200, 60) == "gone"
     assert record_view(1400, 260) == "gone"
+
+
+@pytest.mark.parametrize(
+    ("logged_age_s", "last_heard_s", "expected"),
+    [(1000, 1000, "gone"), (1000, 950, "gone"), (100, 120, "gone"), (1000, 20, "catching_up")],
+)
+def test_only_new_evidence_ends_a_logged_gone_state(tmp_path, logged_age_s, last_heard_s, expected):
+    log, view = SightingLog(tmp_path / "page.sqlite"), create_view(0, "ana")
+    log.record_views([remove_cells(view, "gone", logged_age_s)], speed=1)
+    log.record_views([remove_cells(view, "catching_up", last_heard_s)], speed=1)
+    assert log.sightings[0].state == expected
 
 
 def test_speed_is_kept_while_node_is_down(stub_node):
@@ -300,6 +339,20 @@ def test_messages_that_the_node_has_lost_are_marked(gateway, stub_node):
     assert get_states() == ["pending", "lost", "lost", "acknowledged", "delivered"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-page-lost-message-pending.md"
+)
+def test_lost_message_is_listed_after_a_restart_of_the_gateway(stub_node):
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        send_request(gateway, "/api/messages", JSON_HEADERS, MESSAGE_BODY)
+        wait_until(lambda: get_json(gateway, "/api/messages")["entries"])
+    stub_node.sent_messages.clear()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        wait_until(lambda: get_json(gateway, "/api/messages")["is_complete"])
+        entries = get_json(gateway, "/api/messages")["entries"]
+    assert [entry["state"] for entry in entries[-1:]] == ["lost"]
+
+
 def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
     manifest_path = stub_node.data_directory / "mesh.json"
     manifest = json.loads(manifest_path.read_bytes())
@@ -311,13 +364,43 @@ def test_another_mesh_in_the_data_directory_is_refused(gateway, stub_node):
     wait_until(lambda: "another mesh" in str(get_json(gateway, "/api/radios")["connection_error"]))
 
 
+def simulate_reboot(monkeypatch, tmp_path):
+    (tmp_path / "boot_id").write_text("another boot")
+    monkeypatch.setattr(sightings, "BOOT_ID_PATH", tmp_path / "boot_id")
+
+
+@pytest.mark.parametrize(
+    "has_rebooted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-page-ages-understated.md"
+            ),
+        ),
+    ],
+)
+def test_clock_step_between_two_gateways_makes_no_fix_fresher(tmp_path, monkeypatch, has_rebooted):
+    path, read_time = tmp_path / "page.sqlite", time.time
+    SightingLog(path).record_views([create_view(0, "ana", fix_age_s=900)], speed=1)
+    monkeypatch.setattr(time, "time", lambda: read_time() - 600)
+    if has_rebooted:
+        simulate_reboot(monkeypatch, tmp_path)
+    fix_at = SightingLog(path).sightings[0].fix_at
+    assert time.time() - fix_at >= 900
+
+
 def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
     path, read_time = tmp_path / "page.sqlite", time.time
     log = SightingLog(path)
     view = create_view(0, "ana", fix_age_s=300, last_heard_s=200)
     log.record_views([view], speed=1)
     monkeypatch.setattr(time, "time", lambda: read_time() - 600)
-    assert SightingLog(path).sightings[0].fix_at is None  # It did not see the step.
+    assert 300 <= time.time() - SightingLog(path).sightings[0].fix_at < 600
+    with monkeypatch.context() as patch:
+        simulate_reboot(patch, tmp_path)
+        assert SightingLog(path).sightings[0].fix_at is None  # It cannot measure the step.
     assert 300 <= time.time() - log.sightings[0].fix_at < 600
     log.record_views([remove_cells(view, "gone", None)], speed=1)
     for sighting in (log.sightings[0], SightingLog(path).sightings[0]):

@@ -99,7 +99,9 @@ def test_backlog_of_long_messages_is_sent_in_order_and_about_once(start_mesh):
     assert airtime_us < 1.6 * 4 * SECOND_US * len(texts)
 
 
-@pytest.mark.xfail(strict=True, reason="A node may send for only 3.6 s in an hour.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A node may send for only 3.6 s in an hour."
+)
 def test_lowest_duty_cycle_limit_gives_no_false_gone_report(tmp_path):
     scenario = create_close_scenario(duration_s=2400)
     settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.001))

@@ -31,7 +31,9 @@ def test_walk_ins_that_outnumber_the_roster_get_report_slots(tmp_path):
     assert result.summary["telemetry_staleness_s"]["p95"] <= 60
 
 
-@pytest.mark.xfail(strict=True, reason="The slots of radios that are off stay unused.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The slots of radios that are off stay unused."
+)
 def test_idle_radios_on_the_roster_do_not_slow_the_others(tmp_path):
     result = run_mesh(tmp_path, roster_count=19, idle_count=200)
     assert result.summary["telemetry_staleness_s"]["p95"] <= 60

@@ -75,7 +75,11 @@ def test_radio_passes_on_a_shutdown_notice_that_only_it_heard_once(start_mesh):
     mesh.wait_until(lambda: mesh.get_owner("ridge", owner).state is OwnerState.GONE, 90)
 
 
-@pytest.mark.xfail(strict=True, reason="A radio stops after 30 s, even if no node has its notice.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A radio stops after 30 s, even if no node has its notice.",
+)
 def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("partition", ["ana"])

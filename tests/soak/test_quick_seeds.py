@@ -15,7 +15,9 @@ def test_seed_breaks_no_promise(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="journal/bug-slow-convergence.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slow-convergence-after-faults.md"
+)
 def test_medium_meshes_converge():
     """Over half of these cases fail, so they cannot all pass by chance."""
     for seed in (each for each in range(1, 301) if draw_size_class(each).name == "medium"):

@@ -71,6 +71,7 @@ class NodeInfo(Struct, frozen=True):
     rejected_frame_count: int
     # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
     frame_lateness_counts: dict[int, int]
+    max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):
@@ -117,9 +118,13 @@ class InboxGap(Struct, frozen=True, tag="gap"):
     sender: str
     sender_address: int
     session_id: int
-    first_number: int
+    first_number: int  # 0 stands for 1, and also covers the sender's earlier sessions.
     last_number: int  # Inclusive. Numbers may skip values, so the range gives no message count.
     is_reset: bool = False
+
+    def describe_range(self) -> str:
+        suffix = "" if self.first_number else " and possibly some from before a restart"
+        return f"{self.first_number or 1} to {self.last_number}{suffix}"
 
 
 InboxItem = InboxMessage | InboxGap

@@ -50,7 +50,7 @@ class NodeStore(SqliteStore):
         speed: float = 1.0,
         measure_lateness_s: Callable[[float], float] = lambda wall_clock_s: 0.0,
     ) -> None:
-        super().__init__(directory, speed=speed)
+        super().__init__(directory, speed=speed, use_recovery_log=True)
         self._measure_lateness_s = measure_lateness_s
 
     def open(self) -> dict[str, bytes]:
@@ -95,6 +95,9 @@ class NodeStore(SqliteStore):
         cursor = self.get_inbox_size()
         self._watermark.record_cursor(self.settings.inbox_id, cursor)
         return cursor
+
+    def get_max_reused_cursor(self) -> int:
+        return self._watermark.max_reused_cursor
 
     def set_cell_manual(self, cell: str, is_manual: bool) -> None:
         if is_manual != (cell in self.settings.manual_cells):
