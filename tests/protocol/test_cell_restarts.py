@@ -183,3 +183,13 @@ def test_shutdown_soon_after_a_wipe_is_reported(start_mesh, stop_action, running
     mesh.advance(120)
     assert get_state(mesh) is OwnerState.GONE
     assert mesh.finish().violations == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restart-postpones-gone.md")
+def test_time_for_which_the_reader_was_off_counts_toward_the_timeout(start_mesh):
+    mesh = start_mesh(duration_s=1300)
+    mesh.apply_action("crash", ["ana", "ben"])
+    mesh.advance(600)
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(330)
+    assert get_state(mesh) is OwnerState.GONE

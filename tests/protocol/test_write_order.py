@@ -120,3 +120,18 @@ def test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back(star
     mesh.apply_action("clock_step", ["ana"], -3600)
     expected = write_before_rejoin(mesh, "wipe", STATUSES[1])
     assert read_values(mesh, expected.kind) == {expected.value}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-write-lost-before-rejoin.md")
+def test_position_on_a_new_mesh_clock_survives_a_second_disk_loss(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    mesh.advance(600)
+    old_copy = publish_write(mesh, POSITIONS[0])
+    mesh.apply_action("snapshot", ["ana"])
+    mesh.apply_action("partition", ["ana", "ben"])
+    restart_nodes(mesh, ["ana", "ben"], "wipe")
+    mesh.write_cell("ana", POSITIONS[1])
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.POSITION), 300)
+    restart_nodes(mesh, ["ana"], "restore")
+    mesh.advance(300)
+    assert read_values(mesh, CellKind.POSITION, ["ben"]) != {old_copy.value}

@@ -1,0 +1,25 @@
+# A restored owner shows its own old value (open)
+
+**Found by** the audit, as `own_earlier_write_shown`.
+
+**Symptom.** After a restore, an owner's own clients read the status of the snapshot until a neighbour returns the later
+one. A reader that has lost the later write with its own disk shows the old one too.
+
+**Cause.** A restored node has exactly the disk and the inputs of one that was switched off at the snapshot. That node
+must show its stored cells: a confirmed write survives a crash, and a cell stays readable while its owner restarts.
+
+**Tried.** After every boot, the owner withheld each stored cell until another node had acknowledged it, and called itself
+`catching_up`. An owner that was restored out of range then showed nothing, and after the heal the later value. It was
+undone for two reasons:
+
+- It does not keep the promise. A neighbour that never held the later write acknowledges the old one just the same, and
+  no wait is long enough for a holder that is away. Only never showing a stored value would do.
+- It breaks the other two promises at every ordinary restart. A radio that boots out of range has no status or name until
+  it rejoins, and no client can verify that a pending write survived. The audit's load test reported six
+  `confirmed_write_lost`, and six other tests failed.
+
+The checker excuses the case only where both disks have lost the write (`are_later_writes_lost`), and counts it as
+`unordered_after_disk_loss`. The audit excuses nothing.
+
+**Test.** `test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back` in
+tests/protocol/test_write_order.py, an expected failure.

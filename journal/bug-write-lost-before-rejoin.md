@@ -1,0 +1,42 @@
+# A write after a lost disk was replaced by an older one (open in part)
+
+**Found by** the fault search, and by a review of [an earlier fix](bug-restored-owner-revives-old-position.md), which
+had widened it.
+
+**Symptom.** A restored owner wrote a position and restarted before it rejoined. It then adopted the older position of
+its lost disk, with a right or an unset wall clock.
+
+**Cause.** The owner cannot tell a write that was on the restored disk, which the lost sessions follow, from one made
+after the restore. Epochs and histories are the same in both cases.
+
+**Fix.** A reader stores the last eight sessions from which it showed each position and telemetry, and names them when it
+returns a lost write. `cells/write_order.py` then decides:
+
+| The returned write | Wall clock | Result |
+|---|---|---|
+| Follows a session that published the stored one | Any | It is adopted |
+| Is of another history, or follows a fork at or before the stored one's epoch | Unset, or favours the stored one | The stored one wins |
+| Neither | Favours the returned one | It is adopted |
+| Every other case | | Neither wins until the next write. The owner shows no value, and readers keep theirs. |
+
+| Rejected | Why |
+|---|---|
+| Whether another node had acknowledged the write's session | A snapshot can be taken out of range, and a neighbour may know nothing of the lost sessions |
+| The owner's own list of sessions, in each session entry | Up to 16 more bytes in every message and status |
+
+**Cost.** About 3 bytes for each named session, only in a returned write. One record at each reader for each such cell.
+An undecided cell does not converge until it is written again.
+
+**A second cause**, for text cells (seed 1101880). A write with a wall clock dropped the list of its clockless ancestors,
+so a restored ancestor took itself for the later write. The list now stays, at 4 bytes or more in that cell's writes.
+
+**Impossible.** A status written after a wipe, with the clock set back, loses to the older one after a restart. Disks and
+frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.
+Showing neither would hide a correct status for good, since nothing writes it again.
+
+**Open.** After two losses, a restored position can have a higher stamp than a later one that was written on a new mesh
+clock, so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
+row. Hiding each value from before a change of history would also hide a wiped radio's only position.
+
+**Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`
+and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.

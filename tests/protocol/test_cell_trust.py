@@ -1,0 +1,44 @@
+"""A reader should show no value from a recording, nor one that another member has forged."""
+
+import pytest
+
+from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.cells.rows import STATUS
+from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.values import CellKind
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-replay-shows-old-value.md")
+@pytest.mark.parametrize("readers", [["ben"], ["ben", "cho"]], ids=str)
+def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
+    mesh = start_mesh(duration_s=1500)
+    frames = mesh.capture_frames()
+    for action in ("crash", "start"):  # A new session sends whole rows.
+        mesh.apply_action(action, ["ana"])
+    old_copy = mesh.write_cell("ana", StatusWrite("old"))
+    mesh.advance(240)
+    mesh.capture_frames()
+    mesh.write_cell("ana", StatusWrite("new"))
+    mesh.advance(120)
+    for action in ("partition", "crash", "wipe", "start"):
+        mesh.apply_action(action, readers)
+    mesh.advance(1)
+    offset_us = mesh.now_us - frames[0].start_us
+    for frame in frames:
+        mesh.advance_to(frame.end_us + offset_us)
+        for reader in readers:
+            mesh.inject_frame(reader, frame.payload)
+    mesh.advance(180)
+    assert mesh.read_cell("ben", "ana", CellKind.STATUS) != old_copy
+
+
+@pytest.mark.xfail(strict=True, reason="journal/promise-review.md: a member can forge cells")
+def test_reader_shows_no_status_that_another_member_has_forged(start_mesh):
+    mesh = start_mesh()
+    session = mesh.get_node("ana")._state.owner.session
+    mesh.apply_action("crash", ["ana"])
+    forger = mesh.get_node("ridge")
+    write = CellWrite(session, STATUS, 1, "forged", 1)
+    forger._state.merge_entry(write, forger._now_us, forger._now_us)
+    mesh.advance(300)
+    assert mesh.read_cell("ben", "ana", CellKind.STATUS) is None
