@@ -30,6 +30,10 @@ An undecided cell does not converge until it is written again.
 **A second cause**, for text cells (seed 1101880). A write with a wall clock dropped the list of its clockless ancestors,
 so a restored ancestor took itself for the later write. The list now stays, at 4 bytes or more in that cell's writes.
 
+**A third cause** (seed 930971). Clockless stamps counted from 1 on each disk, so a write could rank below those of a lost
+epoch that its owner had already superseded. After a second wipe, nothing corrected that. They now start with the epoch. A
+lost write that had a wall clock still ranks higher, until the owner hears of it.
+
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one after a restart. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.
 Showing neither would hide a correct status for good, since nothing writes it again.

@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.cells.rows import STATUS
 from cellmesh.protocol.values import CellKind
 
 POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
@@ -98,6 +99,17 @@ def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_
     mesh.advance(240)
     assert read_values(mesh, expected.kind) == {expected.value}
     assert mesh.finish().violations == []
+
+
+def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
+    key = ("cell", ana.session.owner, STATUS)
+    for text in ("first", "second"):
+        ana.state.owner.write_cell(0, STATUS, text)
+    lost_write, ana = ana.state.store.get_entry(key), ana.boot_successor({})
+    ana.merge_entries(lost_write.session)
+    ana.state.owner.write_cell(ana.now_us, STATUS, "third")
+    ben.merge_entries(ana.state.store.get_entry(key), lost_write)
+    assert ben.state.store.get_entry(key).value == "third"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")

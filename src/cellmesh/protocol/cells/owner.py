@@ -44,6 +44,7 @@ LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
+CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
@@ -112,7 +113,7 @@ class Owner:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
-            stamp = 1
+            stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)
             short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
