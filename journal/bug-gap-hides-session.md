@@ -15,9 +15,12 @@ beyond its direct predecessors, while they are in the ring and lack a receipt.
 
 **Cost.** After a restart, a message is 5 bytes longer, and up to 16 after several, for the next 128 sends.
 
-**Still open.** If a gap spans more than three such sends, or a whole ring before the first message that arrives, the
-notices omit the oldest sessions. Their messages arrive late or not at all. The reader does get notices for that sender.
-No message of bounded size can name every session.
+**The remainder.** No message of bounded size names every session. A gap still hid the sessions beyond those three, beyond
+the ring, or beyond the six of a migrated message, and a direct message that a wiped reader had confirmed (seed 500474).
+A notice that includes the start of any session but a history's first therefore begins at number 0, which stands for
+whatever the inbox lacks of the earlier sessions. The checker credits it only for messages that the sender's disk knew
+at that start, and reports it as avoidable if a connected node holds one of them. Such a notice says "possibly" also
+where nothing earlier is missing; an exact one would need a further field in every message.
 
-**Tests.** `test_gap_notices_cover_the_skipped_sessions`, whose longest case is an expected failure, and
-`test_restarts_add_a_bounded_number_of_links` in tests/protocol/test_gaps.py.
+**Tests.** In tests/protocol/test_gaps.py, `test_gap_notices_cover_the_skipped_sessions` and the four after it;
+`test_gap_notice_includes_the_migrated_sessions_that_no_link_names` in tests/protocol/test_migration.py.

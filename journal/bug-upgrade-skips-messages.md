@@ -20,7 +20,7 @@ epoch and number, and all migrated sessions have epoch 0, so a gap notice could 
 sorted by their links, and each migrated message names its recipient's last one of an earlier session.
 
 **Cost.** After the upgrade, copies with inexact links are sent once more. At most the six newest sessions with absent
-numbers are named. Links that `5bce3e4` has already made stay as they are. The record format is now 3.
+numbers are named, and [the oldest notice](bug-gap-hides-session.md) stands for the rest. Links that `5bce3e4` has already made stay as they are. The record format is now 3.
 
 **Tests.** tests/protocol/test_migration.py: `test_reader_behind_the_migrated_ring_gets_a_gap_notice` and the five
 after it.

@@ -120,6 +120,28 @@ def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(histo
     assert count_violations(history) == {"message_reordered": 1}
 
 
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [
+        ("legal", {}),
+        ("from number 1", {"loss_without_gap_notice": 1}),
+        ("other disk", {"loss_without_gap_notice": 1}),
+        ("connected holder", {"avoidable_gap_notice": 1}),
+    ],
+)
+def test_gap_notice_from_number_0_includes_earlier_sessions_of_that_disk(history, case, expected):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    history.acknowledge(12, first)
+    history.restart(0, 13, *["wipe"] * (case == "other disk"))
+    skipped, later = (history.send(0, time_s, "node-1") for time_s in (15, 16))
+    history.add_action(20, "partition", 0 if case == "connected holder" else 1)
+    history.notice_gap(1, 30, (*skipped[:2], int(case == "from number 1")), skipped)
+    history.deliver(1, 30, later)
+    history.add_action(40, "heal")
+    assert count_violations(history) == expected
+
+
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)

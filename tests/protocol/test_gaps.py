@@ -16,6 +16,7 @@ from cellmesh.protocol.store import INDEX_BITS, Scope
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Digest, Inventory
+from tests.support.inbox_events import deliver_messages, skip_gap
 
 
 def create_repair(reader):
@@ -105,31 +106,55 @@ def test_only_the_backlog_of_a_restarted_sender_renews_the_wait(ana, ben, is_bac
     assert (get_deadline_us(ben, blocked, ben.now_us) > ben.now_us) == is_backlog
 
 
-@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
-@pytest.mark.parametrize(
-    "restart_count",
-    [
-        1,
-        MAX_SESSION_HEAD_COUNT,
-        pytest.param(
-            MAX_SESSION_HEAD_COUNT + 1,
-            marks=pytest.mark.xfail(
-                strict=True, reason="A message names only the newest sessions."
-            ),
-        ),
-    ],
-)
-def test_gap_notices_cover_the_skipped_sessions(ana, ben, recipient, restart_count):
-    session_ids = []
+def skip_sessions(sender, reader, recipient, restart_count):
+    """Return one skipped message of each session, and the reader's gap notices."""
+    messages = []
     for index in range(restart_count + 1):
-        ana = ana.boot_successor()
-        skipped = ana.send_message("#all" if index else recipient, "skipped")
-        ana.state.acknowledge_entry(skipped)
-        session_ids.append(skipped.id.session_id)
+        sender = sender.boot_successor()
+        messages.append(sender.send_message("#all" if index else recipient, "skipped"))
+        sender.state.acknowledge_entry(messages[-1])
+    reader.merge_entries(sender.send_message("#all", "last"))
+    reader.state.inbox.skip_gap(sender.session.owner, reader.now_us)
+    return messages, [event for event in reader.take_events() if isinstance(event, GapNoticed)]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
+@pytest.mark.parametrize("restart_count", [1, MAX_SESSION_HEAD_COUNT])
+def test_gap_notices_cover_the_skipped_sessions(ana, ben, recipient, restart_count):
+    messages, gaps = skip_sessions(ana, ben, recipient, restart_count)
+    assert [gap.session_id for gap in gaps] == [message.id.session_id for message in messages]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
+@pytest.mark.parametrize("restart_count", [MAX_SESSION_HEAD_COUNT + 1, 20])
+def test_oldest_gap_notice_includes_the_unnamed_sessions(ana, ben, recipient, restart_count):
+    messages, gaps = skip_sessions(ana, ben, recipient, restart_count)
+    named_messages = messages[-1 - MAX_SESSION_HEAD_COUNT :]
+    assert [gap.session_id for gap in gaps] == [each.id.session_id for each in named_messages]
+    assert gaps[0].first_number == 0
+    assert deliver_messages(ben, messages[0]) == ["skipped (late)"]
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_gap_notice_includes_a_session_that_a_ring_or_a_receipt_hides(ana, ben, is_confirmed):
+    hidden = ana.send_message("ben", "hidden")
+    ana.state.acknowledge_entry(hidden)
+    if is_confirmed:  # By a disk that "ben" has since lost.
+        ana.merge_entries(Receipt(hidden.id))
+    ana, skipped_count = ana.boot_successor(), 1 if is_confirmed else RING_SIZE
+    for _ in range(skipped_count):
+        ana.state.acknowledge_entry(ana.send_message("#all", "skipped"))
     ben.merge_entries(ana.send_message("#all", "last"))
-    ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
-    gaps = [event for event in ben.take_events() if isinstance(event, GapNoticed)]
-    assert [gap.session_id for gap in gaps] == session_ids
+    assert skip_gap(ben, ana) == [f"gap 0-{skipped_count}", "last"]
+
+
+def test_gap_notice_for_a_first_session_or_within_a_session_is_exact(ana, ben):
+    ana.send_message("#all", "skipped")
+    ben.merge_entries(ana.send_message("#all", "a"))
+    assert skip_gap(ben, ana) == ["gap 1-1", "a"]
+    ana = ana.boot_successor()
+    first, _, third = (ana.send_message("#all", text) for text in "bcd")
+    assert deliver_messages(ben, first, third) + skip_gap(ben, ana) == ["b", "gap 2-2", "d"]
 
 
 def test_restarts_add_a_bounded_number_of_links(ana):

@@ -10,6 +10,7 @@ from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.entries import SESSION_ID_BITS, CellWrite, Message, Session
 from cellmesh.protocol.gossip.gaps import GapTimer
 from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.mail.inbox import MAX_ABSENT_LINK_COUNT
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.migration import MIGRATED_HISTORY_ID, RECORD_FORMAT_VERSION
 from cellmesh.protocol.text import compress_text
@@ -136,7 +137,7 @@ def downgrade_to_format_2(stack):
 def test_reader_behind_the_migrated_ring_gets_a_gap_notice(ana, ben):
     ana = boot_with_full_ring(ana, 0)
     assert deliver_messages(ben, *get_messages(ana, 3, 4)) == []
-    assert skip_gap(ben, ana) == ["gap 1-2", "3", "4"]
+    assert skip_gap(ben, ana) == ["gap 0-2", "3", "4"]
 
 
 def test_first_new_message_to_a_reader_names_the_evicted_numbers(ana, cho):
@@ -172,7 +173,41 @@ def test_blocked_messages_of_two_migrated_sessions_keep_their_order(ana, ben, fi
     ids = [each for each in ids if each[1] >= first_later_number]
     ben.merge_entries(*(ana.state.store.get_message(MessageId(0, *each)) for each in ids[::-1]))
     later_texts = ["c", "d"] if first_later_number == 2 else []
-    assert skip_gap(ben, ana) == ["gap 1-9", "a", "b", *later_texts]
+    assert skip_gap(ben, ana) == ["gap 0-9", "a", "b", *later_texts]
+
+
+def boot_with_sessions(stack, channels_by_session):
+    """Return the messages of "ana". Each session has a channel, or None if evicted, by number."""
+    values, ids = {"format": 1, "epoch": EPOCH, "streams/0": []}, []
+    for session_id, channels in channels_by_session.items():
+        values["streams/0"].append((session_id, len(channels), 0, 0, b""))
+        for number, channel in enumerate(channels, 1):
+            if channel is not None:
+                code = get_channel_code(stack.context.network, channel)
+                values[f"entry/0/{session_id}/{number}"] = (code, compress_text(channel))
+                ids.append(MessageId(0, session_id, number))
+    return list(map(boot_from_values(stack, values).state.store.get_message, ids))
+
+
+def test_gap_notice_includes_the_migrated_sessions_that_no_link_names(ana, ben):
+    evicted = dict.fromkeys(range(1, MAX_ABSENT_LINK_COUNT + 3), (None,))
+    first, second = boot_with_sessions(ana, {1: ["#all"], 2: ["#crew"]})
+    ben.merge_entries(first, *boot_with_sessions(ana, evicted | {SESSION_ID: ["#all"]}))
+    assert skip_gap(ben, ana) == ["gap 0-1"] * MAX_ABSENT_LINK_COUNT + ["#all"]
+    assert deliver_messages(ben, second) == ["#crew (late)"]
+
+
+def test_earlier_migrated_session_is_late_after_a_message_that_lacked_its_link(ana, ben):
+    """Format 2 linked a message only to those that its holder had."""
+    earlier, _ = boot_with_sessions(ana, {1: ["#crew"], 2: ["#all"]})
+    assert deliver_messages(ben, *boot_with_sessions(ana, {2: ["#all"]})) == ["#all"]
+    ben = ben.boot_successor(ben.records | {"format": msgspec.msgpack.encode(2)})
+    assert deliver_messages(ben, earlier) == ["#crew (late)"]
+
+
+def test_migrated_message_needs_no_link_to_a_session_that_was_addressed_to_others(ana, cho):
+    *_, message = boot_with_sessions(ana, {SESSION_ID: ["#crew"], 2: ["#crew", "#all"]})
+    assert deliver_messages(boot_with_stream(cho, 1, 1, {1: "#crew"}), message) == ["#all"]
 
 
 def test_held_message_waits_for_an_absent_predecessor(ana, ben):

@@ -99,7 +99,7 @@ class GapNoticed:
     sender: int
     sender_name: str
     session_id: int
-    first_number: int
+    first_number: int  # 0: also whatever the inbox lacks of the sessions before this one.
     last_number: int  # Inclusive.
 
 

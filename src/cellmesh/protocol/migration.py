@@ -20,7 +20,7 @@ from cellmesh.protocol.entries import (
     WalkIn,
 )
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.mail.inbox import SENDER_KEY_PREFIX, SenderState
+from cellmesh.protocol.mail.inbox import MAX_ABSENT_LINK_COUNT, SENDER_KEY_PREFIX, SenderState
 from cellmesh.protocol.mail.outbox import RECOVERED_LINKS_KEY, SENT_KEY_PREFIX, SentMessage
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.store import ENTRY_KEY_PREFIX, get_record_key
@@ -31,7 +31,6 @@ RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 3
 MIGRATED_HISTORY_ID = 1  # Format 1 has no histories, so all its sessions count as one.
 TEXT_STAMP_BITS = 30  # 2^30 s is below `MIN_SET_WALL_CLOCK_S`.
-MAX_ABSENT_LINK_COUNT = 6  # As many sessions as a header of format 1 names.
 
 
 class _Stream(NamedTuple):
@@ -191,6 +190,7 @@ def _store_sender(
         later_count += max(0, entry_count - 1)  # Entry 1 of a later stream is its header.
         if state.last_session is None and state.cursors[session_id]:
             state.last_session = Session(sender, 0, session_id, MIGRATED_HISTORY_ID)
+            state.is_cursor_migrated = True
     context.migrate_record(f"{SENDER_KEY_PREFIX}{sender}", state)
 
 

@@ -148,9 +148,17 @@ class MessageLedger:
         get_number = attrgetter("number")
         first_index = bisect_left(messages, notice.number, key=get_number)
         end_index = bisect_right(messages, notice.last_number, key=get_number)
+        messages = messages[first_index:end_index]
+        if notice.number == 0 and messages:  # It includes the predecessors of the session's start.
+            messages += [
+                message
+                for message in self.messages
+                if message.sender == notice.owner
+                and messages[0].known_predecessors >> message.order & 1
+            ]
         return [
             message
-            for message in messages[first_index:end_index]
+            for message in messages
             if message.is_addressed_to(notice.node) and message.sent_us <= notice.time_us
         ]
 

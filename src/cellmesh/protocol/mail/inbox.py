@@ -15,6 +15,7 @@ from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.crypto import decrypt_data
 
 SENDER_KEY_PREFIX = "inbox/"
+MAX_ABSENT_LINK_COUNT = 6  # Of a migrated message: as many sessions as a header of format 1 names.
 
 
 class SenderState(msgspec.Struct, array_like=True):
@@ -28,6 +29,7 @@ class SenderState(msgspec.Struct, array_like=True):
     # By session id: the last number that left the ring of record format 1 on this disk.
     evicted_numbers: dict[int, int] = {}
     gap_ranges: dict[int, list[tuple[int, int]]] = {}  # By session id: (first, last number).
+    is_cursor_migrated: bool = False  # Then `last_session` may have had no message to this reader.
 
     def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
         """A migrated record has only the end of the last range."""
@@ -59,6 +61,14 @@ def _sort_messages(messages: list[ReceivedMessage]) -> None:
             each.message.number,
         )
     )
+
+
+def _may_hide_links(message: Message, link: Link) -> bool:
+    """Return whether the first messages of the session of `link` may name earlier sessions."""
+    session = message.session
+    is_first = get_short_id(link.session_id) == session.history_id
+    # A sender that learns of a lost disk starts a new history on its present one.
+    return not is_first or (message.has_lost_disk and session.epoch > 1)
 
 
 class Inbox:
@@ -210,7 +220,8 @@ class Inbox:
         """Deliver the first blocked message, after notices for whatever it waits for."""
         message, sent_us, _ = self.blocked_messages[sender].pop(0)
         while links := self.list_missing_links(message):
-            self._notice_gap(sender, links[-1].session_id, links[-1].number)
+            link = links[-1]
+            self._notice_gap(sender, link.session_id, link.number, _may_hide_links(message, link))
         self._deliver_message(message, sent_us, now_us)
         self.deliver_messages(sender, now_us)
 
@@ -252,11 +263,12 @@ class Inbox:
                 return  # Its successor has no link to it, so this node's earlier disk passed it.
             self.receipts.append(Receipt(message.id))
         may_lack_link = any(state.last_gap_numbers.values()) or not message.session.epoch
-        if not is_late and may_lack_link and self._is_overtaken(state, message.session):
+        if not is_late and may_lack_link and self._is_overtaken(state, message):
             state.cursors[session_id], is_late = number, True
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
+            state.is_cursor_migrated = False
         self._record_earlier_sessions(state, message, sent_us)
         is_late |= state.has_reset and state.cursors.keys() - state.earlier_ids != {session_id}
         session_key = (sender, session_id)
@@ -285,14 +297,19 @@ class Inbox:
         state.earlier_ids += sorted(earlier_ids - {message.session.session_id, *state.earlier_ids})
 
     @staticmethod
-    def _is_overtaken(state: SenderState, session: Session) -> bool:
-        """Return whether a later session of the same disk has had a delivery."""
-        last = state.last_session
-        return (
-            last is not None
-            and not state.is_reset_due
-            and session.history_id == last.history_id
-            and session.epoch < last.epoch
+    def _is_overtaken(state: SenderState, message: Message) -> bool:
+        """Return whether a later session of the same disk has had a delivery.
+
+        Of two migrated sessions, the later names the earlier, unless its links are truncated.
+        """
+        session, last = message.session, state.last_session
+        if last is None or state.is_reset_due or session.history_id != last.history_id:
+            return False
+        if session.epoch or last.epoch or session == last or state.is_cursor_migrated:
+            return session.epoch < last.epoch
+        absent_count = sum(link.recipient == message.owner for link in message.links)
+        return absent_count < MAX_ABSENT_LINK_COUNT and all(
+            link.session_id != last.session_id for link in message.links
         )
 
     def _notice_reset(self, state: SenderState, message: Message) -> None:
@@ -338,9 +355,13 @@ class Inbox:
             raise ValueError(f"cannot decrypt message {message.id}")
         return decompress_text(body)
 
-    def _notice_gap(self, sender: int, session_id: int, last_number: int) -> None:
+    def _notice_gap(
+        self, sender: int, session_id: int, last_number: int, may_hide_links: bool = False
+    ) -> None:
+        """No message names every earlier session, so a gap at a session's start stands for them."""
         state, sender_name = self._get_state(sender), self._directory.get_name(sender)
-        first_number = state.cursors.get(session_id, 0) + 1
+        cursor = state.cursors.get(session_id, 0)
+        first_number = 0 if may_hide_links and not cursor else cursor + 1
         self._context.emit_event(
             GapNoticed(sender, sender_name, session_id, first_number, last_number)
         )
