@@ -16,7 +16,8 @@ from cellmesh.protocol.store import INDEX_BITS, Scope
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Digest, Inventory
-from tests.support.inbox_events import deliver_messages, skip_gap
+from tests.support.inbox_events import deliver_messages, describe_events, skip_gap
+from tests.support.protocol_stack import ProtocolStack
 
 
 def create_repair(reader):
@@ -181,3 +182,27 @@ def test_match_with_one_relay_does_not_hide_the_inventory_of_another(ana, ben):
     repair.receive_digest(match, ana.session.owner, 1, 0, now_us)
     assert repair.has_requests()
     assert repair.gap_timer.get_deadline_us(blocked, 0) == now_us + repair.gap_timer.timeout_us
+
+
+def test_unsolved_digest_of_a_relay_renews_the_wait(ana, ben):
+    _, blocked = (ana.send_message("ben", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor({}).boot_successor().session)
+    repair, scope, now_us = create_repair(ben), Scope(ben.session.owner), 60 * SECOND_US
+    digest = Digest(scope, ana.state.store.compute_digest(scope), False)
+    repair.receive_digest(digest, ana.session.owner, 1, 0, now_us)
+    assert repair.gap_timer.get_deadline_us(blocked, 0) == now_us + repair.gap_timer.timeout_us
+
+
+@pytest.mark.parametrize("is_backlog", [False, True])
+def test_backlog_of_another_sender_renews_the_wait(ana, ben, cho, is_backlog):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor({}).boot_successor().session)
+    ben.now_us = 2 * GONE_TIMEOUT_US
+    ben.merge_entries(cho.send_message("#all", "c"), created_us=0 if is_backlog else ben.now_us)
+    assert (get_deadline_us(ben, blocked, ben.now_us) > ben.now_us) == is_backlog
+
+
+def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provisionings):
+    assert not deliver_messages(ben, ProtocolStack(provisionings["dee"]).send_message("#all", "a"))
+    create_repair(ben).review_blocked_messages(ben.now_us + 60 * SECOND_US)
+    assert describe_events(ben.take_events()) == ["a"]

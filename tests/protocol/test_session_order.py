@@ -182,6 +182,18 @@ def test_reset_notice_follows_the_messages_that_provably_precede_the_loss(ana, b
     assert deliver_messages(ben, second, created_us=ben.now_us) == ["reset", "b"]
 
 
+def test_late_mark_says_whether_it_is_proven(ana, ben):
+    first, overtaken = (ana.send_message("#all", text) for text in "ab")
+    ana = ana.boot_successor({})
+    *_, unproven = ben.merge_entries(
+        first, ana.send_message("#all", "c"), created_us=DISTANT_PAST_US
+    )
+    *_, newest = ben.merge_entries(ana.send_message("#all", "d"), created_us=ben.now_us)
+    *_, late = ben.merge_entries(overtaken, created_us=DISTANT_PAST_US)
+    marks = [(event.is_late, event.is_order_unknown) for event in (unproven, newest, late)]
+    assert marks == [(True, True), (False, False), (True, False)]
+
+
 @pytest.mark.xfail(strict=True, reason="The late mark also stands for an unknown order.")
 def test_newest_message_of_unknown_age_is_not_late_after_a_wipe(ana, ben):
     deliver_messages(ben, ana.send_message("#all", "a"))

@@ -37,7 +37,7 @@ class GapTimer:
             self._repaired_us = now_us
 
     def note_unknown_entries(self, now_us: int) -> None:
-        """Take proof that a relay holds mail which this reader lacks."""
+        """Take a sign that a relay holds mail which this reader lacks."""
         self._repaired_us = now_us
 
     def update_contacts(self, now_us: int) -> None:

@@ -182,6 +182,8 @@ class Repair:
             ):
                 self._answer_unsolved_request(scope, demand, now_us)
         elif missing_entries is None and is_subscribed and not is_request:
+            if scope.topic in self._state.inbox.recipient_names:
+                self.gap_timer.note_unknown_entries(now_us)
             self._narrow_requests(scope)
             # A relay's parts omit the ranges in which only this node has entries.
             is_split = self._is_large(scope) and (
@@ -337,6 +339,8 @@ class Repair:
             self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
             if is_direct(message.recipient):
                 return False  # It cannot be read without the sender's key.
+            if not topics:  # It lacks only the sender's name, whose repair may take an hour.
+                return now_us >= since_us + 2 * self.settle_us
         due_us = self.gap_timer.get_deadline_us(message, max(since_us, progress_us))
         if inbox.is_beyond_ring(sender):
             if now_us >= since_us + self.gap_timer.timeout_us:

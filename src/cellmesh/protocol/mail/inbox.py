@@ -85,7 +85,8 @@ class Inbox:
         }
         self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
         self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
-        self._backlog_us: dict[int, int] = {}  # By sender: the last arrival of an overdue message.
+        # By blocked sender: the last arrival of any message that was sent before the wait began.
+        self._backlog_us: dict[int, int] = {}
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
@@ -97,9 +98,10 @@ class Inbox:
             self.note_session_start(message.session, now_us)
             state = self._get_state(message.owner)
             state.is_reset_due |= message.has_lost_disk and not state.has_reset
+            for sender, messages in self.blocked_messages.items():
+                if sent_us < min(each.received_us for each in messages):
+                    self._backlog_us[sender] = now_us
             messages = self.blocked_messages.setdefault(message.owner, [])
-            if messages and sent_us < min(each.received_us for each in messages):
-                self._backlog_us[message.owner] = now_us
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
@@ -152,7 +154,7 @@ class Inbox:
         return [link for link in links if link.number > cursors.get(link.session_id, 0)]
 
     def get_progress_us(self, message: Message) -> int:
-        """Return the last delivery from the session of `message`, or from its sender's backlog."""
+        """Return the last delivery from the session of `message`, or arrival from a backlog."""
         return max(
             self._delivered_us.get(message.id[:2], 0), self._backlog_us.get(message.owner, 0)
         )
@@ -270,7 +272,9 @@ class Inbox:
             state.cursors[session_id], state.last_session = number, message.session
             state.is_cursor_migrated = False
         self._record_earlier_sessions(state, message, sent_us)
-        is_late |= state.has_reset and state.cursors.keys() - state.earlier_ids != {session_id}
+        is_late |= state.has_reset and session_id in state.earlier_ids
+        unproven_ids = state.cursors.keys() - {session_id, *state.earlier_ids}
+        is_order_unknown = not is_late and state.has_reset and bool(unproven_ids)
         session_key = (sender, session_id)
         self._delivered_us[session_key] = now_us
         if sent_us >= 0:
@@ -283,7 +287,8 @@ class Inbox:
                 self.recipient_names[message.recipient],
                 text,
                 None if sent_us == DISTANT_PAST_US else now_us - sent_us,
-                is_late,
+                is_late or is_order_unknown,
+                is_order_unknown,
             )
         )
 
