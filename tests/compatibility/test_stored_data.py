@@ -22,7 +22,12 @@ from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
-ADDED_MESSAGE_FIELDS = {"sent_at": None, "delay_s": None, "is_late": False}
+ADDED_MESSAGE_FIELDS = {
+    "sent_at": None,
+    "delay_s": None,
+    "is_late": False,
+    "is_order_unknown": False,
+}
 ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False, "idempotency_key": None}
 
 

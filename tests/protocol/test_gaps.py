@@ -206,3 +206,23 @@ def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provi
     assert not deliver_messages(ben, ProtocolStack(provisionings["dee"]).send_message("#all", "a"))
     create_repair(ben).review_blocked_messages(ben.now_us + 60 * SECOND_US)
     assert describe_events(ben.take_events()) == ["a"]
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_reader_that_hears_no_node_needs_no_matching_relay(ana, ben, cho, is_isolated):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    now_us = 3 * GONE_TIMEOUT_US
+    ben.state.replica.note_evidence([] if is_isolated else [cho.session.owner], now_us, now_us)
+    create_repair(ben).review_blocked_messages(now_us)
+    assert describe_events(ben.take_events()) == ["gap 1-1", "b"] * is_isolated
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_known_difference_outlives_the_arrival_of_another_message(ana, ben, cho, is_repaired):
+    missing, repair = ana.send_message("#all", "a"), create_repair(ben)
+    scope = Scope(missing.recipient)
+    repair.receive_digest(Digest(scope, missing.fingerprint, False), ana.session.owner, 1, 0, 0)
+    ben.merge_entries(cho.send_message("#all", "b"), *[missing] * is_repaired)
+    ben.now_us = 60 * SECOND_US
+    assert (scope in list_requested_scopes(ben, repair)) != is_repaired

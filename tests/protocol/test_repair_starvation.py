@@ -9,7 +9,7 @@ from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import CELLS_TOPIC, Scope, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest, Inventory
+from cellmesh.protocol.wire.frames import Digest, Fragment, Inventory
 
 CELL_SCOPE = get_bucket_scope(CELLS_TOPIC, 0)
 
@@ -80,3 +80,16 @@ def test_only_its_recipient_offers_a_delivered_message_to_a_relay(ana, ben, ridg
         )
         repair.receive_inventory(Inventory(Scope(delivered.recipient), ()), 0, 1, 1, 0)
     assert [held.entry for held, _, _ in offered] == [undelivered, delivered]
+
+
+def test_requests_that_expire_early_do_not_starve_the_last_fragments():
+    queue, sent_fragments = GossipQueue(SECOND_US), []
+    fragments = [Fragment(1, index, 4, b"") for index in range(4)]
+    for now_us in range(0, 8 * URGENT_ROUNDS * SECOND_US, 2 * URGENT_ROUNDS * SECOND_US):
+        assert queue.list_due_items(now_us) == []
+        for fragment in fragments:
+            queue.request_item(fragment, DISTANT_PAST_US, 1, now_us)
+        (_, item), *_ = queue.list_due_items(now_us)
+        queue.add_exposure(item.content.key, 1, None)
+        sent_fragments.append(item.content)
+    assert sent_fragments == fragments

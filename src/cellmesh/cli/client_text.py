@@ -90,7 +90,7 @@ def format_change(change: Change) -> str:
 
 
 def _format_send_time(message: InboxMessage) -> str:
-    prefix = "LATE, " if message.is_late else ""
+    prefix = "ORDER UNKNOWN, " if message.is_order_unknown else "LATE, " if message.is_late else ""
     if message.sent_at is None:
         return f"{prefix}send time unknown"
     return f"{prefix}sent {_format_timestamp(message.sent_at)}, delay {format_age(message.delay_s)}"

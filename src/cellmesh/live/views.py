@@ -92,6 +92,7 @@ def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
             sent_at=None if delay_s is None else received_at - delay_s / speed,
             delay_s=delay_s,
             is_late=event.is_late,
+            is_order_unknown=event.is_order_unknown,
         )
     fields = (cursor, received_at, event.sender_name, event.sender, event.session_id)
     if isinstance(event, HistoryReset):

@@ -49,6 +49,10 @@ class GapTimer:
         self._restarted_us = max((record.learned_us for record in records if record), default=0)
         self._contact_addresses = addresses
 
+    def is_isolated(self, now_us: int) -> bool:
+        """Return whether this reader has run for `MAX_EVIDENCE_LAG_US` without hearing a node."""
+        return now_us > max(0, *self._state.replica.heard_us) + MAX_EVIDENCE_LAG_US
+
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
         prospect_us = max([self._repaired_us, self._restarted_us, *self._returned_us.values()])

@@ -39,6 +39,7 @@ BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
+MAX_COUNTED_FRAGMENT_COUNT = 1024  # A ring of the longest messages.
 
 
 @dataclass(slots=True)
@@ -68,6 +69,7 @@ class GossipQueue:
         self._items: dict[Key, QueuedItem] = {}
         self._retry_count = 0
         self._promoted_us = 0
+        self._fragment_send_counts: dict[Key, int] = {}  # They outlive the items.
         self.peers: set[int] = set()
 
     def set_peers(self, peers: set[int], relay_count: int) -> None:
@@ -107,6 +109,8 @@ class GossipQueue:
             if sender is None:
                 item.retry_count -= 1
                 item.is_sent, item.is_promoted = True, False
+                if isinstance(item.content, Fragment):
+                    self._count_fragment_send(key)
             else:
                 item.holders.add(sender)
                 item.retry_count *= not self.peers <= item.holders
@@ -159,6 +163,7 @@ class GossipQueue:
         self._promote_cell_write(now_us)
         # Ageing only ends an item's term. Of equally exposed items, the oldest goes first.
         due_items.sort(key=lambda pair: -max(pair[1].deficit, 1 + pair[1].demand))
+        self._rotate_fragments(due_items)
         item_counts: Counter[Key] = Counter()
 
         def count_owner_items(pair: tuple[float, QueuedItem]) -> int:
@@ -168,6 +173,24 @@ class GossipQueue:
             return item_counts[stream]
 
         return sorted(due_items, key=count_owner_items)  # Round robin among the owners.
+
+    def _count_fragment_send(self, key: Key) -> None:
+        counts = self._fragment_send_counts
+        counts[key] = counts.pop(key, 0) + 1
+        if len(counts) > MAX_COUNTED_FRAGMENT_COUNT:
+            del counts[next(iter(counts))]
+
+    def _rotate_fragments(self, due_items: list[tuple[float, QueuedItem]]) -> None:
+        """Put each entry's least sent parts first. A request may expire before its last parts."""
+        indexes_by_hash: dict[int, list[int]] = {}
+        for index, (_, item) in enumerate(due_items):
+            if isinstance(item.content, Fragment):
+                indexes_by_hash.setdefault(item.content.entry_hash, []).append(index)
+        for indexes in indexes_by_hash.values():
+            pairs = [due_items[index] for index in indexes]
+            pairs.sort(key=lambda pair: self._fragment_send_counts.get(pair[1].content.key, 0))
+            for index, pair in zip(indexes, pairs, strict=True):
+                due_items[index] = pair
 
     def _promote_cell_write(self, now_us: int) -> None:
         """Let one waiting write pass the mail now and then, so that a backlog cannot starve it."""

@@ -8,7 +8,7 @@ from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, WalkIn
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -54,7 +54,8 @@ def _is_requested_session(item: QueuedItem) -> bool:
 
 def _is_due_message(item: QueuedItem) -> bool:
     """Return whether `item` is an unsent or requested message, or a write that may pass those."""
-    is_message = isinstance(item.content, Message | Fragment)
+    # A walk-in's direct messages cannot be read without its identity.
+    is_message = isinstance(item.content, Message | Fragment | WalkIn)
     return item.is_promoted or (is_message and (item.demand > 0 or not item.is_sent))
 
 

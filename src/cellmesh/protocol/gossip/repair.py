@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from itertools import filterfalse
 
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS
 from cellmesh.protocol.access.slots import SlotGrid
@@ -67,6 +68,9 @@ class Repair:
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
         self._sent_requests: dict[Scope, int] = {}
         self._retries: dict[Scope, tuple[int, int]] = {}  # (since_us, retry count)
+        self._retry_timeout_us = max(self.settle_us, 2 * grid.lap_us)
+        # By (scope, relay): the (digest, time) that showed mail which this node still lacks.
+        self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
         self._skipped_count = 0
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
@@ -128,11 +132,14 @@ class Repair:
     def retry_requests(self, now_us: int) -> None:
         """Repeat lost requests. The next digest of an old bucket may be many minutes away."""
         self.has_requests()
-        timeout_us = max(self.settle_us, 2 * self._grid.lap_us)
+        timeout_us, unsolved_scopes = self._retry_timeout_us, self._list_unsolved_scopes(now_us)
+        if any(scope.topic in self._state.inbox.recipient_names for scope in unsolved_scopes):
+            self.gap_timer.note_unknown_entries(now_us)
+        open_scopes = {*self._sent_requests, *filterfalse(self._is_large, unsolved_scopes)}
         for scope, (since_us, retry_count) in list(self._retries.items()):
             if scope in self._requests:
                 self._retries[scope] = (now_us, retry_count)
-            elif scope not in self._sent_requests or not self.is_subscribed(scope):
+            elif scope not in open_scopes or not self.is_subscribed(scope):
                 del self._retries[scope]
             elif retry_count < MAX_RETRY_COUNT and now_us >= since_us + (timeout_us << retry_count):
                 self._retries[scope] = (now_us, retry_count + 1)
@@ -160,6 +167,7 @@ class Repair:
     ) -> None:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
+        self._unsolved_digests.pop((scope, sender), None)
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
         if value == store.compute_digest(scope):
@@ -171,6 +179,8 @@ class Repair:
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
+        if missing_entries is None and is_subscribed and exposure and scope.topic >= 0:
+            self._unsolved_digests[scope, sender] = (value, now_us)
         for held in missing_entries or () if demand else ():
             if is_request or held.received_us + self.settle_us <= now_us:
                 self._offer_entry(held, demand, now_us)
@@ -322,7 +332,7 @@ class Repair:
         return self.has_requests() and any(each.topic in topics for each in self._requests)
 
     def review_blocked_messages(self, now_us: int) -> None:
-        """Request what blocks a message. Give it up once a relay is known to lack it too."""
+        """Request what blocks a message. Give it up once a relay lacks it too, or none is heard."""
         inbox = self._state.inbox
         self.retry_requests(now_us)
         self.gap_timer.update_contacts(now_us)
@@ -332,6 +342,16 @@ class Repair:
                 sender, progress_us, now_us
             ):
                 self._state.skip_gap(sender, now_us)
+
+    def _list_unsolved_scopes(self, now_us: int) -> set[Scope]:
+        """A request lapses with any new entry, so it does not show that a difference has ended."""
+        since_us = now_us - (self._retry_timeout_us << MAX_RETRY_COUNT)
+        self._unsolved_digests = {
+            (scope, relay): (value, heard_us)
+            for (scope, relay), (value, heard_us) in self._unsolved_digests.items()
+            if heard_us > since_us and find_missing_entries(self._store, scope, value) is None
+        }
+        return {scope for scope, _ in self._unsolved_digests}
 
     def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
         """Request what the sender's first blocked message needs; return whether to give it up."""
@@ -357,7 +377,7 @@ class Repair:
         # A renewed request for the whole topic would go ahead of those for its parts, for ever.
         for topic in sorted(topics - {scope.topic for scope in self._requests if scope.depth}):
             self.request_scope(Scope(topic))
-        return now_us >= due_us and not topics
+        return now_us >= due_us and (not topics or self.gap_timer.is_isolated(now_us))
 
     def _note_match(self, digest: Digest, exposure: float, demand: float, now_us: int) -> None:
         scope, state = digest.scope, self._state
