@@ -56,14 +56,19 @@ def test_request_that_exceeds_a_report_blocks_no_other_and_counts_as_unanswered(
     assert repair.unanswered_count == 1
 
 
-@pytest.mark.parametrize("proof", [None, "receipt", "lost session"])
+@pytest.mark.parametrize("proof", [None, "receipt", "link", "link of a later message"])
 def test_wiped_reader_stops_waiting_for_a_message_that_it_had_confirmed(ana, ben, proof):
-    confirmed, blocked = (ana.send_message("ben", text) for text in "ab")
-    proofs = {"receipt": Receipt(confirmed.id), "lost session": Session(ben.session.owner, 1, 0)}
-    if proof is not None:
-        ben = ben.boot_successor()  # Its epoch is then above that of the lost session.
-        ben.merge_entries(proofs[proof])
+    ben = ben.boot_successor()
+    ben.merge_entries(Session(ben.session.owner, 1, 0))
+    assert ben.state.owner.has_lost_disk  # That alone proves no receipt.
+    receipt = Receipt(ana.send_message("ben", "a").id)
+    if proof in ("receipt", "link"):
+        (ben if proof == "receipt" else ana).merge_entries(receipt)
+    blocked = ana.send_message("ben", "b")
     ben.merge_entries(blocked)
+    if proof == "link of a later message":
+        ana.merge_entries(Receipt(blocked.id))
+        ben.merge_entries(ana.send_message("ben", "c"), created_us=ben.now_us)
     expected_us = GapTimer(ben.grid, ben.state).timeout_us + (0 if proof else GONE_TIMEOUT_US)
     assert get_deadline_us(ben, blocked, 10 * GONE_TIMEOUT_US) == expected_us
 

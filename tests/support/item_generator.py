@@ -31,7 +31,7 @@ from cellmesh.protocol.entries import (
     Site,
     WalkIn,
 )
-from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE
+from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, Member, NodeKind
 from cellmesh.protocol.store import (
     CELLS_TOPIC,
@@ -148,7 +148,9 @@ class ItemGenerator:
                 links.append(Link(self._draw_recipient(), session_id, link_number))
         body = self._rng.randbytes(self._draw_integer(205))
         has_lost_disk = len(body) % 2 == 1
-        return Message(session, number, links[0].recipient, tuple(links[1:]), body, has_lost_disk)
+        recipient = links.pop(0).recipient
+        confirmed = tuple(link for link in links if is_direct(link.recipient) and link.number % 2)
+        return Message(session, number, recipient, tuple(links), body, has_lost_disk, confirmed)
 
     def _draw_lost_session(self):
         return LostSession(self._draw_session())

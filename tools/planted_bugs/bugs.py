@@ -111,7 +111,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "give up a missing message at once",
         "gossip/repair.py",
-        "return now_us >= due_us and not topics",
+        "return now_us >= due_us and (not topics or self.gap_timer.is_isolated(now_us))",
         "return True",
     ),
     PlantedBug(

@@ -140,6 +140,7 @@ class Message(SessionEntry, frozen=True, tag=3):
     links: tuple[Link, ...]
     body: bytes
     has_lost_disk: bool = False  # The sender knew so; its links may then omit earlier messages.
+    confirmed_links: tuple[Link, ...] = ()  # Those of `links` for which the sender had a receipt.
 
     @cached_property
     def id(self) -> MessageId:

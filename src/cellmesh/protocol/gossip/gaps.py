@@ -93,13 +93,22 @@ class GapTimer:
         """
         return is_direct(link.recipient) and not self._state.inbox.is_sent_since_boot(sender, link)
 
+    def _has_confirmed(self, sender: int, link: Link) -> bool:
+        """Return whether a receipt exists for `link`, or for a later message to its recipient."""
+        state = self._state
+        receipt = state.store.get_receipt(MessageId(sender, link.session_id, link.number))
+        return receipt is not None or any(
+            each.recipient == link.recipient and each in state.inbox.list_missing_links(message)
+            for message, _, _ in state.inbox.blocked_messages[sender]
+            for each in message.confirmed_links
+        )
+
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
         # A sender that held a message of unknown recipient would have replaced that link.
         if link.recipient == message.owner or state.inbox.has_left_ring(message.owner, link):
             return False
-        receipt = state.store.get_receipt(MessageId(message.owner, link.session_id, link.number))
-        if receipt or (state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link)):
+        if self._has_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == self._get_latest_session_id(message)
         has_same_disk = is_current or not state.inbox.has_reset(message.owner)

@@ -78,7 +78,8 @@ class Outbox:
             body = encrypt_data(key, *self._get_id(sent), body, b"")
         has_lost_disk |= any(each.recipient != session.owner for each in self._recovered_links)
         links = self._list_all_links(link)
-        message = Message(session, number, recipient, links, body, has_lost_disk)
+        confirmed_links = tuple(filter(self._has_receipt, links))
+        message = Message(session, number, recipient, links, body, has_lost_disk, confirmed_links)
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
         self._set_state(sent, WriteState.PENDING)
@@ -144,6 +145,10 @@ class Outbox:
             ):
                 heads.append(link)
         return heads
+
+    def _has_receipt(self, link: Link) -> bool:
+        message_id = MessageId(self._context.address, link.session_id, link.number)
+        return is_direct(link.recipient) and self.get_state(message_id) is WriteState.DELIVERED
 
     def _may_share_reader(self, *recipients: int) -> bool:
         if self._context.address in recipients:

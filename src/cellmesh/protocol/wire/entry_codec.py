@@ -82,6 +82,8 @@ def _write_message(writer: BitWriter, message: Message) -> None:
         else:
             writer.write_bits(link.session_id, SESSION_ID_BITS)
             writer.write_unsigned(link.number - 1, 1)
+        if is_direct(link.recipient):
+            writer.write_flag(link in message.confirmed_links)
         session_id, number = link.session_id, link.number
     writer.write_flag(message.has_lost_disk)
     writer.write_sized_bytes(message.body)
@@ -89,7 +91,7 @@ def _write_message(writer: BitWriter, message: Message) -> None:
 
 def _read_message(reader: BitReader, session: Session) -> Message:
     own_number, recipient = reader.read_unsigned(1) + 1, read_recipient(reader)
-    session_id, number, links = session.session_id, own_number, []
+    session_id, number, links, confirmed_links = session.session_id, own_number, [], []
     for _ in range(reader.read_unsigned()):
         link_recipient = recipient if reader.read_flag() else read_recipient(reader)
         if reader.read_flag():
@@ -97,8 +99,12 @@ def _read_message(reader: BitReader, session: Session) -> Message:
         else:
             session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1) + 1
         links.append(Link(link_recipient, session_id, number))
+        if is_direct(link_recipient) and reader.read_flag():
+            confirmed_links.append(links[-1])
     has_lost_disk, body = reader.read_flag(), reader.read_sized_bytes()
-    return Message(session, own_number, recipient, tuple(links), body, has_lost_disk)
+    return Message(
+        session, own_number, recipient, tuple(links), body, has_lost_disk, tuple(confirmed_links)
+    )
 
 
 def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
