@@ -15,7 +15,8 @@ from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import INDEX_BITS, Scope
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest, Inventory
+from cellmesh.protocol.wire.frames import Digest, Inventory, Update
+from tests.support.detached_node import DetachedNode
 from tests.support.inbox_events import deliver_messages, describe_events, skip_gap
 from tests.support.protocol_stack import ProtocolStack
 
@@ -231,3 +232,15 @@ def test_known_difference_outlives_the_arrival_of_another_message(ana, ben, cho,
     ben.merge_entries(cho.send_message("#all", "b"), *[missing] * is_repaired)
     ben.now_us = 60 * SECOND_US
     assert (scope in list_requested_scopes(ben, repair)) != is_repaired
+
+
+def test_backlog_to_another_reader_renews_the_wait_once_for_each_message(start_mesh):
+    mesh = start_mesh()
+    ben, ana = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    other, _, blocked = (ana.send_message(name, "text") for name in ("cho", "ben", "ben"))
+    arrivals_us = []
+    for message in (blocked, other, other):
+        slot = ben.wait_for_slot(kind=SlotKind.WINDOW)
+        assert ben.receive_frame(ana.seal_items(slot, [Update(message, DISTANT_PAST_US)]))
+        arrivals_us.append(ben.now_us)
+    assert ben.state.inbox.get_progress_us(blocked) == arrivals_us[1]

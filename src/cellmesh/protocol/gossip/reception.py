@@ -62,6 +62,8 @@ class EntryReceiver:
         is_held = entry is not None and entry.key in self._state.store.entries
         if isinstance(content, Message | Fragment) and not is_held:  # A repeat promises no others.
             self._repair.gap_timer.note_message(created_us, now_us)
+            if isinstance(entry, Message):
+                self._state.inbox.note_overheard_message(entry.id, created_us, now_us)
         if entry is not None and self._is_relevant(entry):
             self._receive_entry(entry, created_us, reception, now_us)
             held = self._state.store.entries.get(entry.key)

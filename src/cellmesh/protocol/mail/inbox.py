@@ -11,7 +11,7 @@ from cellmesh.protocol.entries import Link, Message, Receipt, Session, get_short
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.text import decompress_text
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data
 
 SENDER_KEY_PREFIX = "inbox/"
@@ -87,6 +87,7 @@ class Inbox:
         self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
         # By blocked sender: the last arrival of any message that was sent before the wait began.
         self._backlog_us: dict[int, int] = {}
+        self._overheard_ids: dict[int, set[MessageId]] = {}  # Each renews that time only once.
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
@@ -98,13 +99,19 @@ class Inbox:
             self.note_session_start(message.session, now_us)
             state = self._get_state(message.owner)
             state.is_reset_due |= message.has_lost_disk and not state.has_reset
-            for sender, messages in self.blocked_messages.items():
-                if sent_us < min(each.received_us for each in messages):
-                    self._backlog_us[sender] = now_us
+            for sender in self.blocked_messages:
+                self._note_backlog(sender, sent_us, now_us)
             messages = self.blocked_messages.setdefault(message.owner, [])
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
+
+    def note_overheard_message(self, message_id: MessageId, sent_us: int, now_us: int) -> None:
+        """A sender may upload its backlog to other readers before the message that is missing."""
+        if message_id.sender in self.blocked_messages:
+            ids = self._overheard_ids.setdefault(message_id.sender, set())
+            if message_id not in ids and self._note_backlog(message_id.sender, sent_us, now_us):
+                ids.add(message_id)
 
     def replace_message(self, message: Message, now_us: int) -> None:
         """Take a copy with more exact links than the stored one had."""
@@ -217,6 +224,7 @@ class Inbox:
             self._deliver_message(ready[0].message, ready[0].sent_us, now_us)
         if not messages:
             self.blocked_messages.pop(sender, None)
+            self._overheard_ids.pop(sender, None)
 
     def skip_gap(self, sender: int, now_us: int) -> None:
         """Deliver the first blocked message, after notices for whatever it waits for."""
@@ -226,6 +234,12 @@ class Inbox:
             self._notice_gap(sender, link.session_id, link.number, _may_hide_links(message, link))
         self._deliver_message(message, sent_us, now_us)
         self.deliver_messages(sender, now_us)
+
+    def _note_backlog(self, sender: int, sent_us: int, now_us: int) -> bool:
+        """Renew the wait for `sender` if it began after `sent_us`; return whether it did."""
+        if is_backlog := sent_us < min(each.received_us for each in self.blocked_messages[sender]):
+            self._backlog_us[sender] = now_us
+        return is_backlog
 
     def _is_addressed(self, message: Message) -> bool:
         return message.recipient in self.recipient_names and message.owner != self._context.address

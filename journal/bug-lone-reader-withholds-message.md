@@ -1,0 +1,14 @@
+# A reader that heard no node never showed a message on its own disk
+
+**Found by** an independent tester (a model), the client record.
+
+**Symptom.** Of two radios, the sender died after "Help" had overtaken two long texts. 2,000 s later the reader showed
+neither "Help" nor a gap notice.
+
+**Cause.** A gap notice needed a relay with matching digests, and there was none.
+
+**Fix.** A reader that has heard no node for 5 minutes needs no match. "Help" now follows its notice after 372 s.
+
+**Cost.** A reader that is only out of range gives up too. The missing messages then arrive late.
+
+**Test.** `test_reader_that_hears_no_node_needs_no_matching_relay` in tests/protocol/test_gaps.py.
