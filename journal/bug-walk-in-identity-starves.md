@@ -2,7 +2,7 @@
 
 **Found by** a trace of the undelivered messages in `churn` (a model).
 
-**Symptom.** At the end of the run, 75 of the 76 blocked inboxes lacked no earlier message, only the sender's identity.
+**Symptom.** At the end of the run, 74 of the 76 blocked inboxes lacked no earlier message, only the sender's identity.
 
 **Causes.**
 
