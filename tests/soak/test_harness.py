@@ -149,3 +149,17 @@ def test_backlog_beyond_the_channel_is_a_kind_of_its_own(tmp_path, message_count
     mesh.apply_action("heal")
     findings = check_convergence(mesh.finish(), mesh.provisionings[0].network.radio, tmp_path)
     assert [finding.kind for finding in findings] == [expected_kind]
+
+
+@pytest.mark.parametrize("node_count", [5, 320])
+def test_convergence_limit_is_the_same_at_every_size(tmp_path, node_count):
+    scenario = create_flood_case().scenario
+    mesh = Simulation(RunSetup(scenario, "flood"), tmp_path)
+    mesh.advance(1500)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, [scenario.nodes[-1].name])
+    result = mesh.finish()
+    result.summary["node_count"] = node_count
+    result.summary["quiet_periods"][-1]["convergence_s"] = 121
+    findings = check_convergence(result, mesh.provisionings[0].network.radio, tmp_path)
+    assert [finding.kind for finding in findings] == ["slow_convergence"]

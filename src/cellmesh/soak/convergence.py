@@ -14,7 +14,6 @@ from cellmesh.protocol.text import compress_text
 from cellmesh.soak.findings import Finding
 
 MAX_CONVERGENCE_S = 120  # Promise 5.
-MAX_TIMED_NODE_COUNT = 80  # A larger mesh only has to converge before the run ends.
 MESSAGE_HEADER_SIZE_BYTES = 7  # The sender, the session id, a number and the recipient.
 MESSAGE_PATTERN = re.compile(r"message\(session_id=(\d+) number=(\d+)")
 
@@ -39,14 +38,13 @@ def check_convergence(
 ) -> Iterator[Finding]:
     period = result.summary["quiet_periods"][-1]
     convergence_s = period["convergence_s"]
-    is_timed = result.summary["node_count"] <= MAX_TIMED_NODE_COUNT
-    if convergence_s is not None and (convergence_s <= MAX_CONVERGENCE_S or not is_timed):
+    if convergence_s is not None and convergence_s <= MAX_CONVERGENCE_S:
         return
     history = History(output_directory)
     lags = [lag for lag in result.lags if lag.period_start_s == period["start_s"]]
     lags = list(dict.fromkeys(lags))  # An earlier period may have the same last heal.
     backlog_s = compute_backlog_s(history, radio, lags)
     kind = "no_convergence" if convergence_s is None else "slow_convergence"
-    if backlog_s > (MAX_CONVERGENCE_S if is_timed else history.end_us / 1e6 - period["start_s"]):
+    if backlog_s > MAX_CONVERGENCE_S:
         kind = "backlog_exceeds_channel"
     yield Finding(kind, f"{lags[0]}; the largest backlog needs {backlog_s:.0f} s of airtime")
