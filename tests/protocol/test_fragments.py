@@ -12,6 +12,8 @@ from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Update
 from cellmesh.scenario import limits
+from tests.support.detached_node import DetachedNode
+from tests.support.protocol_stack import ProtocolStack
 from tests.support.raw_text import create_raw_text
 
 
@@ -72,3 +74,16 @@ def test_oldest_incomplete_entry_is_evicted(ben, fragments, other_count):
     for offset in range(other_count + 1):
         fragmenter.add_fragment(first._replace(entry_hash=first.entry_hash + offset))
     assert any(map(fragmenter.add_fragment, others)) == (other_count < MAX_TRACKED_ENTRY_COUNT)
+
+
+def test_relay_grants_the_next_window_until_it_has_every_fragment(start_mesh):
+    mesh = start_mesh()
+    ridge, ana = DetachedNode(mesh, "ridge"), ProtocolStack(mesh.get_host("ana").provisioning)
+    fragments = create_fragmenter(ana).split_entry(ana.send_message("#all", create_raw_text(70)))
+    addresses = []
+    for fragment in fragments:
+        slot = ridge.wait_for_slot(kind=SlotKind.WINDOW)
+        items = [Update(fragment, -1)]
+        assert ridge.receive_frame(ana.seal_items(slot, items, HeaderForm.WITH_SESSION))
+        addresses.append(ridge.node._gossip.relay.grants.grant_window(slot + 1, ridge.now_us))
+    assert addresses == [ana.session.owner] * (len(fragments) - 1) + [None]

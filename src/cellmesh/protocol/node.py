@@ -57,7 +57,7 @@ class CellNode:
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
         if not is_busy:
-            self._gossip.uplink.window.note_idle_window(now_us)
+            self._gossip.uplink.window.backoff.note_idle_window()
 
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int) -> bool:
         self._now_us = max(self._now_us, arrival_us)

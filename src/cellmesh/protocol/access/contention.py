@@ -65,10 +65,13 @@ class WindowBackoff:
     def get_probability(self, slot: int, is_fresh: bool) -> float:
         """A first attempt after a pause is `is_fresh`, and defers to no grant."""
         round_number = self._grid.count_slots(SlotKind.WINDOW, slot)
-        if is_fresh or round_number == self._own_round:
+        if is_fresh or self.has_grant(slot):
             return 1.0
         is_reserved = round_number < self._granted_round + GRANT_ROUNDS
         return self._compute_retry_probability(slot) * (1 - is_reserved / self._grid.lane_count)
+
+    def has_grant(self, slot: int) -> bool:
+        return self._grid.count_slots(SlotKind.WINDOW, slot) == self._own_round
 
     def note_grant(self, slot: int, is_own: bool) -> None:
         self._granted_round = self._grid.count_slots(SlotKind.WINDOW, slot)

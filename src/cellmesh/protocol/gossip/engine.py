@@ -237,6 +237,8 @@ class Gossip:
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
             self._window.backoff.note_grant(frame.slot, address == self._context.address)
+            if address == self._context.address and self._window.offered_entries:
+                self.uplink.add_token()
             if self.relay is not None:
                 self.relay.grants.note_grant(address, frame.slot)
         elif self.relay is not None:

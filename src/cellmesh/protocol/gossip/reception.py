@@ -74,7 +74,10 @@ class EntryReceiver:
         if self.relay is not None:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
-            if entry is not None and entry is not content:  # A fragment's sender has all of them.
+            if entry is None and not reception.origin.is_turn:
+                # By contention, each relay would capture other parts, and none would get all.
+                self.relay.grants.note_request(reception.origin.sender, now_us)
+            elif entry is not None and entry is not content:  # A fragment's sender has the whole.
                 self.relay.note_holder(entry, reception.origin.sender)
 
     def receive_acknowledgement(

@@ -312,7 +312,7 @@ class Uplink:
             self._add_row(body, now_us)
             self._repair.add_requests(body)
             self._repair.unanswered_count = 0
-        self.window.add_offers(body, slot)
+        self.window.add_offers(body, slot, now_us)
         if not body.items:
             return None
         if has_due_entries:

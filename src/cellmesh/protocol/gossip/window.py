@@ -40,7 +40,6 @@ class Window:
         self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
         self._sent_keys: set[Key] = set()  # In this node's last window.
         self._offered_us = 0
-        self._idle_us = DISTANT_PAST_US
         self._echoed_us = DISTANT_PAST_US
         self.are_turns_lost = False  # Then a relay sends its entries as any radio does.
 
@@ -83,10 +82,6 @@ class Window:
         part_counts = (each.part_count for each in contents if isinstance(each, Fragment))
         self.backoff.note_attempt(max(part_counts, default=1))
 
-    def note_idle_window(self, now_us: int) -> None:
-        self._idle_us = now_us
-        self.backoff.note_idle_window()
-
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
         share = 1.0
         if not (is_fresh := self.has_due_entries(is_relay, now_us)):
@@ -111,12 +106,11 @@ class Window:
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
-    def add_offers(self, body: FrameBody, now_us: int) -> None:
-        """An offer may be needless, so it only follows an idle window."""
-        grid = self._grid
-        if now_us > self._idle_us + grid.round_us:
-            return
-        if self._context.rng.random() * grid.owner_count >= OFFER_LOAD:
+    def add_offers(self, body: FrameBody, slot: int, now_us: int) -> None:
+        """An offer may be needless, so without a grant only a few holders send it."""
+        if self.backoff.has_grant(slot):
+            self._offered_us = now_us
+        elif self._context.rng.random() * self._grid.owner_count >= OFFER_LOAD:
             return
         for entry in list(self.offered_entries.values()):
             if self._state.store.get_entry(entry.key) == entry:
