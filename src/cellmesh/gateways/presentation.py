@@ -41,14 +41,14 @@ def describe_gap(gap: InboxGap) -> str:
             "Its earlier messages may be missing or arrive out of order."
         )
     return (
-        f"Missed messages from {gap.sender} (numbers {gap.first_number} to {gap.last_number}). "
+        f"Missed messages from {gap.sender} (numbers {gap.describe_range()}). "
         "They may still arrive."
     )
 
 
 def describe_delay(message: InboxMessage) -> str | None:
     """Return a warning, unless `message` is known to have arrived promptly and in order."""
-    warnings = ["late"] if message.is_late else []
+    warnings = ["order unknown" if message.is_order_unknown else "late"] if message.is_late else []
     if message.delay_s is None:
         warnings.append("send time unknown")
     elif message.delay_s >= MIN_REPORTED_DELAY_S:

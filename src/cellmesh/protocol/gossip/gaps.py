@@ -37,7 +37,7 @@ class GapTimer:
             self._repaired_us = now_us
 
     def note_unknown_entries(self, now_us: int) -> None:
-        """Take proof that a relay holds mail which this reader lacks."""
+        """Take a sign that a relay holds mail which this reader lacks."""
         self._repaired_us = now_us
 
     def update_contacts(self, now_us: int) -> None:
@@ -48,6 +48,10 @@ class GapTimer:
         records = (self._state.replica.records[address] for address in addresses)
         self._restarted_us = max((record.learned_us for record in records if record), default=0)
         self._contact_addresses = addresses
+
+    def is_isolated(self, now_us: int) -> bool:
+        """Return whether this reader has run for `MAX_EVIDENCE_LAG_US` without hearing a node."""
+        return now_us > max(0, *self._state.replica.heard_us) + MAX_EVIDENCE_LAG_US
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
@@ -89,13 +93,22 @@ class GapTimer:
         """
         return is_direct(link.recipient) and not self._state.inbox.is_sent_since_boot(sender, link)
 
+    def _has_confirmed(self, sender: int, link: Link) -> bool:
+        """Return whether a receipt exists for `link`, or for a later message to its recipient."""
+        state = self._state
+        receipt = state.store.get_receipt(MessageId(sender, link.session_id, link.number))
+        return receipt is not None or any(
+            each.recipient == link.recipient and each in state.inbox.list_missing_links(message)
+            for message, _, _ in state.inbox.blocked_messages[sender]
+            for each in message.confirmed_links
+        )
+
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
         # A sender that held a message of unknown recipient would have replaced that link.
         if link.recipient == message.owner or state.inbox.has_left_ring(message.owner, link):
             return False
-        receipt = state.store.get_receipt(MessageId(message.owner, link.session_id, link.number))
-        if receipt or (state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link)):
+        if self._has_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == self._get_latest_session_id(message)
         has_same_disk = is_current or not state.inbox.has_reset(message.owner)

@@ -62,6 +62,8 @@ class EntryReceiver:
         is_held = entry is not None and entry.key in self._state.store.entries
         if isinstance(content, Message | Fragment) and not is_held:  # A repeat promises no others.
             self._repair.gap_timer.note_message(created_us, now_us)
+            if isinstance(entry, Message):
+                self._state.inbox.note_overheard_message(entry.id, created_us, now_us)
         if entry is not None and self._is_relevant(entry):
             self._receive_entry(entry, created_us, reception, now_us)
             held = self._state.store.entries.get(entry.key)
@@ -72,7 +74,10 @@ class EntryReceiver:
         if self.relay is not None:
             self.spread_new_entries(now_us)
             self.relay.queue.add_exposure(content.key, reception.exposure, reception.origin.sender)
-            if entry is not None and entry is not content:  # A fragment's sender has all of them.
+            if entry is None and not reception.origin.is_turn:
+                # By contention, each relay would capture other parts, and none would get all.
+                self.relay.grants.note_request(reception.origin.sender, now_us)
+            elif entry is not None and entry is not content:  # A fragment's sender has the whole.
                 self.relay.note_holder(entry, reception.origin.sender)
 
     def receive_acknowledgement(
