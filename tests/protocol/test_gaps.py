@@ -15,7 +15,10 @@ from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import INDEX_BITS, Scope
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest, Inventory
+from cellmesh.protocol.wire.frames import Digest, Inventory, Update
+from tests.support.detached_node import DetachedNode
+from tests.support.inbox_events import deliver_messages, describe_events, skip_gap
+from tests.support.protocol_stack import ProtocolStack
 
 
 def create_repair(reader):
@@ -54,14 +57,19 @@ def test_request_that_exceeds_a_report_blocks_no_other_and_counts_as_unanswered(
     assert repair.unanswered_count == 1
 
 
-@pytest.mark.parametrize("proof", [None, "receipt", "lost session"])
+@pytest.mark.parametrize("proof", [None, "receipt", "link", "link of a later message"])
 def test_wiped_reader_stops_waiting_for_a_message_that_it_had_confirmed(ana, ben, proof):
-    confirmed, blocked = (ana.send_message("ben", text) for text in "ab")
-    proofs = {"receipt": Receipt(confirmed.id), "lost session": Session(ben.session.owner, 1, 0)}
-    if proof is not None:
-        ben = ben.boot_successor()  # Its epoch is then above that of the lost session.
-        ben.merge_entries(proofs[proof])
+    ben = ben.boot_successor()
+    ben.merge_entries(Session(ben.session.owner, 1, 0))
+    assert ben.state.owner.has_lost_disk  # That alone proves no receipt.
+    receipt = Receipt(ana.send_message("ben", "a").id)
+    if proof in ("receipt", "link"):
+        (ben if proof == "receipt" else ana).merge_entries(receipt)
+    blocked = ana.send_message("ben", "b")
     ben.merge_entries(blocked)
+    if proof == "link of a later message":
+        ana.merge_entries(Receipt(blocked.id))
+        ben.merge_entries(ana.send_message("ben", "c"), created_us=ben.now_us)
     expected_us = GapTimer(ben.grid, ben.state).timeout_us + (0 if proof else GONE_TIMEOUT_US)
     assert get_deadline_us(ben, blocked, 10 * GONE_TIMEOUT_US) == expected_us
 
@@ -105,31 +113,55 @@ def test_only_the_backlog_of_a_restarted_sender_renews_the_wait(ana, ben, is_bac
     assert (get_deadline_us(ben, blocked, ben.now_us) > ben.now_us) == is_backlog
 
 
-@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
-@pytest.mark.parametrize(
-    "restart_count",
-    [
-        1,
-        MAX_SESSION_HEAD_COUNT,
-        pytest.param(
-            MAX_SESSION_HEAD_COUNT + 1,
-            marks=pytest.mark.xfail(
-                strict=True, reason="A message names only the newest sessions."
-            ),
-        ),
-    ],
-)
-def test_gap_notices_cover_the_skipped_sessions(ana, ben, recipient, restart_count):
-    session_ids = []
+def skip_sessions(sender, reader, recipient, restart_count):
+    """Return one skipped message of each session, and the reader's gap notices."""
+    messages = []
     for index in range(restart_count + 1):
-        ana = ana.boot_successor()
-        skipped = ana.send_message("#all" if index else recipient, "skipped")
-        ana.state.acknowledge_entry(skipped)
-        session_ids.append(skipped.id.session_id)
+        sender = sender.boot_successor()
+        messages.append(sender.send_message("#all" if index else recipient, "skipped"))
+        sender.state.acknowledge_entry(messages[-1])
+    reader.merge_entries(sender.send_message("#all", "last"))
+    reader.state.inbox.skip_gap(sender.session.owner, reader.now_us)
+    return messages, [event for event in reader.take_events() if isinstance(event, GapNoticed)]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
+@pytest.mark.parametrize("restart_count", [1, MAX_SESSION_HEAD_COUNT])
+def test_gap_notices_cover_the_skipped_sessions(ana, ben, recipient, restart_count):
+    messages, gaps = skip_sessions(ana, ben, recipient, restart_count)
+    assert [gap.session_id for gap in gaps] == [message.id.session_id for message in messages]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#crew", "#all"])
+@pytest.mark.parametrize("restart_count", [MAX_SESSION_HEAD_COUNT + 1, 20])
+def test_oldest_gap_notice_includes_the_unnamed_sessions(ana, ben, recipient, restart_count):
+    messages, gaps = skip_sessions(ana, ben, recipient, restart_count)
+    named_messages = messages[-1 - MAX_SESSION_HEAD_COUNT :]
+    assert [gap.session_id for gap in gaps] == [each.id.session_id for each in named_messages]
+    assert gaps[0].first_number == 0
+    assert deliver_messages(ben, messages[0]) == ["skipped (late)"]
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_gap_notice_includes_a_session_that_a_ring_or_a_receipt_hides(ana, ben, is_confirmed):
+    hidden = ana.send_message("ben", "hidden")
+    ana.state.acknowledge_entry(hidden)
+    if is_confirmed:  # By a disk that "ben" has since lost.
+        ana.merge_entries(Receipt(hidden.id))
+    ana, skipped_count = ana.boot_successor(), 1 if is_confirmed else RING_SIZE
+    for _ in range(skipped_count):
+        ana.state.acknowledge_entry(ana.send_message("#all", "skipped"))
     ben.merge_entries(ana.send_message("#all", "last"))
-    ben.state.inbox.skip_gap(ana.session.owner, ben.now_us)
-    gaps = [event for event in ben.take_events() if isinstance(event, GapNoticed)]
-    assert [gap.session_id for gap in gaps] == session_ids
+    assert skip_gap(ben, ana) == [f"gap 0-{skipped_count}", "last"]
+
+
+def test_gap_notice_for_a_first_session_or_within_a_session_is_exact(ana, ben):
+    ana.send_message("#all", "skipped")
+    ben.merge_entries(ana.send_message("#all", "a"))
+    assert skip_gap(ben, ana) == ["gap 1-1", "a"]
+    ana = ana.boot_successor()
+    first, _, third = (ana.send_message("#all", text) for text in "bcd")
+    assert deliver_messages(ben, first, third) + skip_gap(ben, ana) == ["b", "gap 2-2", "d"]
 
 
 def test_restarts_add_a_bounded_number_of_links(ana):
@@ -156,3 +188,59 @@ def test_match_with_one_relay_does_not_hide_the_inventory_of_another(ana, ben):
     repair.receive_digest(match, ana.session.owner, 1, 0, now_us)
     assert repair.has_requests()
     assert repair.gap_timer.get_deadline_us(blocked, 0) == now_us + repair.gap_timer.timeout_us
+
+
+def test_unsolved_digest_of_a_relay_renews_the_wait(ana, ben):
+    _, blocked = (ana.send_message("ben", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor({}).boot_successor().session)
+    repair, scope, now_us = create_repair(ben), Scope(ben.session.owner), 60 * SECOND_US
+    digest = Digest(scope, ana.state.store.compute_digest(scope), False)
+    repair.receive_digest(digest, ana.session.owner, 1, 0, now_us)
+    assert repair.gap_timer.get_deadline_us(blocked, 0) == now_us + repair.gap_timer.timeout_us
+
+
+@pytest.mark.parametrize("is_backlog", [False, True])
+def test_backlog_of_another_sender_renews_the_wait(ana, ben, cho, is_backlog):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor({}).boot_successor().session)
+    ben.now_us = 2 * GONE_TIMEOUT_US
+    ben.merge_entries(cho.send_message("#all", "c"), created_us=0 if is_backlog else ben.now_us)
+    assert (get_deadline_us(ben, blocked, ben.now_us) > ben.now_us) == is_backlog
+
+
+def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provisionings):
+    assert not deliver_messages(ben, ProtocolStack(provisionings["dee"]).send_message("#all", "a"))
+    create_repair(ben).review_blocked_messages(ben.now_us + 60 * SECOND_US)
+    assert describe_events(ben.take_events()) == ["a"]
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_reader_that_hears_no_node_needs_no_matching_relay(ana, ben, cho, is_isolated):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    now_us = 3 * GONE_TIMEOUT_US
+    ben.state.replica.note_evidence([] if is_isolated else [cho.session.owner], now_us, now_us)
+    create_repair(ben).review_blocked_messages(now_us)
+    assert describe_events(ben.take_events()) == ["gap 1-1", "b"] * is_isolated
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_known_difference_outlives_the_arrival_of_another_message(ana, ben, cho, is_repaired):
+    missing, repair = ana.send_message("#all", "a"), create_repair(ben)
+    scope = Scope(missing.recipient)
+    repair.receive_digest(Digest(scope, missing.fingerprint, False), ana.session.owner, 1, 0, 0)
+    ben.merge_entries(cho.send_message("#all", "b"), *[missing] * is_repaired)
+    ben.now_us = 60 * SECOND_US
+    assert (scope in list_requested_scopes(ben, repair)) != is_repaired
+
+
+def test_backlog_to_another_reader_renews_the_wait_once_for_each_message(start_mesh):
+    mesh = start_mesh()
+    ben, ana = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
+    other, _, blocked = (ana.send_message(name, "text") for name in ("cho", "ben", "ben"))
+    arrivals_us = []
+    for message in (blocked, other, other):
+        slot = ben.wait_for_slot(kind=SlotKind.WINDOW)
+        assert ben.receive_frame(ana.seal_items(slot, [Update(message, DISTANT_PAST_US)]))
+        arrivals_us.append(ben.now_us)
+    assert ben.state.inbox.get_progress_us(blocked) == arrivals_us[1]

@@ -360,7 +360,7 @@ class Uplink:
             self._parity_requests.add_request(body, 0, now_us)
             self._repair.add_requests(body)
             self._repair.unanswered_count = 0
-        self.window.add_offers(body, slot)
+        self.window.add_offers(body, slot, now_us)
         if not body.items:
             return None
         if has_due_entries:

@@ -11,10 +11,11 @@ from cellmesh.protocol.entries import Link, Message, Receipt, Session, get_short
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.recipients import get_channel_code
 from cellmesh.protocol.text import decompress_text
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data
 
 SENDER_KEY_PREFIX = "inbox/"
+MAX_ABSENT_LINK_COUNT = 6  # Of a migrated message: as many sessions as a header of format 1 names.
 
 
 class SenderState(msgspec.Struct, array_like=True):
@@ -28,6 +29,7 @@ class SenderState(msgspec.Struct, array_like=True):
     # By session id: the last number that left the ring of record format 1 on this disk.
     evicted_numbers: dict[int, int] = {}
     gap_ranges: dict[int, list[tuple[int, int]]] = {}  # By session id: (first, last number).
+    is_cursor_migrated: bool = False  # Then `last_session` may have had no message to this reader.
 
     def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
         """A migrated record has only the end of the last range."""
@@ -61,6 +63,14 @@ def _sort_messages(messages: list[ReceivedMessage]) -> None:
     )
 
 
+def _may_hide_links(message: Message, link: Link) -> bool:
+    """Return whether the first messages of the session of `link` may name earlier sessions."""
+    session = message.session
+    is_first = get_short_id(link.session_id) == session.history_id
+    # A sender that learns of a lost disk starts a new history on its present one.
+    return not is_first or (message.has_lost_disk and session.epoch > 1)
+
+
 class Inbox:
     def __init__(self, context: NodeContext, directory: Directory) -> None:
         self._context = context
@@ -75,7 +85,9 @@ class Inbox:
         }
         self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
         self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
-        self._backlog_us: dict[int, int] = {}  # By sender: the last arrival of an overdue message.
+        # By blocked sender: the last arrival of any message that was sent before the wait began.
+        self._backlog_us: dict[int, int] = {}
+        self._overheard_ids: dict[int, set[MessageId]] = {}  # Each renews that time only once.
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
@@ -87,12 +99,19 @@ class Inbox:
             self.note_session_start(message.session, now_us)
             state = self._get_state(message.owner)
             state.is_reset_due |= message.has_lost_disk and not state.has_reset
+            for sender in self.blocked_messages:
+                self._note_backlog(sender, sent_us, now_us)
             messages = self.blocked_messages.setdefault(message.owner, [])
-            if messages and sent_us < min(each.received_us for each in messages):
-                self._backlog_us[message.owner] = now_us
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
+
+    def note_overheard_message(self, message_id: MessageId, sent_us: int, now_us: int) -> None:
+        """A sender may upload its backlog to other readers before the message that is missing."""
+        if message_id.sender in self.blocked_messages:
+            ids = self._overheard_ids.setdefault(message_id.sender, set())
+            if message_id not in ids and self._note_backlog(message_id.sender, sent_us, now_us):
+                ids.add(message_id)
 
     def replace_message(self, message: Message, now_us: int) -> None:
         """Take a copy with more exact links than the stored one had."""
@@ -142,7 +161,7 @@ class Inbox:
         return [link for link in links if link.number > cursors.get(link.session_id, 0)]
 
     def get_progress_us(self, message: Message) -> int:
-        """Return the last delivery from the session of `message`, or from its sender's backlog."""
+        """Return the last delivery from the session of `message`, or arrival from a backlog."""
         return max(
             self._delivered_us.get(message.id[:2], 0), self._backlog_us.get(message.owner, 0)
         )
@@ -205,14 +224,22 @@ class Inbox:
             self._deliver_message(ready[0].message, ready[0].sent_us, now_us)
         if not messages:
             self.blocked_messages.pop(sender, None)
+            self._overheard_ids.pop(sender, None)
 
     def skip_gap(self, sender: int, now_us: int) -> None:
         """Deliver the first blocked message, after notices for whatever it waits for."""
         message, sent_us, _ = self.blocked_messages[sender].pop(0)
         while links := self.list_missing_links(message):
-            self._notice_gap(sender, links[-1].session_id, links[-1].number)
+            link = links[-1]
+            self._notice_gap(sender, link.session_id, link.number, _may_hide_links(message, link))
         self._deliver_message(message, sent_us, now_us)
         self.deliver_messages(sender, now_us)
+
+    def _note_backlog(self, sender: int, sent_us: int, now_us: int) -> bool:
+        """Renew the wait for `sender` if it began after `sent_us`; return whether it did."""
+        if is_backlog := sent_us < min(each.received_us for each in self.blocked_messages[sender]):
+            self._backlog_us[sender] = now_us
+        return is_backlog
 
     def _is_addressed(self, message: Message) -> bool:
         return message.recipient in self.recipient_names and message.owner != self._context.address
@@ -252,13 +279,16 @@ class Inbox:
                 return  # Its successor has no link to it, so this node's earlier disk passed it.
             self.receipts.append(Receipt(message.id))
         may_lack_link = any(state.last_gap_numbers.values()) or not message.session.epoch
-        if not is_late and may_lack_link and self._is_overtaken(state, message.session):
+        if not is_late and may_lack_link and self._is_overtaken(state, message):
             state.cursors[session_id], is_late = number, True
         if not is_late:
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
+            state.is_cursor_migrated = False
         self._record_earlier_sessions(state, message, sent_us)
-        is_late |= state.has_reset and state.cursors.keys() - state.earlier_ids != {session_id}
+        is_late |= state.has_reset and session_id in state.earlier_ids
+        unproven_ids = state.cursors.keys() - {session_id, *state.earlier_ids}
+        is_order_unknown = not is_late and state.has_reset and bool(unproven_ids)
         session_key = (sender, session_id)
         self._delivered_us[session_key] = now_us
         if sent_us >= 0:
@@ -271,7 +301,8 @@ class Inbox:
                 self.recipient_names[message.recipient],
                 text,
                 None if sent_us == DISTANT_PAST_US else now_us - sent_us,
-                is_late,
+                is_late or is_order_unknown,
+                is_order_unknown,
             )
         )
 
@@ -285,14 +316,19 @@ class Inbox:
         state.earlier_ids += sorted(earlier_ids - {message.session.session_id, *state.earlier_ids})
 
     @staticmethod
-    def _is_overtaken(state: SenderState, session: Session) -> bool:
-        """Return whether a later session of the same disk has had a delivery."""
-        last = state.last_session
-        return (
-            last is not None
-            and not state.is_reset_due
-            and session.history_id == last.history_id
-            and session.epoch < last.epoch
+    def _is_overtaken(state: SenderState, message: Message) -> bool:
+        """Return whether a later session of the same disk has had a delivery.
+
+        Of two migrated sessions, the later names the earlier, unless its links are truncated.
+        """
+        session, last = message.session, state.last_session
+        if last is None or state.is_reset_due or session.history_id != last.history_id:
+            return False
+        if session.epoch or last.epoch or session == last or state.is_cursor_migrated:
+            return session.epoch < last.epoch
+        absent_count = sum(link.recipient == message.owner for link in message.links)
+        return absent_count < MAX_ABSENT_LINK_COUNT and all(
+            link.session_id != last.session_id for link in message.links
         )
 
     def _notice_reset(self, state: SenderState, message: Message) -> None:
@@ -338,9 +374,13 @@ class Inbox:
             raise ValueError(f"cannot decrypt message {message.id}")
         return decompress_text(body)
 
-    def _notice_gap(self, sender: int, session_id: int, last_number: int) -> None:
+    def _notice_gap(
+        self, sender: int, session_id: int, last_number: int, may_hide_links: bool = False
+    ) -> None:
+        """No message names every earlier session, so a gap at a session's start stands for them."""
         state, sender_name = self._get_state(sender), self._directory.get_name(sender)
-        first_number = state.cursors.get(session_id, 0) + 1
+        cursor = state.cursors.get(session_id, 0)
+        first_number = 0 if may_hide_links and not cursor else cursor + 1
         self._context.emit_event(
             GapNoticed(sender, sender_name, session_id, first_number, last_number)
         )
