@@ -13,12 +13,14 @@ A claim or request takes a window with a probability of one half, because both e
 
 | 20 seeds each | Mean before | Mean after | Longest before | Longest after |
 |---|---|---|---|---|
-| One mesh clock | 131 s | 62 s | 470 s | 130 s |
-| Two mesh clocks | 189 s | 99 s | 560 s | 220 s |
+| One mesh clock | 131 s | 77 s | 470 s | 180 s |
+| Two mesh clocks | 189 s | 81 s | 560 s | 160 s |
 
 **Also fixed.** A repeater kept a parent that received none of its turns, although a radio bridged them. After four
 missed turns it now raises the link's cost and advertises it, so that the radio offers a route. That takes 80 to 140 s.
 
-**Cost.** 1% of the air for such a radio while any owner is missing.
+**Wrong guess.** A fixed interval: on two clocks, every probe could meet the same turn.
+
+**Cost.** Up to 2% of the air for such a radio while any owner is missing.
 
 **Tests.** tests/protocol/test_hidden_relays.py.

@@ -18,6 +18,10 @@ carry it. A radio that hears a notice, and no relay's echo within five rounds, s
 | Other radios pass it on, from their next report slot | 5 |
 | They do so within a lap, and the first extra frame is a round earlier | 3 |
 
+A stop just after a wipe lost its notice in three more ways. The frame that set the node's clock did not make it plan its
+slots, so it stayed silent until the next frame. As a relay it waited for its turn. And it sent reports that no node could open
+without its new session. `test_node_sends_soon_after_the_frame_that_sets_its_clock` shows the first.
+
 **Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
 minutes, as after a crash. The last three of the table were not traced.
 

@@ -13,7 +13,8 @@ a window.
 **Wrong guess.** That the requests went unanswered.
 
 **Also fixed.** Relays sent each other direct messages that had receipts, when one listed its fewer for the recipient.
-Each renewed the gap timers of all readers (soak seed 15). Now only the recipient offers those.
+Each renewed the gap timers of all readers (soak seed 15). Now a relay that heard the reader's
+request itself offers none of those.
 
 **Tests.** `test_wiped_reader_requests_its_mail_without_extra_frames`,
-`test_only_its_recipient_offers_a_delivered_message_to_a_relay`.
+`test_relay_that_answers_a_reader_offers_other_relays_no_delivered_message`.

@@ -69,17 +69,17 @@ def test_former_relay_stops_requesting_a_channel_that_it_does_not_store(ben):
     assert not repair.has_requests()
 
 
-def test_only_its_recipient_offers_a_delivered_message_to_a_relay(ana, ben, ridge):
+def test_relay_that_answers_a_reader_offers_other_relays_no_delivered_message(ana, ridge):
     delivered, undelivered = (ana.send_message("ben", text) for text in "ab")
     ridge.merge_entries(delivered, undelivered, Receipt(delivered.id))
-    ben.merge_entries(delivered)
-    offered = []
-    for holder in (ridge, ben):
-        repair = Repair(
-            holder.context, holder.grid, holder.state, lambda *args: offered.append(args)
-        )
-        repair.receive_inventory(Inventory(Scope(delivered.recipient), ()), 0, 1, 1, 0)
-    assert [held.entry for held, _, _ in offered] == [undelivered, delivered]
+    offered, scope = [], Scope(delivered.recipient)
+    repair = Repair(ridge.context, ridge.grid, ridge.state, lambda held, *_: offered.append(held))
+    repair.is_relay = True
+    request = Digest(scope, ridge.state.store.compute_digest(scope), True)
+    repair.receive_digest(request, delivered.recipient, 0, 1, 0)
+    for time_s in (5, 600):  # The second inventory answers a request that "ridge" has not heard.
+        repair.receive_inventory(Inventory(scope, ()), 0, 1, 1, time_s * SECOND_US)
+    assert [held.entry for held in offered] == [undelivered, delivered, undelivered]
 
 
 def test_requests_that_expire_early_do_not_starve_the_last_fragments():

@@ -6,8 +6,10 @@ from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
+from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
+from tests.support.protocol_stack import ProtocolStack
 
 
 def are_delivered(mesh, message_ids):
@@ -88,3 +90,12 @@ def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
     mesh.apply_action("heal")
     mesh.advance(120)
     assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
+
+
+def test_node_sends_soon_after_the_frame_that_sets_its_clock(start_mesh):
+    mesh = start_mesh()
+    ana, ridge = DetachedNode(mesh, "ana"), ProtocolStack(mesh.get_host("ridge").provisioning)
+    ana.reboot()
+    assert not ana.receive_frame(ridge.seal_items(100_000, []))
+    ana.advance(10)
+    assert ana.transmissions

@@ -29,7 +29,7 @@ class CellNode:
     def __init__(self, boot: BootContext) -> None:
         self._context = NodeContext(boot)
         migrate_records(self._context)
-        clock = MeshClock(self._context)
+        self._clock = clock = MeshClock(self._context)
         self._state = ReplicatedState(self._context, clock)
         self._gossip = Gossip(self._context, clock, self._state)
         self._now_us = 0
@@ -61,17 +61,18 @@ class CellNode:
 
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int) -> bool:
         self._now_us = max(self._now_us, arrival_us)
+        offset_us = self._clock.offset_us
         try:
             is_accepted = self._gossip.receive_frame(arrival_us, payload, rssi_dbm, self._now_us)
         except MalformedFrameError:
             is_accepted = False
-        if not is_accepted:
-            self.rejected_frame_count += 1
+        self.rejected_frame_count += not is_accepted
+        if not is_accepted and self._clock.offset_us == offset_us:  # A new clock moves all slots.
             return False
         reaction_us = arrival_us + self.reaction_delay_us
         earliest_us = min(self.next_deadline_us, reaction_us)
         self.next_deadline_us = max(self._plan_timer(reaction_us), earliest_us)
-        return True
+        return is_accepted
 
     def write_position(self, now_us: int, latitude: float, longitude: float) -> CellCopy:
         validate_position(latitude, longitude)

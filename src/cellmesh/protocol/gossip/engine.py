@@ -378,8 +378,8 @@ class Gossip:
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
                     return
-        if self._state.owner.session != self._boot_session:  # It has heard of a lost session.
-            self._budget.revoke_initial_balance(now_us)
+        if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
+            self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             return
         if is_probe:
@@ -438,10 +438,8 @@ class Gossip:
 
     def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
-        is_from_relay = not frame.items or TurnUsage in map(
-            type, frame.items
-        )  # A probe or a claim.
-        if is_from_relay and frame.origin.sender not in self._neighbours.list_relays(now_us):
+        is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
+        if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
             usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
             self.uplink.announce_usage(usage, now_us)
 

@@ -74,6 +74,7 @@ class Repair:
         self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
         self._skipped_count = 0
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
+        self._reader_requests_us: dict[int, int] = {}  # By reader: when it last asked for its mail.
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
         self._listed_us: dict[Scope, int] = {}  # When another relay last sent an inventory.
@@ -169,6 +170,8 @@ class Repair:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
         self._unsolved_digests.pop((scope, sender), None)
+        if is_request and scope.topic == sender:
+            self._reader_requests_us[sender] = now_us
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
         if value == store.compute_digest(scope):
@@ -222,7 +225,9 @@ class Repair:
             own_hashes.add(value := hash_entry(held.entry, salt))
             if value not in hashes:
                 surplus ^= held.entry.fingerprint
-                if (demand or scope in self._sent_requests) and self._is_worth_offering(held):
+                if (demand or scope in self._sent_requests) and self._is_worth_offering(
+                    held, now_us
+                ):
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
@@ -405,13 +410,14 @@ class Repair:
                 self._unconfirmed_topics.discard(scope.topic)
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
 
-    def _is_worth_offering(self, held: HeldEntry) -> bool:
-        """Only its recipient needs a relay to hold a delivered message: for a matching digest."""
+    def _is_worth_offering(self, held: HeldEntry, now_us: int) -> bool:
+        """A relay that answers a reader itself gives other relays none of its delivered mail."""
         entry = held.entry
         return (
             not isinstance(entry, Message)
-            or entry.recipient == self._context.address
             or self._store.get_receipt(entry.id) is None
+            or self._reader_requests_us.get(entry.recipient, DISTANT_PAST_US)
+            < now_us - self.settle_us
         )
 
     def _get_answer_demand(self, scope: Scope) -> float:

@@ -407,7 +407,14 @@ class Uplink:
         """Return a report with the session's end. Radios that stop together need many windows."""
         row = self._state.get_row(self._context.address, Form.FULL, now_us)
         body = self._envelope.create_body(HeaderForm.SHORT, slot)
-        if row.form is Form.FULL and body.add_item(Rows((row,))) and body.add_item(Shutdown()):
+        # No node can open a short header before it has the session.
+        is_announced = self._state.owner.session.key not in self._state.unacknowledged_entries
+        if (
+            is_announced
+            and row.form is Form.FULL
+            and body.add_item(Rows((row,)))
+            and body.add_item(Shutdown())
+        ):
             self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us
             return HeaderForm.SHORT, body
         self._retry_us = NEVER_US

@@ -46,7 +46,7 @@ class Window:
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
-        is_relay &= not self.are_turns_lost
+        is_relay &= not (self.are_turns_lost or self._state.owner.is_ended)
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
