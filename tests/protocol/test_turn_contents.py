@@ -3,10 +3,11 @@
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.cells.rows import POSITION, Cell, Form, Row
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.entries import Receipt
+from cellmesh.protocol.entries import CellWrite, Receipt
 from cellmesh.protocol.gossip.redelivery import Redelivery
+from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Digest, Rows, Update
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
@@ -100,3 +101,21 @@ def test_idle_relay_without_spare_airtime_advertises_several_digests(start_mesh)
     gossip.relay.rows._lags = [[0.0] * 1024 for _ in Form]
     gossip.relay.fill_turn(body, slot, False, ridge.now_us)
     assert len({item.scope for item in body.items if type(item) is Digest}) > 1
+
+
+def test_relay_without_a_peer_repeats_a_write_that_it_returns_to_the_owner(start_mesh):
+    ridge = DetachedNode(start_mesh(), "ridge")
+    relay = ridge.node._gossip.relay
+    relay.queue.set_peers(set(), relay_count=0)
+    write = CellWrite(ridge.state.sessions.get_session(1), TELEMETRY, 1, 1, 1)
+    relay.spread_entry(HeldEntry(write, DISTANT_PAST_US, ridge.now_us, 0), ridge.now_us)
+    relay.queue.add_exposure(write.key, 1, None)
+    assert write in [item.content for _, item in relay.queue.list_due_items(ridge.now_us)]
+
+
+@pytest.mark.parametrize("lag_s", [0, 0.5])
+def test_turn_that_is_late_within_its_slot_shows_a_lagging_clock(ana, ridge, lag_s):
+    slot = ana.grid.find_slot(SlotKind.TURN, 100)
+    request_us = ana.grid.get_start_us(slot) + int(lag_s * SECOND_US)
+    assert ana.envelope.open_frame(request_us, ridge.seal_items(slot, []))
+    assert ana.envelope.has_lagging_neighbour == bool(lag_s)

@@ -99,3 +99,18 @@ def test_node_sends_soon_after_the_frame_that_sets_its_clock(start_mesh):
     assert not ana.receive_frame(ridge.seal_items(100_000, []))
     ana.advance(10)
     assert ana.transmissions
+
+
+def test_restarted_radio_announces_its_session_in_a_window(start_mesh, monkeypatch):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
+    drop_frames(
+        monkeypatch,
+        lambda frame, grid: (
+            frame.origin.sender == radio and grid.get_kind(frame.slot) is SlotKind.REPORT
+        ),
+    )
+    for action in ("crash", "start"):
+        mesh.apply_action(action, [radio])
+    sessions = mesh.get_node("ridge")._state.sessions
+    mesh.wait_until(lambda: sessions.get_session(radio).epoch == 2, 75)

@@ -4,11 +4,11 @@ from collections import deque
 
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.cells.rows import Form
+from cellmesh.protocol.cells.rows import ROW_KINDS, Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, WalkIn
+from cellmesh.protocol.entries import CellWrite, Entry, Key, Message, Receipt, Session, WalkIn
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -192,9 +192,12 @@ class Relay:
             and self.queue.has_parallel_paths()
             and self._start_us < held.created_us <= now_us - URGENT_ROUNDS * self._grid.round_us
         )
+        # A row cell is an entry only on its way back to its owner. Having no age, it would
+        # be sent once, and without a peer no retry would follow.
+        is_returned = isinstance(held.entry, CellWrite) and held.entry.kind in ROW_KINDS
         for content in self._split_entry(held.entry):
             self.queue.add_item(content, limit, held.created_us, now_us)
-            if is_delayed:
+            if is_delayed or (is_returned and not self.queue.peers):
                 self.queue.request_item(content, held.created_us, TRANSIT_EXPOSURE_LIMIT, now_us)
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:

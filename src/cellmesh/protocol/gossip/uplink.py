@@ -226,7 +226,7 @@ class Uplink:
         has_requests = self._backbone.has_radio_parent() and (
             self._repair.has_requests() or self._backbone.has_idle_parent(now_us)
         )
-        if has_requests:
+        if has_requests or self._is_restart_unannounced():
             self._request_window(now_us)
         elif is_overdue and self._is_window_free(WINDOW_ROW_ROUNDS, now_us):
             self._needs_window, self._window_row_us = True, now_us
@@ -379,6 +379,11 @@ class Uplink:
 
     def _is_parity_request_due(self, now_us: int) -> bool:
         return self._parity_requests.is_request_due(now_us) and self.admission.is_admitted(True)
+
+    def _is_restart_unannounced(self) -> bool:
+        """A first session takes no window: in a cold start, all owners would need one."""
+        session = self._state.owner.session
+        return session.epoch > 1 and session.key in self._state.unacknowledged_entries
 
     def _is_admitted(self) -> bool:
         return self.admission.is_admitted(self._repair.has_message_requests())

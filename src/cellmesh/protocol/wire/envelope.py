@@ -129,6 +129,9 @@ class Envelope:
             origin = self._create_origin(sender, session_id, slot)
             items = decode_items(network, origin, body)
             self._last_frames[sender] = (session_id, slot)
+            # A turn that is late by less than its slot still overlaps this node's reports.
+            lag_us = request_us + self._clock.offset_us - origin.time_us
+            self.has_lagging_neighbour |= 2 * lag_us > self._grid.airtimes_us[SlotKind.REPORT]
             return Frame(origin, slot, items, form == HeaderForm.WITH_PREDECESSORS)
         return None
 
