@@ -92,7 +92,7 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind
 @pytest.mark.parametrize(
     ("is_holder_wiped", "is_noticed"), [(True, True), (True, False), (False, True)]
 )
-def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_wiped, is_noticed):
+def test_message_wiped_everywhere_needs_its_own_gap_notice(history, is_holder_wiped, is_noticed):
     first = history.send(0, 10, "node-1")
     history.hold(2, 11, first)
     history.acknowledge(12, first)
@@ -104,8 +104,7 @@ def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_
     if is_noticed:
         history.notice_gap(1, 30, (*later[:2], 0))
     history.deliver(1, 30, later)
-    expected = {} if is_holder_wiped and is_noticed else {"loss_without_gap_notice": 1}
-    assert count_violations(history) == expected
+    assert count_violations(history) == {"loss_without_gap_notice": 1}
 
 
 def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(history):

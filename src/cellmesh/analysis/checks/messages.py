@@ -175,16 +175,12 @@ def _check_skipped_messages(
             skipped_us = later_messages[-1].get_resolved_us(reader)
             overtaken_us = min(each.delivered_us.get(reader, NEVER_US) for each in later_messages)
             resets = run.ledger.resets.get((reader, sender), ())
-            if (
-                exemptions.is_announced(
-                    message, (each for each in resets if each.event.time_us <= overtaken_us)
-                )
-                or _is_noticed_without_id(run, message, reader)
-                or (
-                    exemptions.is_undetectable(message, later_messages, reader, overtaken_us)
-                    and not message.is_held(reader, run.history.end_us)
-                    and not _is_finally_connected_to_holder(run, message, reader)
-                )
+            if exemptions.is_announced(
+                message, (each for each in resets if each.event.time_us <= overtaken_us)
+            ) or (
+                exemptions.is_undetectable(message, later_messages, reader, overtaken_us)
+                and not message.is_held(reader, run.history.end_us)
+                and not _is_finally_connected_to_holder(run, message, reader)
             ):
                 continue
             detail = (
@@ -192,14 +188,6 @@ def _check_skipped_messages(
                 f"does at {format_time(skipped_us)}"
             )
             log.add(skipped_us, ViolationKind.LOSS_WITHOUT_GAP_NOTICE, reader, sender, detail)
-
-
-def _is_noticed_without_id(run: Run, message: Message, reader: int) -> bool:
-    """Once lost disks have taken every copy, any later gap notice for the sender stands for it."""
-    if not message.holdings or message.holdings.keys() != message.lost_disks:
-        return False
-    last_held_us = max(spans[-1][1] for spans in message.holdings.values())
-    return run.ledger.has_gap_notice(reader, message.sender, last_held_us, run.history.end_us)
 
 
 def _is_destroyed(run: Run, message: Message) -> bool:

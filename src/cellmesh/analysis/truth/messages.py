@@ -106,7 +106,6 @@ class MessageLedger:
         self.duplicates: list[tuple[Event, Message]] = []
         self.late_deliveries: list[LateDelivery] = []
         # By (reader, sender), in order.
-        self.gap_notice_times_us: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
         self._by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
@@ -137,10 +136,6 @@ class MessageLedger:
 
     def find_message(self, event: Event) -> Message | None:
         return self.by_key.get((event.owner, event.session_id, event.number))
-
-    def has_gap_notice(self, reader: int, sender: int, start_us: int, end_us: int) -> bool:
-        times_us = self.gap_notice_times_us.get((reader, sender), [])
-        return bisect_left(times_us, start_us) < bisect_right(times_us, end_us)
 
     def list_noticed_messages(self, notice: Event) -> list[Message]:
         """Return the messages in a gap notice's range that are addressed to its reader."""
@@ -218,7 +213,6 @@ class _DiskReplay:
             case EventType.MESSAGE_SENT if message:
                 message.known_predecessors = self._disk.known_own_messages
             case EventType.GAP_NOTICED:
-                self._ledger.gap_notice_times_us[self._node, event.owner].append(event.time_us)
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:
                         missed.gap_noticed_us.setdefault(self._node, event.time_us)
