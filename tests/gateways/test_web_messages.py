@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from tests.support.browser import open_page
-from tests.support.gateways import open_node_page, run_gateway, send_page_message
+from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.stub_node import StubNode, create_view
 
@@ -154,10 +154,11 @@ def test_retry_after_lost_response_and_reload_sends_once(browser, tmp_path):
         with mesh.connect("ana") as node:
             assert [message.text for message in node.list_sent_messages()] == ["pull back"]
             send_page_message(page, "ben", "pull back")  # A deliberate repetition.
-            wait_until(lambda: len(node.list_sent_messages()) == 2)
+            # Playwright holds intercepted requests until the test is in one of its calls.
+            expect_draft(page, "ben", "")
+            assert len(node.list_sent_messages()) == 2
 
         # With polling, the page learns of the stored message without a retry.
-        expect_draft(page, "ben", "")
         page.unroute_all()
         page.route("**/api/messages", drop_response)
         with page.expect_event("requestfailed", lambda request: request.method == "POST"):
@@ -208,6 +209,24 @@ def test_draft_for_a_new_recipient_is_in_the_menu(page):
     open_conversation(page, "#command")
     open_conversation(page, "@ben")
     expect_draft(page, "ben", "pull back")
+
+
+def test_draft_for_an_unknown_recipient_moves_to_the_opened_conversation(page):
+    open_conversation(page, "#all")
+    page.locator("#recipient").fill("#comand")
+    page.locator("#text").fill("pull back")
+    open_conversation(page, "notices")
+    expect_draft(page, "#comand", "pull back")
+    open_conversation(page, "#command")
+    expect_draft(page, "#command", "pull back")
+
+
+def test_direct_message_keeps_a_recipient_that_was_just_typed(page, stub_node):
+    page.locator("#recipient").fill("#all")
+    page.locator("#text").focus()
+    stub_node.deliver_message(1, "base", "where to?")
+    expect_texts(page, ["where to?"])
+    assert page.locator("#recipient").input_value() == "#all"
 
 
 def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
@@ -367,3 +386,27 @@ def test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat(page, stub_node
     page.get_by_role("button", name="Retry").click()
     expect(page.locator("#unconfirmed-list li")).to_have_count(0)
     assert list_sent_messages(stub_node) == [("ben", "pull back")]
+
+
+def test_wipe_is_noticed_for_a_message_from_before_the_node_was_reached(browser, stub_node):
+    def drop_response(route):
+        if route.request.method == "POST":
+            route.fetch()
+        route.abort()
+
+    stub_node.stop()
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        open_page(browser, gateway.address) as page,
+    ):
+        expect(page.locator("#node-name")).to_have_text("base")
+        send_unconfirmed_message(page, stub_node, "ben", "pull back")
+        with page.expect_event("requestfailed"):
+            page.route(re.compile("/api/messages"), drop_response)
+        stub_node.start()
+        page.get_by_role("button", name="Retry to ben").click()
+        expect(page.locator("#send-error")).to_contain_text("the gateway does not respond")
+        assert list_sent_messages(stub_node) == [("ben", "pull back")]
+        wiped = get_json(gateway, "/api/messages") | {"inbox_id": "second-disk", "entries": []}
+        page.route(re.compile("/api/messages"), lambda route: route.fulfill(json=wiped))
+        expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")

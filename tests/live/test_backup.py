@@ -9,7 +9,7 @@ import pytest
 
 from cellmesh.client import UnavailableError
 from tests.compatibility.test_stored_data import ARCHIVE_PATHS
-from tests.storage.test_damaged_copies import read_files
+from tests.storage.test_damaged_copies import read_files, write_files
 from tests.support.live_mesh import NODES_CSV, LiveMesh, wait_until, write_test_scenario
 
 
@@ -55,6 +55,26 @@ def test_node_is_restored_with_its_pending_message(live_mesh, tmp_path, drill, i
     assert "corrupt" not in live_mesh.read_log()
 
 
+def test_slow_copy_of_a_running_node_is_a_backup(live_mesh):
+    directory = live_mesh.data_directory / "nodes" / "1"
+    live_mesh.run_drill("partition", "ana")
+    send_text(live_mesh, "before the copy")
+    files = {}
+    for name in sorted(read_files(directory), reverse=True):
+        if not name.endswith(".tmp"):
+            files[name] = (directory / name).read_bytes()
+        with live_mesh.connect("ana") as ana:
+            for index in range(30):  # SQLite checkpoints more often than that.
+                ana.set_status(f"status {index}")
+    live_mesh.run_drill("kill", "ana")
+    shutil.rmtree(directory)
+    write_files(directory, files)
+    live_mesh.run_drill("start", "ana")
+    assert list_sent_texts(live_mesh) == ["before the copy"]
+    live_mesh.run_drill("heal")
+    wait_for_inbox(live_mesh, ["before the copy"])
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_whole_directory_is_restored(live_mesh, tmp_path, signal_number):
     send_text(live_mesh, "delivered")
@@ -88,7 +108,7 @@ def test_backup_of_another_node_is_refused_and_unchanged(live_mesh, tmp_path):
 
 
 @pytest.mark.parametrize("is_row_appended", [True, False])
-def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is_row_appended):
+def test_database_of_another_mesh_is_refused(tmp_path, is_row_appended):
     with LiveMesh(tmp_path / "old") as old_mesh:
         send_text(old_mesh, "in the old mesh")
     rows = NODES_CSV.splitlines()
@@ -98,12 +118,8 @@ def test_databases_open_in_a_new_mesh_only_if_every_address_is_kept(tmp_path, is
         pass
     shutil.rmtree(mesh.data_directory / "nodes")
     copy_directory(old_mesh.data_directory / "nodes", mesh.data_directory / "nodes")
-    with mesh:
-        if is_row_appended:
-            assert list_sent_texts(mesh) == ["in the old mesh"]
-        else:
-            with pytest.raises(UnavailableError, match="not the first nodes of this mesh"):
-                mesh.run_drill("start", "ana")
+    with mesh, pytest.raises(UnavailableError, match="is from another mesh"):
+        mesh.run_drill("start", "ana")
 
 
 @pytest.mark.xfail(

@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.cells.rows import STATUS
 from cellmesh.protocol.values import CellKind
 
 POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
@@ -100,6 +101,17 @@ def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_
     assert mesh.finish().violations == []
 
 
+def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
+    key = ("cell", ana.session.owner, STATUS)
+    for text in ("first", "second"):
+        ana.state.owner.write_cell(0, STATUS, text)
+    lost_write, ana = ana.state.store.get_entry(key), ana.boot_successor({})
+    ana.merge_entries(lost_write.session)
+    ana.state.owner.write_cell(ana.now_us, STATUS, "third")
+    ben.merge_entries(ana.state.store.get_entry(key), lost_write)
+    assert ben.state.store.get_entry(key).value == "third"
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")
 @pytest.mark.parametrize("reader", ["ana", "ben"])
 def test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back(start_mesh, reader):
@@ -120,3 +132,18 @@ def test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back(star
     mesh.apply_action("clock_step", ["ana"], -3600)
     expected = write_before_rejoin(mesh, "wipe", STATUSES[1])
     assert read_values(mesh, expected.kind) == {expected.value}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-write-lost-before-rejoin.md")
+def test_position_on_a_new_mesh_clock_survives_a_second_disk_loss(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    mesh.advance(600)
+    old_copy = publish_write(mesh, POSITIONS[0])
+    mesh.apply_action("snapshot", ["ana"])
+    mesh.apply_action("partition", ["ana", "ben"])
+    restart_nodes(mesh, ["ana", "ben"], "wipe")
+    mesh.write_cell("ana", POSITIONS[1])
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.POSITION), 300)
+    restart_nodes(mesh, ["ana"], "restore")
+    mesh.advance(300)
+    assert read_values(mesh, CellKind.POSITION, ["ben"]) != {old_copy.value}

@@ -79,13 +79,19 @@ class TurnScheduler:
     def note_heard_turn(self, slot: int, sender: int) -> None:
         self._heard_turns.append((self._grid.count_slots(SlotKind.TURN, slot), sender))
 
+    def get_missed_count(self, peer: int) -> int:
+        """Among many repeaters, lost turns are normal and other paths exist, so none count."""
+        return 0 if self._is_colour_fixed else self._peer_reports.get(peer, (0, 0))[1]
+
     def are_turns_lost(self) -> bool:
         """Return whether a peer misses this relay's turns, or none has received one yet."""
-        missed_counts = (self._peer_reports.get(peer, (0, 0))[1] for peer in self.peers)
+        missed_counts = map(self.get_missed_count, self.peers)
+        # A usage covers one lap, so it seldom confirms turns that a duty cycle limit makes rare.
+        is_confirmed = self._is_claim_confirmed or self._grid.turn_interval_us > self._grid.lap_us
         return (
             bool(self.peers)
             and not self._is_colour_fixed
-            and (not self._is_claim_confirmed or max(missed_counts) >= MAX_MISSED_COUNT)
+            and (not is_confirmed or max(missed_counts) >= MAX_MISSED_COUNT)
         )
 
     def note_peer_usage(self, usage: TurnUsage, peer: int, slot: int) -> tuple[int, int]:
