@@ -22,5 +22,7 @@ whatever the inbox lacks of the earlier sessions. The checker credits it only fo
 at that start, and reports it as avoidable if a connected node holds one of them. Such a notice says "possibly" also
 where nothing earlier is missing; an exact one would need a further field in every message.
 
+With that, the checker no longer accepts just any notice for a message whose every copy was wiped.
+
 **Tests.** In tests/protocol/test_gaps.py, `test_gap_notices_cover_the_skipped_sessions` and the four after it;
 `test_gap_notice_includes_the_migrated_sessions_that_no_link_names` in tests/protocol/test_migration.py.

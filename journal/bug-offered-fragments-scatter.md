@@ -15,7 +15,7 @@ holder with a grant sends its offer.
 | Before | 456 s | 650 s |
 | All holders send the same part in a window | 406 s | 500 s |
 | Grants (kept) | 331 s | 350 s |
-| Grants, and offers only after an idle window | 362 s | 400 s |
+| Grants, and offers only after an idle window | 356 s | 400 s |
 
 The condition of an idle window had had almost no effect, because it was given a slot number for a time. It is removed.
 

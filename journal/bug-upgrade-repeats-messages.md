@@ -14,4 +14,10 @@ numbers are derived from the cursors and the held messages.
 **Rejected.** Dropping every migrated message within the cursor: that loses those which had a gap notice, or which
 `5bce3e4` skipped.
 
+**Still open.** A sender that drew that conclusion while it ran `5bce3e4` has stored it, and has started a new history.
+Its readers still get false reset notices, and its older messages may be marked late. None is lost. The stored messages
+of both histories are those of a real restore, and hiding the notice there would reorder messages in silence.
+`test_disk_loss_that_format_2_inferred_from_an_evicted_message_gives_no_reset` is an expected failure. In 9 random live
+upgrades straight from `dd29bf4` there was no such notice.
+
 **Test.** `test_evicted_message_is_no_duplicate_and_no_sign_of_a_lost_disk` in tests/protocol/test_migration.py.

@@ -12,4 +12,9 @@ overtook it, and was acknowledged while no other node had the key.
 **Cost.** The acknowledgement of a message that is sent just after a walk-in's boot waits for the identity. Its
 delivery does not take longer.
 
+**Still open** (seed 1120005). If the walk-in dies before any node has its identity, its direct message stays `pending`.
+A recipient that holds it cannot decrypt it, shows no notice, and withholds that sender's later messages. A gap notice
+would be right, but the checker counts any notice for a held message as avoidable, and a history does not record who has a
+key. `test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt` in tests/protocol/test_gaps.py is an expected failure.
+
 **Test.** tests/protocol/test_walk_in_messages.py.

@@ -214,6 +214,15 @@ def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provi
     assert describe_events(ben.take_events()) == ["a"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-walk-in-message-unreadable.md"
+)
+def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(ben, provisionings):
+    ben.merge_entries(ProtocolStack(provisionings["dee"]).send_message("ben", "help"))
+    create_repair(ben).review_blocked_messages(4 * GONE_TIMEOUT_US)
+    assert describe_events(ben.take_events()) == ["gap 1-1"]
+
+
 @pytest.mark.parametrize("is_isolated", [False, True])
 def test_reader_that_hears_no_node_needs_no_matching_relay(ana, ben, cho, is_isolated):
     _, blocked = (ana.send_message("#all", text) for text in "ab")

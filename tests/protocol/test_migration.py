@@ -237,6 +237,17 @@ def test_evicted_message_is_no_duplicate_and_no_sign_of_a_lost_disk(ana, ben, ch
     assert deliver_messages(ben, ana.send_message("ben", "new")) == ["new"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-upgrade-repeats-messages.md"
+)
+def test_disk_loss_that_format_2_inferred_from_an_evicted_message_gives_no_reset(ana, ben):
+    ana, ben = boot_with_full_ring(ana, 0), boot_with_full_ring(ben, RING_SIZE + 2)
+    values = {"lost-disk": True, "session": Session(0, EPOCH + 2, 7)}  # As `5bce3e4` stored them.
+    ana.records |= {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+    message = downgrade_to_format_2(ana).send_message("#all", "new")
+    assert deliver_messages(ben, message, created_us=0) == ["new"]
+
+
 def test_sender_restored_from_format_1_notices_a_later_message(ana):
     ana = boot_with_stream(ana, 1, 0, {1: "#all"})
     (first,) = get_messages(ana, 1)
