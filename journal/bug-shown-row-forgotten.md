@@ -22,6 +22,11 @@ apply.
 
 **Cost.** Up to one more sync for each received frame.
 
+**Open.** A tick from `5bce3e4` has no value. If the owner is restored across the upgrade, no node has the later position,
+and readers show none until it is written again: the only other answer is the older one. The same hides the position of an
+owner that is wiped then and writes on a new mesh clock. An independent tester (a model), operations, found it.
+`test_position_below_a_tick_of_an_earlier_release_is_shown` is an expected failure.
+
 **Tests.** `tests/protocol/test_shown_rows.py`, `test_restarted_readers_show_the_position_of_a_wiped_owner`.
 `test_restarted_reader_shows_no_telemetry_from_an_older_disk` expected no value, which was the bug. It now expects the
 later value.

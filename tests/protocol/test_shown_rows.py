@@ -1,8 +1,10 @@
 """A shown position survives the reader's crash, so that a restored owner cannot displace it."""
 
+import msgspec
 import pytest
 
-from cellmesh.protocol.cells.rows import POSITION, Form
+from cellmesh.protocol.cells.replica import ROW_FLOOR_FORMAT, ROW_FLOORS_KEY
+from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, Form
 from cellmesh.protocol.cells.shown_rows import LOG_RECORD_COUNT
 
 
@@ -39,3 +41,13 @@ def test_position_stays_on_the_disk_after_its_log_record_is_overwritten(ana, ben
         owner.state.owner.write_position(0, 45 + number / 100, -120)
         show_position(ben, owner)
     assert show_position(ben.boot_successor(), ana.boot_successor(snapshot)) is None
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-shown-row-forgotten.md")
+def test_position_below_a_tick_of_an_earlier_release_is_shown(ana, ben):
+    ticks = ROW_FLOOR_FORMAT.pack(10) * len(ROW_KINDS) * (ana.session.owner + 1)
+    ben = ben.boot_successor(ben.records | {ROW_FLOORS_KEY: msgspec.msgpack.encode(ticks)})
+    ana.state.owner.write_position(0, 45, -120)
+    show_position(ben, ana)
+    ana.merge_entries(*(held.entry for held in ben.state.store.entries.values()))
+    assert show_position(ben, ana) == ana.state.owner.cells[POSITION].value
