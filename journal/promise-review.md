@@ -1,0 +1,31 @@
+# Where the documents promised less than the brief
+
+A review of `5bce3e4` found 24 such statements. Each is now fixed, impossible, or open. A named test is an expected
+failure.
+
+| | What the documents allowed | End |
+|---|---|---|
+| 1 | A restored owner shows its own old value | [Impossible](bug-restored-owner-shows-old-value.md) together with showing stored cells after a restart |
+| 2 | An older value replaces a write made after a lost disk, if the owner restarts before it rejoins | [Fixed](bug-write-lost-before-rejoin.md) for one loss with a right or unset clock. Impossible for a text cell with a clock that was set back. Open after two losses: `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` |
+| 3 | The older write wins if owner and reader have both lost the later one | [Impossible](bug-restored-owner-shows-old-value.md). The checker still excuses it. |
+| 4 | A replay shows an old value, or a gone owner as alive | [Open](bug-replay-shows-old-value.md): `test_wiped_readers_show_no_replayed_status`. The fault search still excuses it. |
+| 5 | A cell's second copy is only in memory | [Fixed](bug-shown-row-forgotten.md) for a position or telemetry that its holder shows; text cells were already synced. Other copies stay in memory, which the brief allows. |
+| 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-repair-starves.md). [Open](bug-slow-convergence.md) under load: `test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet` |
+| 7 | Messages have no order across a sender's lost disk | [Impossible](bug-newest-message-marked-late.md). The reader says "order unknown". |
+| 8 | A message is overtaken with no notice when both ends lose a disk | [Fixed](bug-lost-disk-not-announced.md) if either end knows of the loss, and otherwise impossible, as in 7 |
+| 9 | A gap notice comes for a message that a holder still has | [Fixed](bug-gap-notice-for-running-sender.md) for a running sender. [Impossible](bug-gap-notice-for-silent-holder.md) for a holder of which no frame arrives. |
+| 10 | A wiped or restored reader repeats or omits a message | Impossible for repeats: only the lost disk knew what it had shown |
+| 11 | Once every copy is wiped, any later gap notice suffices | Impossible: [no message of bounded size](bug-gap-hides-session.md) names every earlier one |
+| 12 | A sender stops trying when a direct message leaves its ring | Unchanged: the brief bounds the ring. The sender is told, and a [late receipt](bug-late-receipt-ignored.md) now counts. |
+| 13 | Stale copies, and late or no convergence or delivery, do not fail a run | Open, with no test: the verdict is `missed`, and the exit status 0 |
+| 14 | Copies pass 60 s from about 30 radios | [Open](bug-stale-copies.md): `test_no_copy_of_district_is_over_a_minute_stale` |
+| 15 | The metrics count only settled pairs, allow a gone report 30 s, and call it false only after 8 connected minutes | Unchanged. These are tolerances of the measurement; the protocol's timeout is 15 minutes, and `excluded_share` states what is left out. |
+| 16 | Evidence that is carried between partitions keeps an owner alive | [Impossible](../docs/guarantees.md#evidence-through-a-carrier): the owner was heard, and a reader cannot tell a carrier from a slow relay |
+| 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md). Open under overload: `test_overloaded_mesh_reports_no_running_radio_gone` |
+| 18 | Convergence only if the backlog fits the channel | Impossible otherwise: 120 s at 1 kbit/s carry 15 kB |
+| 19 | Meshes of 30 or more converge late | [Open](bug-slow-convergence.md): `test_district_converges_within_two_minutes_of_quiet` |
+| 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/fault-search.md#what-fails-a-seed) |
+| 21 | Cells stay readable for 15 minutes after a crash, and 2 after a shutdown | Impossible: a crash looks like lost frames, and a notice needs time to spread. [Two](bug-shutdown-notice-misjudged.md) [bugs](bug-wiped-owner-shutdown-ignored.md) that exceeded these limits are fixed. |
+| 22 | A holder of the network key can forge others' cells and channel messages; drift is assumed under 20 ppm | Open, and not attempted: `test_reader_shows_no_status_that_another_member_has_forged`. A signature takes half a second of air, twice a whole report. Without a bound on drift, no age is an upper bound. |
+| 23 | Positions are minutes old at 640 nodes, and more load overloads the mesh | [Open](bug-stale-copies.md): `test_millbrook_has_no_stuck_copy`. 60 s is beyond that channel's capacity. |
+| 24 | 200 readers with the same gap catch up late | [Open](bug-slow-convergence.md), with no test of its own |
