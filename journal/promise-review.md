@@ -10,12 +10,12 @@ failure.
 | 3 | The older write wins if owner and reader have both lost the later one | [Impossible](bug-restored-owner-shows-old-value.md). The checker still excuses it. |
 | 4 | A replay shows an old value, or a gone owner as alive | [Open](bug-replay-shows-old-value.md): `test_wiped_readers_show_no_replayed_status`. The fault search still excuses it. |
 | 5 | A cell's second copy is only in memory | [Fixed](bug-shown-row-forgotten.md) for a position or telemetry that its holder shows; text cells were already synced. Other copies stay in memory, which the brief allows. |
-| 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-repair-starves.md). [Open](bug-slow-convergence.md) under load: `test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet` |
+| 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-walk-in-identity-starves.md). [Open](bug-slow-convergence.md) under load: `test_medium_meshes_converge`, `test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet` |
 | 7 | Messages have no order across a sender's lost disk | [Impossible](bug-newest-message-marked-late.md). The reader says "order unknown". |
 | 8 | A message is overtaken with no notice when both ends lose a disk | [Fixed](bug-lost-disk-not-announced.md) if either end knows of the loss, and otherwise impossible, as in 7 |
-| 9 | A gap notice comes for a message that a holder still has | [Fixed](bug-gap-notice-for-running-sender.md) for a running sender. [Impossible](bug-gap-notice-for-silent-holder.md) for a holder of which no frame arrives. |
-| 10 | A wiped or restored reader repeats or omits a message | Impossible for repeats: only the lost disk knew what it had shown |
-| 11 | Once every copy is wiped, any later gap notice suffices | Impossible: [no message of bounded size](bug-gap-hides-session.md) names every earlier one |
+| 9 | A gap notice comes for a message that a holder still has | [Fixed](bug-gap-notice-for-running-sender.md) for a running sender. [Open](bug-gap-notice-for-silent-holder.md) for a silent holder: `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` |
+| 10 | A wiped or restored reader repeats or omits a message | Impossible: only the lost disk knew what it had shown. It omits only direct messages that it had confirmed. |
+| 11 | Once every copy is wiped, any later gap notice suffices | [Fixed](bug-gap-hides-session.md): the checker no longer excuses it |
 | 12 | A sender stops trying when a direct message leaves its ring | Unchanged: the brief bounds the ring. The sender is told, and a [late receipt](bug-late-receipt-ignored.md) now counts. |
 | 13 | Stale copies, and late or no convergence or delivery, do not fail a run | Open, with no test: the verdict is `missed`, and the exit status 0 |
 | 14 | Copies pass 60 s from about 30 radios | [Open](bug-stale-copies.md): `test_no_copy_of_district_is_over_a_minute_stale` |
