@@ -10,10 +10,12 @@ from collections.abc import Sequence
 from cellmesh.protocol.cells.binding import SessionTable
 from cellmesh.protocol.cells.grid import get_cell_size_m
 from cellmesh.protocol.cells.owner import Owner
-from cellmesh.protocol.cells.replica import Replica
+from cellmesh.protocol.cells.replica import MIN_CATCH_UP_US, Replica
 from cellmesh.protocol.cells.rows import (
+    IDENTITY,
     NO_CELLS,
     POSITION,
+    STATUS,
     TELEMETRY,
     TICK_US,
     Cell,
@@ -43,7 +45,7 @@ from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.inbox import Inbox
 from cellmesh.protocol.mail.outbox import Outbox
 from cellmesh.protocol.provisioning import Member
-from cellmesh.protocol.store import EntryStore
+from cellmesh.protocol.store import EntryStore, HeldEntry
 from cellmesh.protocol.values import CellKind, MessageId
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 
@@ -174,6 +176,13 @@ class ReplicatedState:
             if self.sessions.get_session(address) is self.owner.session
             else NO_CELLS
         )
+
+    def list_last_writes(self, end: SessionEnd) -> list[HeldEntry]:
+        """Return the text cells that had less than `MIN_CATCH_UP_US` to spread before `end`."""
+        entries = self.store.entries
+        since_us = max(entries[end.key].created_us - MIN_CATCH_UP_US, DISTANT_PAST_US)
+        writes = (entries.get(("cell", end.owner, kind)) for kind in (STATUS, IDENTITY))
+        return [held for held in writes if held is not None and held.created_us > since_us]
 
     def get_row(self, address: int, form: Form, now_us: int) -> Row:
         """Return the held row in `form`, or in the fullest form that is held."""

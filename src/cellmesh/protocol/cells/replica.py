@@ -76,6 +76,7 @@ class Replica:
         self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
         self._member_addresses = set(context.network.roster) - {context.address}
         self._alive_addresses: set[int] = set()
+        self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context)
@@ -174,7 +175,19 @@ class Replica:
         elif created_us < record.learned_us:
             return  # Otherwise `end` is of a later session, whose epoch a lost disk has lowered.
         record.ended_us, record.end_learned_us = created_us, now_us
+        self._ended_addresses.add(end.owner)
         self._update_view(end.owner, now_us)
+
+    def list_awaited_owners(self) -> list[int]:
+        """Return the stopped owners whose gone report waits for their last text cells."""
+        self._ended_addresses = {
+            address
+            for address in self._ended_addresses - self._gone_addresses
+            if (record := self.records[address]) is not None
+            and record.ended_us is not None
+            and not self._has_text_cells(record)
+        }
+        return sorted(self._ended_addresses)
 
     def expire_owners(self, now_us: int) -> None:
         next_scan_us, silences_us = NEVER_US, {}

@@ -8,7 +8,16 @@ from cellmesh.protocol.cells.rows import ROW_KINDS, Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import CellWrite, Entry, Key, Message, Receipt, Session, WalkIn
+from cellmesh.protocol.entries import (
+    CellWrite,
+    Entry,
+    Key,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    WalkIn,
+)
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
@@ -386,8 +395,22 @@ class Relay:
             if body.free_bits - reserved_bits < MIN_ENTRY_SIZE_BITS:
                 break
             update = Update(item.content, item.created_us + self._clock.offset_us)
-            if body.add_item(update, None if deficit else Purpose.REPAIR, reserved_bits):
-                self.queue.add_exposure(item.content.key, 1, None)
+            if isinstance(item.content, SessionEnd):
+                self._add_last_writes(body, item.content, reserved_bits + body.count_bits(update))
+            self._add_update(body, update, None if deficit else Purpose.REPAIR, reserved_bits)
+
+    def _add_last_writes(self, body: FrameBody, end: SessionEnd, reserved_bits: int) -> None:
+        """A reader shows no write that arrives after its gone report, so these precede `end`."""
+        for held in self._state.list_last_writes(end):
+            update = Update(held.entry, held.created_us + self._clock.offset_us)
+            self._add_update(body, update, None, reserved_bits)
+
+    def _add_update(
+        self, body: FrameBody, update: Update, purpose: Purpose | None, reserved_bits: int
+    ) -> None:
+        is_duplicate = isinstance(update.content, CellWrite) and update in body.items
+        if not is_duplicate and body.add_item(update, purpose, reserved_bits):
+            self.queue.add_exposure(update.content.key, 1, None)
 
     def _split_entry(self, entry: Entry) -> list[Entry] | list[Fragment]:
         if len(encode_entry(self._context.network, entry)) <= self._max_entry_size_bytes:

@@ -146,6 +146,9 @@ class Repair:
             elif retry_count < MAX_RETRY_COUNT and now_us >= since_us + (timeout_us << retry_count):
                 self._retries[scope] = (now_us, retry_count + 1)
                 self.request_scope(scope)
+        # A stopped owner sends no further row that would renew a lapsed request.
+        for owner in self._state.replica.list_awaited_owners():
+            self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica

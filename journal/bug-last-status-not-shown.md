@@ -1,0 +1,34 @@
+# A stopped radio's last status was never shown (open in part)
+
+**Found by** an independent tester (a model) of the clients, in 1 of 119 trials on `crew`.
+
+**Symptom.** A radio set its status, got the acknowledgement and stopped. A reader reported it gone without ever
+showing that status.
+
+**Cause.** A shutdown notice names the last status, and a reader that lacks it waits 100 s. In that time:
+
+1. Relays sent the notice three times as often as the status, so a reader could get the one without the other.
+2. The reader asked once. The request lapsed with any other entry of the same 16 owners, and only a further row of
+   the owner would have renewed it.
+
+**Fix.** A relay puts the text cells of the last 120 s before a notice into the notice's frame, if they fit. A waiting
+reader asks for that owner's entries in every lap. The table counts gone reports without the last status, at all
+readers, in 300 simulated stops on `crew` with six radios restarting at a time.
+
+| Fix | Reports | Without the status |
+|---|---|---|
+| None | 7,846 | 42 |
+| Renewed requests | 7,845 | 21 |
+| **Also the status beside the notice** | 7,874 | 2 |
+
+**Wrong guess:** that requests would do. Nearly all of these readers had just booted, so their few extra frames went to
+mail first, and over half of those were lost.
+
+**Cost.** A status that is set just before a stop is sent about six times, not twice.
+
+**Open.** A gone owner's cells are unreadable, and the report is due in 120 s. So a status that arrives later is never
+shown. Nor does a reader show it if it booted after the stop. Waiting longer would show a stopped radio as alive. A
+message has no such limit.
+
+**Tests.** tests/protocol/test_last_status.py. `test_status_that_arrives_after_the_gone_report_is_shown` is an expected
+failure.

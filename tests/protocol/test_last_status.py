@@ -1,0 +1,91 @@
+"""A reader shows a cleanly stopped owner's last status before it reports the owner gone."""
+
+import pytest
+
+from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.gossip.repair import Repair
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.wire.frames import Update
+from tests.support.frame_loss import drop_frames
+
+LAST_STATUS = "need help"
+
+
+def list_entry_types(frame):
+    return [type(item.content) for item in frame.items if isinstance(item, Update)]
+
+
+def record_shown_values(mesh, reader):
+    values = []
+    mesh.get_host(reader).effects_observer = lambda _, effects: values.extend(
+        copy.value for copy in effects.shown_copies
+    )
+    return values
+
+
+def stop_after_status(mesh):
+    copy = mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.wait_until(lambda: mesh.read_cell("ridge", "ana", copy.kind) == copy, 60)
+    mesh.apply_action("shutdown", ["ana"])
+
+
+def wait_until_gone(mesh, timeout_s):
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ana").state is OwnerState.GONE, timeout_s)
+
+
+def test_notice_brings_the_last_status_to_a_reader_without_repair(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    monkeypatch.setattr(Repair, "receive_digest", lambda *arguments: None)
+    mesh.set_link_blocked("ana", "ben", True)
+    mesh.apply_action("partition", ["ben"])
+    mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.advance(40)
+    mesh.apply_action("heal")
+    stop_after_status(mesh)
+    wait_until_gone(mesh, 120)
+    assert LAST_STATUS in values
+
+
+def test_reader_requests_the_last_status_until_it_arrives(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    monkeypatch.setattr(Repair, "add_digests", lambda *arguments: None)
+    loss_end_us = mesh.now_us + 50_000_000
+    drop_frames(
+        monkeypatch,
+        lambda frame, _: mesh.now_us < loss_end_us and CellWrite in list_entry_types(frame),
+        mesh.get_index("ben"),
+    )
+    mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.advance(15)
+    stop_after_status(mesh)
+    wait_until_gone(mesh, 120)
+    assert LAST_STATUS in values
+
+
+def test_returning_reader_shows_the_last_status(start_mesh):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    mesh.apply_action("partition", ["ben"])
+    stop_after_status(mesh)
+    mesh.advance(300)
+    mesh.apply_action("heal")
+    wait_until_gone(mesh, 120)
+    assert LAST_STATUS in values
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-last-status-not-shown.md"
+)
+def test_status_that_arrives_after_the_gone_report_is_shown(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    with monkeypatch.context() as patch:
+        reader = mesh.get_index("ben")
+        drop_frames(patch, lambda frame, _: CellWrite in list_entry_types(frame), reader)
+        stop_after_status(mesh)
+        wait_until_gone(mesh, 960)
+    mesh.advance(120)
+    assert LAST_STATUS in values
