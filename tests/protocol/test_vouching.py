@@ -1,9 +1,11 @@
 """A radio whose frames reach only radios that do not relay is not reported gone."""
 
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.engine import Gossip
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.envelope import LOW_SLOT_BITS
+from tests.support.frame_loss import drop_frames
 from tests.support.valley import generate_valley, list_nodes, start_valley
 
 
@@ -25,3 +27,23 @@ def test_neighbours_keep_an_unheard_radio_alive_until_it_crashes(monkeypatch):
     mesh.apply_action("crash", [owner])
     mesh.advance(930)
     assert mesh.get_owner(reader, owner).state is OwnerState.GONE
+
+
+def test_relay_whose_turns_are_lost_keeps_its_subtree_alive(start_mesh, monkeypatch):
+    chain = ["ridge", "ana", "ben", "cho", "dev"]
+    mesh = start_mesh(chain[1:], duration_s=3000)
+    for sender_index, sender in enumerate(chain):
+        for receiver_index, receiver in enumerate(chain):
+            if abs(sender_index - receiver_index) > 1:
+                mesh.set_link_blocked(sender, receiver, True)
+    drop_frames(
+        monkeypatch,
+        lambda frame, grid: grid.get_kind(frame.slot) is SlotKind.TURN,
+        mesh.get_index("ridge"),
+    )
+    for _ in range(25):
+        mesh.advance(60)
+        assert mesh.get_owner("ridge", "dev").state is OwnerState.ALIVE
+    mesh.apply_action("crash", ["dev"])
+    mesh.advance(930)
+    assert mesh.get_owner("ridge", "dev").state is OwnerState.GONE

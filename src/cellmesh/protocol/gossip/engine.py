@@ -244,12 +244,10 @@ class Gossip:
 
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
-        if not frame.origin.is_turn:  # A radio vouches for its neighbour.
-            uplink.voucher.note_neighbour(item.span.start)
+        if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
+            rows = uplink.voucher.receive_vouched_set(item)
             if self.relay is not None:
-                self.relay.rows.note_rows(
-                    [Row(item.span.start, Form.HEARTBEAT, tick)], (), 0, now_us
-                )
+                self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
         if frame.origin.is_turn:
             uplink.voucher.note_set(item)
@@ -497,6 +495,8 @@ class Gossip:
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):
+            if window.are_turns_lost:  # They were the only path for its subtree's evidence.
+                self._liveness.add_window_set(frame[1], now_us)
             return frame
         if relay is None:
             return None

@@ -54,6 +54,15 @@ def _choose_step(
     return frame_step - age, size_bits
 
 
+def _build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
+    exceptions = tuple(
+        (address, step - int(steps[address]) if steps[address] >= 0 else 0)
+        for address in np.flatnonzero(steps < step).tolist()
+        if address in span
+    )
+    return LivenessSet(step, span, exceptions)
+
+
 class Liveness:
     def __init__(self, context: NodeContext, clock: MeshClock, replica: Replica) -> None:
         self._context = context
@@ -90,11 +99,8 @@ class Liveness:
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         if frame_step < MAX_AGE_STEPS:
             return
-        heard_us = np.array(self._replica.heard_us)
-        heard_us[self._context.address] = now_us
-        is_live = heard_us > now_us - GONE_TIMEOUT_US
-        end = int(np.flatnonzero(is_live)[-1]) + 1
-        steps = np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]
+        steps = self._compute_steps(now_us)
+        end = len(steps)
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
@@ -112,16 +118,25 @@ class Liveness:
             step = frame_step - SAFE_AGE_STEPS
             steps = np.where(steps < step, -1, steps)
             size_bits = _estimate_size_bits(steps, step)
-        older = np.flatnonzero(steps < step).tolist()
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             part = rng.randrange(part_count)
             span = range(end * part // part_count, end * (part + 1) // part_count)
-            exceptions = tuple(
-                (address, step - int(steps[address]) if steps[address] >= 0 else 0)
-                for address in older
-                if address in span
-            )
-            if body.add_item(LivenessSet(step, span, exceptions), None, body.free_bits // 2):
+            if body.add_item(_build_set(steps, step, span), None, body.free_bits // 2):
                 return
             part_count *= 2
+
+    def add_window_set(self, body: FrameBody, now_us: int) -> None:
+        """Add the newest set of all owners that fits into the free bits of `body`, if any."""
+        steps, frame_step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US
+        if frame_step >= MAX_AGE_STEPS:
+            step, _ = _choose_step(steps, frame_step, (body.free_bits, body.free_bits))
+            body.add_item(_build_set(steps, step, range(len(steps))))
+
+    def _compute_steps(self, now_us: int) -> NDArray[np.int64]:
+        """Return the step of each owner's evidence, or -1, up to the last owner that has any."""
+        heard_us = np.array(self._replica.heard_us)
+        heard_us[self._context.address] = now_us
+        is_live = heard_us > now_us - GONE_TIMEOUT_US
+        end = int(np.flatnonzero(is_live)[-1]) + 1
+        return np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, Replica
-from cellmesh.protocol.cells.rows import TICK_US, Row
+from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -25,6 +25,22 @@ class Voucher:
     def note_neighbour(self, address: int) -> None:
         """Take a frame outside the turns, before its evidence is merged."""
         self._relayed_us.setdefault(address, max(0, self._heard_us[address]))
+
+    def receive_vouched_set(self, item: LivenessSet) -> list[Row]:
+        """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
+
+        A set of many owners yields only those whose evidence it renews by `MIN_GAIN_US`.
+        """
+        rows, lags = [], dict(item.exceptions)
+        for address in item.span:
+            if address == self._context.address:
+                continue
+            mesh_us = (item.step - lags.get(address, 0)) * LIVENESS_STEP_US
+            gain_us = mesh_us - self._clock.offset_us - self._heard_us[address]
+            if lags.get(address) != 0 and (len(item.span) == 1 or gain_us >= MIN_GAIN_US):
+                self.note_neighbour(address)
+                rows.append(Row(address, Form.HEARTBEAT, mesh_us // TICK_US))
+        return rows
 
     def note_rows(self, rows: Sequence[Row]) -> None:
         for row in rows:
