@@ -5,7 +5,8 @@
 **Cause.** Only a readable cell ended a gone report. Evidence of liveness names no session, and arrives long before the
 new session and its rows do in a large mesh.
 
-**Fix.** Evidence under 15 minutes old changes `gone` to `catching_up`, and subscribers are told. After a shutdown, the
+**Fix.** Evidence under 15 minutes old changes `gone` to `catching_up`, and subscribers are told. The history records
+`gone_withdrawn`. After a shutdown, the
 evidence must be from 35 s after the reader got the notice, which holds however the notice's age was rounded.
 
 **Cost.** One sync. An owner that falls silent again is reported gone a second time.

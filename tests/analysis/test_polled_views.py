@@ -36,7 +36,9 @@ class RecordedViews:
         self._view = ReaderView(
             READER, history.read_copies(READER), self._versions, ResetIndex(history)
         )
-        events = history.iterate_events(EventType.OWNER_GONE, EventType.BOOT)
+        events = history.iterate_events(
+            EventType.OWNER_GONE, EventType.GONE_WITHDRAWN, EventType.BOOT
+        )
         self._events = [event for event in events if event.node == READER]
 
     def get_view(self, owner, time_us):

@@ -8,6 +8,7 @@ from cellmesh.protocol.effects import (
     CellStored,
     Event,
     GapNoticed,
+    GoneWithdrawn,
     HistoryReset,
     MessageAcknowledged,
     MessageDelivered,
@@ -39,6 +40,8 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             )
         case OwnerGone():
             recorder.record_owner_gone(time_us, event.owner, event.is_restored)
+        case GoneWithdrawn():
+            recorder.record_gone_withdrawal(time_us, event.owner)
         case SessionStarted():
             recorder.record_session_start(time_us, event.epoch, event.session_id)
         case HistoryReset():

@@ -136,6 +136,13 @@ class OwnerGone:
 
 
 @dataclass(frozen=True, slots=True)
+class GoneWithdrawn:
+    """The owner's state changed from `gone` to `catching_up` or `alive`."""
+
+    owner: int
+
+
+@dataclass(frozen=True, slots=True)
 class ShutdownCompleted:
     """The host may now stop the node."""
 
@@ -151,6 +158,7 @@ Event = (
     | HistoryReset
     | MessageExpired
     | OwnerGone
+    | GoneWithdrawn
     | ShutdownCompleted
 )
 

@@ -224,6 +224,9 @@ class NodeRecorder:
     def record_owner_gone(self, time_us: int, owner: int, is_restored: bool = False) -> None:
         self._record_event(EventType.OWNER_GONE, time_us, owner, is_restored)
 
+    def record_gone_withdrawal(self, time_us: int, owner: int) -> None:
+        self._record_event(EventType.GONE_WITHDRAWN, time_us, owner)
+
 
 class ChannelRecorder:
     """Records frames, in any order, and mesh-wide actions, in call order. Call `flush` last."""

@@ -71,6 +71,7 @@ class EventType(StrEnum):
     HISTORY_RESET = "history_reset"
     MESSAGE_EXPIRED = "message_expired"
     WALL_CLOCK_READ = "wall_clock_read"
+    GONE_WITHDRAWN = "gone_withdrawn"
 
 
 # The columns of events.parquet that each event type fills, in the order of the recorded tuple.
@@ -99,4 +100,5 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.HISTORY_RESET: ("owner", "session_id"),
     EventType.MESSAGE_EXPIRED: _MESSAGE_COLUMNS,
     EventType.WALL_CLOCK_READ: ("wall_clock_s",),
+    EventType.GONE_WITHDRAWN: ("owner",),
 }

@@ -30,7 +30,7 @@ from cellmesh.protocol.cells.shown_rows import ShownCell, ShownRowLog
 from cellmesh.protocol.cells.silences import SilenceLog
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
-from cellmesh.protocol.effects import OwnerGone
+from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.entries import CellWrite, Session, SessionEnd, create_copy
 from cellmesh.protocol.interface import CellView, OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
@@ -385,6 +385,7 @@ class Replica:
         self._gone_addresses.remove(address)
         self._context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
         self._context.effects.changed_owners.append(address)
+        self._context.emit_event(GoneWithdrawn(address))
 
     def _report_gone(self, address: int) -> None:
         self._alive_addresses.discard(address)
