@@ -6,7 +6,7 @@ failure.
 | | What the documents allowed | End |
 |---|---|---|
 | 1 | A restored owner shows its own old value | [Impossible](bug-restored-owner-shows-old-value.md) together with showing stored cells after a restart |
-| 2 | An older value replaces a write made after a lost disk, if the owner restarts before it rejoins | [Fixed](bug-write-lost-before-rejoin.md) for one loss with a right or unset clock. Impossible for a text cell with a clock that was set back. Open after two losses: `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` |
+| 2 | An older value replaces a write made after a lost disk, if the owner restarts before it rejoins | [Fixed](bug-write-lost-before-rejoin.md) for one loss with a right or unset clock, and [in part](bug-outage-revives-old-position.md) if all nodes were off meanwhile. Impossible for a text cell with a clock that was set back. Open after two losses: `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` |
 | 3 | The older write wins if owner and reader have both lost the later one | [Impossible](bug-restored-owner-shows-old-value.md). The checker still excuses it. |
 | 4 | A replay shows an old value, or a gone owner as alive | [Open](bug-replay-shows-old-value.md): `test_wiped_readers_show_no_replayed_status`. The fault search still excuses it. |
 | 5 | A cell's second copy is only in memory | [Fixed](bug-shown-row-forgotten.md) for a position or telemetry that its holder shows; text cells were already synced. Other copies stay in memory, which the brief allows. |
@@ -21,7 +21,7 @@ failure.
 | 14 | Copies pass 60 s from about 30 radios | [Open](bug-stale-copies.md): `test_no_copy_of_district_is_over_a_minute_stale` |
 | 15 | The metrics count only settled pairs, allow a gone report 30 s, and call it false only after 8 connected minutes | Unchanged. These are tolerances of the measurement; the protocol's timeout is 15 minutes, and `excluded_share` states what is left out. |
 | 16 | Evidence that is carried between partitions keeps an owner alive | [Impossible](../docs/guarantees.md#evidence-through-a-carrier): the owner was heard, and a reader cannot tell a carrier from a slow relay |
-| 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md). Open under overload: `test_overloaded_mesh_reports_no_running_radio_gone` |
+| 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md), also [in chains](bug-chain-evidence-lost.md). Open under overload: `test_overloaded_mesh_reports_no_running_radio_gone` |
 | 18 | Convergence only if the backlog fits the channel | Impossible otherwise: 120 s at 1 kbit/s carry 15 kB |
 | 19 | Meshes of 30 or more converge late | [Open](bug-slow-convergence.md): `test_district_converges_within_two_minutes_of_quiet` |
 | 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/fault-search.md#what-fails-a-seed) |

@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from cellmesh.protocol.cells.owner import MIN_SET_WALL_CLOCK_S
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import ROW_KINDS, SUBTICK_BITS
+from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
 from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.entries import SESSION_ID_BITS, CellWrite, Message, Session
 from cellmesh.protocol.gossip.gaps import GapTimer

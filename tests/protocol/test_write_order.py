@@ -86,6 +86,64 @@ def test_positions_of_unknown_order_wait_for_the_next_write(start_mesh, is_store
     assert mesh.finish().violations == []
 
 
+@pytest.mark.parametrize("disk_action", ["restore", "wipe"])
+@pytest.mark.parametrize(
+    "are_reader_clocks_set",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-outage-revives-old-position.md",
+            ),
+        ),
+    ],
+)
+def test_outage_of_all_nodes_does_not_favour_the_earlier_position(
+    start_mesh, disk_action, are_reader_clocks_set
+):
+    mesh = start_mesh(duration_s=2400)
+    if not are_reader_clocks_set:
+        mesh.apply_action("clock_unset", READERS)
+        restart_nodes(mesh, READERS)
+    mesh.apply_action("snapshot", ["ana"])
+    for _ in range(2):  # No reader shows epoch 2, so only the clocks can order a restored write.
+        restart_nodes(mesh, ["ana"])
+        mesh.advance(0.1)
+    mesh.advance(200)
+    publish_write(mesh, POSITIONS[0])
+    mesh.advance(120)
+    mesh.apply_action("partition", ["ana"])
+    restart_nodes(mesh, ["ana"], disk_action)
+    later = mesh.write_cell("ana", POSITIONS[1])
+    mesh.apply_action("crash", ["ana", *READERS])
+    mesh.apply_action("heal")
+    mesh.advance(600)
+    mesh.apply_action("start", ["ana", *READERS])
+    mesh.advance(300)
+    assert read_values(mesh, later.kind) == {later.value if disk_action == "wipe" else None}
+
+
+def test_restored_position_yields_to_its_successor_after_an_outage_of_all_nodes(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    mesh.apply_action("partition", ["ana"])
+    restart_nodes(mesh, ["ana"])
+    mesh.write_cell("ana", POSITIONS[0])
+    mesh.apply_action("snapshot", ["ana"])
+    restart_nodes(mesh, ["ana"])
+    mesh.apply_action("heal")
+    mesh.advance(120)
+    expected = publish_write(mesh, POSITIONS[1])
+    mesh.apply_action("crash", ["ana", *READERS])
+    mesh.apply_action("restore", ["ana"])
+    mesh.advance(600)
+    mesh.apply_action("start", ["ana", *READERS])
+    mesh.advance(300)
+    assert read_values(mesh, expected.kind) == {expected.value}
+
+
 def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_mesh):
     mesh, step_s = start_mesh(duration_s=1200), 30 * 365 * 86400
     mesh.apply_action("clock_step", ["ana"], -step_s)

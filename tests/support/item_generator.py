@@ -133,7 +133,9 @@ class ItemGenerator:
             lineage = self._draw_tuple(
                 lambda: (self._draw_integer(), self._rng.getrandbits(SHORT_ID_BITS))
             )
-            return CellWrite(session, kind, sequence, value, sequence, (), lineage)
+            return CellWrite(
+                session, kind, sequence, value, sequence, (), lineage, self._draw_integer()
+            )
         sequence, stamp = 1 + self._draw_integer(), self._draw_integer(1 << 40)
         short_ids = self._draw_tuple(lambda: self._rng.getrandbits(SHORT_ID_BITS))
         return CellWrite(session, kind, sequence, self._draw_text(), stamp, short_ids)

@@ -4,9 +4,10 @@ A node adopts any later clock that it hears, so connected nodes share the oldest
 numbers slots and cell versions. Ages are kept on the monotonic clock, so a jump changes none.
 """
 
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.context import SECOND_US, NodeContext
 
 CLOCK_KEY = "clock"
+MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
 
 
 class MeshClock:
@@ -20,6 +21,12 @@ class MeshClock:
         jump_us = max(0, mesh_us - now_us - self.offset_us)
         self.offset_us += jump_us
         return jump_us
+
+    def get_wall_offset_s(self) -> int | None:
+        """Return the wall clock, if it is set, minus this one. It grows while all nodes are off."""
+        if self._context.boot_wall_clock_s < MIN_SET_WALL_CLOCK_S:
+            return None
+        return round(self._context.boot_wall_clock_s - self.offset_us / SECOND_US)
 
     def store_time(self, now_us: int) -> None:
         self.stored_us = now_us + self.offset_us

@@ -87,6 +87,8 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
     earlier_sessions: tuple[tuple[int, int], ...] = ()
+    # Row cells: for how long the mesh clock has stood still since that reader showed the cell.
+    clock_pause_s: int = 0
 
     @cached_property
     def key(self) -> Key:

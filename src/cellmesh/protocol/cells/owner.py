@@ -25,7 +25,7 @@ from cellmesh.protocol.cells.write_order import (
     compare_text_writes,
     extend_lineage,
 )
-from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
 from cellmesh.protocol.entries import (
@@ -43,7 +43,6 @@ SESSION_KEY = "session"
 LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
-MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
 CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
@@ -108,7 +107,7 @@ class Owner:
         clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
-            self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
+            self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
@@ -126,7 +125,7 @@ class Owner:
         for kind in ROW_KINDS:
             if kind in self.written_us and not self.is_ended:
                 write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
-                self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
+                self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
                 if stamp > write.stamp:
                     self._republish_write(write, now_us, stamp=stamp)
 
@@ -154,7 +153,7 @@ class Owner:
         if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
-            self._republish_write(other, now_us, earlier_sessions=())
+            self._republish_write(other, now_us, earlier_sessions=(), clock_pause_s=0)
         elif order is WriteOrder.OWN_IS_LATER:
             self._set_conflict(own.kind, False)
             self._republish_write(own, now_us, stamp=other.stamp + 1)
@@ -190,13 +189,8 @@ class Owner:
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)
         if origin := self._origins.get(own.kind):
-            return compare_row_writes(own, origin, other, self._get_clock_offset_s())
+            return compare_row_writes(own, origin, other, self._clock.get_wall_offset_s())
         return WriteOrder.OTHER_IS_LATER  # `own` was adopted or migrated.
-
-    def _get_clock_offset_s(self) -> int | None:
-        if self._context.boot_wall_clock_s < MIN_SET_WALL_CLOCK_S:
-            return None
-        return round(self._context.boot_wall_clock_s - self._clock.offset_us / SECOND_US)
 
     def _set_origin(self, kind: int, origin: RowOrigin | None) -> None:
         if origin != self._origins.get(kind):

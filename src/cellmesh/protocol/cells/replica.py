@@ -79,7 +79,7 @@ class Replica:
         self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
-        self._shown_rows = ShownRowLog(context)
+        self._shown_rows = ShownRowLog(context, clock)
         self._silences = SilenceLog(context)
         self.next_expiry_us = TICK_US if self._silences.stored_us else MIN_CATCH_UP_US
         row_floors = context.load_record(ROW_FLOORS_KEY, b"")
@@ -216,7 +216,7 @@ class Replica:
                 create_copy(self._context.network, session, kind, cell),
                 None if written_us == DISTANT_PAST_US else now_us - written_us,
             )
-            for kind, (session, cell, written_us) in sorted(record.shown_cells.items())
+            for kind, (session, cell, written_us, _) in sorted(record.shown_cells.items())
         }
 
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
@@ -340,14 +340,15 @@ class Replica:
                     shown is not None and shown.session is record.session
                 )
                 written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
-                record.shown_cells[kind] = ShownCell(record.session, cell, written_us)
+                offset_s = self._clock.get_wall_offset_s()
+                record.shown_cells[kind] = ShownCell(record.session, cell, written_us, offset_s)
                 if kind in ROW_KINDS:
                     self._shown_rows.store_cell(kind, record.shown_cells[kind])
         if address not in self._alive_addresses:
             changed_kinds = sorted(record.shown_cells) if self._report_alive(record, now_us) else []
         context = self._context
         for kind in changed_kinds:
-            session, cell, _ = record.shown_cells[kind]
+            session, cell, _, _ = record.shown_cells[kind]
             context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
         is_member = address in self._member_addresses
         if record.ended_us is not None and is_member and address not in self._gone_addresses:

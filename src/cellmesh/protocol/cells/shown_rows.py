@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import CELL_KINDS, Cell
 from cellmesh.protocol.cells.write_order import ShortSession, extend_lineage
+from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import Effects
 from cellmesh.protocol.entries import CellWrite, Session
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED
 
 SHOWN_ROWS_KEY_PREFIX = "shown-rows/"
 SHOWN_SESSIONS_KEY_PREFIX = "shown-sessions/"
@@ -21,6 +23,7 @@ class ShownCell(NamedTuple):
     session: Session
     cell: Cell
     written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
+    wall_offset_s: int | None = None  # `MeshClock.get_wall_offset_s` when it was first shown.
 
 
 def _get_cell_index(owner: int, kind: int) -> int:
@@ -28,16 +31,17 @@ def _get_cell_index(owner: int, kind: int) -> int:
 
 
 class ShownRowLog:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, clock: MeshClock) -> None:
         self._context = context
+        self._clock = clock
         records = context.load_records(SHOWN_ROWS_KEY_PREFIX, dict[int, ShownCell])
         items = (item for _, record in records for item in record.items())
         self._cells: dict[int, ShownCell] = {}
-        for index, (session, (sequence, value), _) in sorted(
+        for index, (session, (sequence, value), _, wall_offset_s) in sorted(
             items, key=lambda item: (item[1].cell.sequence, item[1].session.order)
         ):
             cell = Cell(sequence, tuple(value) if isinstance(value, list) else value)
-            self._cells[index] = ShownCell(session, cell, DISTANT_PAST_US)
+            self._cells[index] = ShownCell(session, cell, DISTANT_PAST_US, wall_offset_s)
         lineages = context.load_records(SHOWN_SESSIONS_KEY_PREFIX, tuple[ShortSession, ...])
         self._earlier_sessions = {int(index): lineage for index, lineage in lineages}
         self._record_index = -1
@@ -50,9 +54,12 @@ class ShownRowLog:
     def create_write(self, owner: int, kind: int) -> CellWrite:
         """Return the entry that takes a shown cell back to its owner."""
         index = _get_cell_index(owner, kind)
-        session, cell, _ = self._cells[index]
+        session, cell, _, shown_offset_s = self._cells[index]
         lineage = self._earlier_sessions.get(index, ())
-        return CellWrite(session, kind, *cell, cell.sequence, earlier_sessions=lineage)
+        offset_s, pause_s = self._clock.get_wall_offset_s(), 0
+        if offset_s is not None and shown_offset_s is not None:
+            pause_s = min(max(0, offset_s - shown_offset_s), MAX_UNSIGNED)
+        return CellWrite(session, kind, *cell, cell.sequence, (), lineage, pause_s)
 
     def store_cell(self, kind: int, shown: ShownCell) -> None:
         context = self._context

@@ -64,7 +64,8 @@ def compare_row_writes(
         return WriteOrder.OTHER_IS_LATER
     lead_ticks = None  # By how much `own` is later on the wall clock.
     if origin.clock_offset_s is not None and clock_offset_s is not None:
-        lead_ticks = round((origin.clock_offset_s - clock_offset_s) * SECOND_US / TICK_US)
+        other_offset_s = clock_offset_s - other.clock_pause_s
+        lead_ticks = round((origin.clock_offset_s - other_offset_s) * SECOND_US / TICK_US)
         lead_ticks += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
     is_concurrent = (
         other.session.history_id != origin.session.history_id

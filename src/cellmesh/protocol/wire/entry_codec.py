@@ -116,6 +116,7 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
         for epoch, short_id in write.earlier_sessions:
             writer.write_unsigned(epoch, 2)
             writer.write_bits(short_id, SHORT_ID_BITS)
+        writer.write_unsigned(write.clock_pause_s)
         return
     writer.write_unsigned(write.sequence - 1)
     writer.write_unsigned(write.stamp, STAMP_ORDER)
@@ -133,7 +134,8 @@ def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
             (reader.read_unsigned(2), reader.read_bits(SHORT_ID_BITS))
             for _ in range(reader.read_unsigned())
         )
-        return CellWrite(session, kind, sequence, value, sequence, (), earlier_sessions)
+        pause_s = reader.read_unsigned()
+        return CellWrite(session, kind, sequence, value, sequence, (), earlier_sessions, pause_s)
     sequence, stamp = reader.read_unsigned() + 1, reader.read_unsigned(STAMP_ORDER, MAX_STAMP)
     short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
     return CellWrite(session, kind, sequence, value, stamp, short_ids)
