@@ -93,3 +93,15 @@ def test_requests_that_expire_early_do_not_starve_the_last_fragments():
         queue.add_exposure(item.content.key, 1, None)
         sent_fragments.append(item.content)
     assert sent_fragments == fragments
+
+
+def test_relay_advertises_next_the_mail_that_a_reader_has_requested_twice(ana, ben, ridge):
+    ridge.merge_entries(*(ana.send_message(name, "text") for name in ("ben", "cho", "#all")))
+    repair = Repair(ridge.context, ridge.grid, ridge.state, lambda *_: None)
+    repair.is_relay, scope, now_us, scopes = True, Scope(ben.session.owner), 600 * SECOND_US, []
+    for _ in range(2):
+        repair.receive_digest(Digest(scope, 0, True), ben.session.owner, 0, 1, now_us)
+        body = ridge.envelope.create_body(HeaderForm.SHORT, ridge.grid.find_slot(SlotKind.TURN, 0))
+        repair.add_digests(body, 1, now_us)
+        scopes += [item.scope for item in body.items]
+    assert [each == scope for each in scopes] == [False, True]

@@ -196,6 +196,9 @@ class Repair:
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
                 self._answer_unsolved_request(scope, demand, now_us)
+            elif is_repeated and scope.topic >= 0:
+                # No turn has had room for the entries. A digest keeps their reader waiting.
+                self._advertised_us[scope.get_bucket_scope()] = DISTANT_PAST_US
         elif missing_entries is None and is_subscribed and not is_request:
             if scope.topic in self._state.inbox.recipient_names:
                 self.gap_timer.note_unknown_entries(now_us)
