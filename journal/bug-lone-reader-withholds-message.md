@@ -9,6 +9,9 @@ neither "Help" nor a gap notice.
 
 **Fix.** A reader that has heard no node for 5 minutes needs no match. "Help" now follows its notice after 372 s.
 
+**A bug of the first fix**, found by an independent tester (a model). A pause counted as silence, so a reader gave up
+at once on waking. A review that comes far too late now restarts both that time and the gap timeout.
+
 **Cost.** A reader that is only out of range gives up too. The missing messages then arrive late.
 
-**Test.** `test_reader_that_hears_no_node_needs_no_matching_relay` in tests/protocol/test_gaps.py.
+**Test.** `test_reader_that_hears_no_node_needs_no_matching_relay` and the next in tests/protocol/test_gaps.py.

@@ -33,6 +33,12 @@ def list_requested_scopes(reader, repair):
     return [item.scope for item in body.items]
 
 
+def review_every_lap(reader, end_us):
+    repair = create_repair(reader)
+    for now_us in range(0, end_us, reader.grid.lap_us):
+        repair.review_blocked_messages(now_us)
+
+
 def get_deadline_us(reader, message, heard_us):
     reader.state.replica.note_evidence([message.owner], heard_us, heard_us)
     progress_us = reader.state.inbox.get_progress_us(message)
@@ -219,7 +225,7 @@ def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provi
 )
 def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(ben, provisionings):
     ben.merge_entries(ProtocolStack(provisionings["dee"]).send_message("ben", "help"))
-    create_repair(ben).review_blocked_messages(4 * GONE_TIMEOUT_US)
+    review_every_lap(ben, 4 * GONE_TIMEOUT_US)
     assert describe_events(ben.take_events()) == ["gap 1-1"]
 
 
@@ -229,8 +235,17 @@ def test_reader_that_hears_no_node_needs_no_matching_relay(ana, ben, cho, is_iso
     ben.merge_entries(blocked)
     now_us = 3 * GONE_TIMEOUT_US
     ben.state.replica.note_evidence([] if is_isolated else [cho.session.owner], now_us, now_us)
-    create_repair(ben).review_blocked_messages(now_us)
+    review_every_lap(ben, now_us)
     assert describe_events(ben.take_events()) == ["gap 1-1", "b"] * is_isolated
+
+
+def test_pause_does_not_count_as_isolation(ana, ben):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    repair = create_repair(ben)
+    for time_s in (5, 420, 430):
+        repair.review_blocked_messages(time_s * SECOND_US)
+    assert ben.take_events() == []
 
 
 @pytest.mark.parametrize("is_repaired", [False, True])

@@ -31,6 +31,8 @@ class GapTimer:
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
         self._restarted_us = 0  # A restart may be too short to show as a loss of contact.
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
+        self._updated_us = 0  # A running node updates the contacts at least once in a lap.
+        self._resumed_us = 0  # When this node last woke from a pause.
 
     def note_message(self, created_us: int, now_us: int) -> None:
         if created_us < now_us - self.timeout_us:
@@ -42,6 +44,9 @@ class GapTimer:
 
     def update_contacts(self, now_us: int) -> None:
         since_us = now_us - self._contact_timeout_us
+        if self._updated_us < now_us - self.timeout_us:
+            self._resumed_us = now_us
+        self._updated_us = now_us
         heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []
         addresses = {address for address, time_us in enumerate(heard_us) if time_us > since_us}
         self._returned_us |= dict.fromkeys(addresses - self._contact_addresses, now_us)
@@ -51,11 +56,13 @@ class GapTimer:
 
     def is_isolated(self, now_us: int) -> bool:
         """Return whether this reader has run for `MAX_EVIDENCE_LAG_US` without hearing a node."""
-        return now_us > max(0, *self._state.replica.heard_us) + MAX_EVIDENCE_LAG_US
+        return now_us > max(self._resumed_us, *self._state.replica.heard_us) + MAX_EVIDENCE_LAG_US
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
-        prospect_us = max([self._repaired_us, self._restarted_us, *self._returned_us.values()])
+        prospect_us = max(
+            self._repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
+        )
         heard_us = self._state.replica.heard_us[message.owner] + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):
