@@ -11,6 +11,7 @@
 | A request lapsed when any message of its scope arrived, although the difference remained | A node keeps a relay's digest until it can solve it. Until then, for at most about 200 s in a small mesh, it retries and keeps waiting. |
 | A request for a long message expired before its last fragments, and the next began with the first again | A relay sends the least sent fragments first |
 | A reader that had ever lost a disk assumed that it had confirmed any missing direct message, and waited 70 s | A link to a direct message has a bit for its receipt |
+| Likewise, a sender that had ever lost a disk was no prospect after any later restart (found by reading) | It is one while its history is that of the blocked message |
 | A repeater had no room for a requested message for 320 s, while relays that lacked it matched the reader | After a repeated request, its next digest is of that scope |
 
 **Cost.** One bit for each such link. Convergence did not change measurably: 67 hard `tiny` seeds took 197 s on average

@@ -88,6 +88,14 @@ def test_reader_waits_for_a_wiped_sender_that_has_not_raised_its_epoch(ana, ben)
     assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US
 
 
+def test_reader_waits_for_a_restarted_sender_that_lost_an_earlier_disk(ana, ben):
+    ben.merge_entries(ana.send_message("#all", "before the wipe"))
+    ana = ana.boot_successor({}).boot_successor()
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked, ana.boot_successor().session)
+    assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US
+
+
 def test_reader_waits_for_a_sender_whose_evidence_is_minutes_old(ana, ben):
     _, blocked = (ana.send_message("#all", text) for text in "ab")
     ben.merge_entries(blocked)

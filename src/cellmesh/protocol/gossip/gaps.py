@@ -119,4 +119,7 @@ class GapTimer:
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == self._get_latest_session_id(message)
         has_same_disk = is_current or not state.inbox.has_reset(message.owner)
+        session = state.sessions.get_session(message.owner)
+        if session is not None and session.history_id == message.session.history_id:
+            has_same_disk |= state.inbox.is_in_history(message, link)  # The loss may be older.
         return has_same_disk or self._must_sender_supply(message, link)
