@@ -198,3 +198,15 @@ def test_late_mark_says_whether_it_is_proven(ana, ben):
 def test_newest_message_of_unknown_age_is_not_late_after_a_wipe(ana, ben):
     deliver_messages(ben, ana.send_message("#all", "a"))
     assert deliver_messages(ben, ana.boot_successor({}).send_message("#all", "b")) == ["reset", "b"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-looks-like-restart.md"
+)
+def test_reader_that_knew_only_the_lost_session_gets_a_reset_notice(ana, ben):
+    snapshot = dict(ana.records)
+    ana = ana.boot_successor()
+    ana.send_message("#all", "overtaken")
+    ben.merge_entries(ana.session)
+    message = ana.boot_successor(snapshot).boot_successor().send_message("#all", "a")
+    assert deliver_messages(ben, message, created_us=ben.now_us) == ["reset", "a"]
