@@ -85,6 +85,9 @@ class Uplink:
         self._retry_us = self._window_retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
+        if self._is_restart_unannounced():  # The first report slot may be minutes away.
+            self.add_token()
+            self._retry_us = 0
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
