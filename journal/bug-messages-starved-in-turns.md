@@ -13,6 +13,6 @@
 
 **What remains.** A child ranks its parents by the RSSI of the frames that arrive, which overrates a marginal link. With
 other random draws, `test_radio_that_no_repeater_hears_works_through_other_radios[(80, 7)]` failed on 1 of 6 for that
-reason; before, it failed on 6 of 12.
+reason, and on 1 of 18 at a later commit; before, it failed on 6 of 12.
 
 **Tests.** tests/protocol/test_turn_contents.py.

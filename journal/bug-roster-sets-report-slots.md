@@ -14,6 +14,9 @@ only in every second, third or later cycle, by its address. Nodes need not agree
 | 10 + 60, before | 52 | 1,136 | 739 s |
 | 10 + 60, after | 0 | 0 | 52 s |
 
+A tester (a model) then found that a stopping walk-in still counted on a slot in every cycle, and 8 of 40 lost their
+notices. That is fixed too.
+
 **Cost.** Walk-ins that have left still count, as the roster's radios do.
 
 **Still open.** The slots of radios that are off stay unused. For 19 running radios the telemetry p95 is 1 s alone, 202 s

@@ -23,7 +23,9 @@ slots, so it stayed silent until the next frame. As a relay it waited for its tu
 without its new session. `test_node_sends_soon_after_the_frame_that_sets_its_clock` shows the first.
 
 **Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
-minutes, as after a crash. The last three of the table were not traced.
+minutes, as after a crash. The last three of the table were not traced. Under a duty limit of 0.01, this also hits 2 of 4
+radios that stop a minute after a restart: each boot starts without airtime, and the turns from which it takes the clock
+are two minutes apart. A stored balance would let a restored disk break the legal limit.
 
-**Tests.** Three in tests/protocol/test_uplink.py; `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` is an
-expected failure.
+**Tests.** Three in tests/protocol/test_uplink.py; `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` and
+`test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit` are expected failures.

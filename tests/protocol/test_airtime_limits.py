@@ -8,7 +8,7 @@ from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.access.duty import HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -107,3 +107,14 @@ def test_lowest_duty_cycle_limit_gives_no_false_gone_report(tmp_path):
     settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.001))
     mesh = Simulation(RunSetup(replace(scenario, settings=settings)), tmp_path)
     assert mesh.finish().summary["false_gone_count"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each boot starts without airtime.")
+def test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit():
+    mesh = start_limited_mesh(range(1, 4), 0.01)
+    mesh.advance(1200)
+    for action in ("crash", "start", "shutdown"):
+        mesh.apply_action(action, [1])
+        mesh.advance(1)
+    mesh.advance(120)
+    assert mesh.get_owner(2, 1).state is OwnerState.GONE

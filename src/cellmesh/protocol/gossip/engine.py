@@ -114,8 +114,7 @@ class Gossip:
             return self._review_us
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
-            address, member_count = self._context.address, self._state.directory.count_members()
-            slots[Activity.REPORT] = grid.find_report_slot(address, first_slot, member_count)
+            slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
         if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():

@@ -89,6 +89,10 @@ class Uplink:
             self.add_token()
             self._retry_us = 0
 
+    def find_report_slot(self, first_slot: int) -> int:
+        member_count = self._state.directory.count_members()
+        return self._grid.find_report_slot(self._context.address, first_slot, member_count)
+
     def find_window(self, first_slot: int, now_us: int) -> int | None:
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
             self._window_retry_us = NEVER_US
@@ -193,7 +197,7 @@ class Uplink:
     def note_shutdown(self, deadline_us: int, now_us: int) -> None:
         """Use extra frames for the notice unless the own report slot precedes `deadline_us`."""
         grid, offset_us = self._grid, self._clock.offset_us
-        slot = grid.find_report_slot(self._context.address, grid.find_next_slot(now_us + offset_us))
+        slot = self.find_report_slot(grid.find_next_slot(now_us + offset_us))
         is_in_time = grid.get_start_us(slot) - offset_us < deadline_us
         self._retry_us = NEVER_US if is_in_time else now_us
 
