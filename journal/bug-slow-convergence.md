@@ -22,7 +22,8 @@ On `millbrook` the cycle alone takes 183 s. The last rows are 640 times 55 bits,
 so each is sent about nine times: 317 kbit. All turns together carry about 1.3 kbit/s, so that takes over 240 s.
 
 Messages share those turns. On `churn`, wiped nodes fetch their history, messages take a third of the turns, and
-about 2 deliveries in 10,000 are still missing after 300 s of quiet. No message is lost: its holders keep it.
+up to 2 deliveries in 10,000 are still missing after 300 s of quiet; on `thousand` (1,800 s), 5 in 1,000.
+The checker finds none of them lost.
 
 Tests: `test_district_converges_within_two_minutes_of_quiet` and
-`test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet`.
+`test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet`.

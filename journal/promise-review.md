@@ -10,7 +10,7 @@ failure.
 | 3 | The older write wins if owner and reader have both lost the later one | [Impossible](bug-restored-owner-shows-old-value.md). The checker still excuses it. |
 | 4 | A replay shows an old value, or a gone owner as alive | [Open](bug-replay-shows-old-value.md): `test_wiped_readers_show_no_replayed_status`. The fault search still excuses it. |
 | 5 | A cell's second copy is only in memory | [Fixed](bug-shown-row-forgotten.md) for a position or telemetry that its holder shows; text cells were already synced. Other copies stay in memory, which the brief allows. |
-| 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-walk-in-identity-starves.md). [Open](bug-slow-convergence.md) under load: `test_medium_meshes_converge`, `test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet` |
+| 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-walk-in-identity-starves.md). [Open](bug-slow-convergence.md) under load: `test_medium_meshes_converge`, `test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet` |
 | 7 | Messages have no order across a sender's lost disk | [Impossible](bug-newest-message-marked-late.md). The reader says "order unknown". |
 | 8 | A message is overtaken with no notice when both ends lose a disk | [Fixed](bug-lost-disk-not-announced.md) if either end knows of the loss, and otherwise impossible, as in 7 |
 | 9 | A gap notice comes for a message that a holder still has | [Fixed](bug-gap-notice-for-running-sender.md) for a running sender. [Open](bug-gap-notice-for-silent-holder.md) for a silent holder: `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` |

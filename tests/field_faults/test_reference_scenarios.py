@@ -50,5 +50,5 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
 
 
 @expect_failure("slow-convergence")
-def test_every_message_of_churn_is_delivered_after_five_minutes_of_quiet(tmp_path):
-    assert run_reference(tmp_path, "churn", 3000)["message_delivery_ratio"] == 1
+def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
+    assert run_reference(tmp_path, "thousand", 1200)["message_delivery_ratio"] == 1

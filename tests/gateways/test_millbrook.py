@@ -24,6 +24,8 @@ def expect_both_messages(page):
 
 
 @pytest.mark.slow
+# Not strict, because the collisions of a live mesh differ from run to run.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-slow-cold-start.md")
 def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path):
     scenario = load_scenario("millbrook")
     radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]

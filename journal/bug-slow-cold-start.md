@@ -1,0 +1,11 @@
+# Receipts and walk-ins are slow after a start of 640 nodes
+
+**Open.** Found by the slow test `test_message_crosses_valley_and_survives_kill_and_restart`, which also failed
+at `5bce3e4`.
+
+In one of two runs, a direct message across the valley, sent just after `up`, had no receipt before the Meshtastic
+client gave up. In the other, both messages arrived and survived the restart, but the sender did not know all 15
+walk-ins after another 420 s. Neither run was traced.
+
+In simulated runs, sessions and sites take over half of the turns for the first 10 minutes, and walk-ins' identities
+still spread after 25. [Cold start](cold-start.md) has the options that were tried.
