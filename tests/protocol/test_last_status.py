@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.effects import OwnerGone
 from cellmesh.protocol.entries import CellWrite
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.interface import OwnerState
@@ -74,6 +75,24 @@ def test_returning_reader_shows_the_last_status(start_mesh):
     mesh.apply_action("heal")
     wait_until_gone(mesh, 120)
     assert LAST_STATUS in values
+
+
+@pytest.mark.parametrize("restart_count", [0, 1])
+def test_owners_that_stop_soon_after_a_wipe_are_gone_once(start_mesh, restart_count):
+    owners = [f"radio-{index}" for index in range(6)]
+    mesh, events = start_mesh(("ben", *owners), duration_s=1500), []
+    mesh.get_host("ben").effects_observer = lambda _, effects: events.extend(effects.events)
+    for owner in owners:
+        for action in ("crash", "start") * restart_count:
+            mesh.apply_action(action, [owner])
+        mesh.advance(60)
+        for action in ("crash", "wipe", "start"):
+            mesh.apply_action(action, [owner])
+        mesh.write_cell(owner, StatusWrite(LAST_STATUS))
+        mesh.apply_action("shutdown", [owner])
+        mesh.advance(120)
+        assert mesh.get_owner("ben", owner).state is OwnerState.GONE
+        assert events.count(OwnerGone(mesh.get_index(owner))) == 1
 
 
 @pytest.mark.xfail(

@@ -62,6 +62,9 @@ class OwnerRecord:
     shown_cells: dict[int, ShownCell] = field(default_factory=dict)
     ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
     end_learned_us: int = DISTANT_PAST_US  # When this node first held that notice.
+    # Another session has its epoch, or a later one a lower epoch. The owner then opens a new one.
+    expects_successor: bool = False
+    report_deadline_us: int = NEVER_US  # Set by a predecessor's notice that waited for `session`.
     is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
 
 
@@ -99,6 +102,10 @@ class Replica:
         record = self.records[session.owner] = OwnerRecord(session, now_us)
         if previous is not None:
             record.shown_cells = previous.shown_cells
+            record.expects_successor = previous.session.epoch == session.epoch
+            if previous.expects_successor and previous.ended_us is not None:
+                deadline_us = previous.ended_us + LAST_WRITES_TIMEOUT_US
+                record.report_deadline_us = deadline_us if now_us < deadline_us else NEVER_US
             was_proven = previous.evidence_us >= previous.required_evidence_us
             record.required_evidence_us = (
                 previous.learned_us if was_proven else previous.required_evidence_us
@@ -174,6 +181,7 @@ class Replica:
             self._merge_full_row(record, row, created_us)
         elif created_us < record.learned_us:
             return  # Otherwise `end` is of a later session, whose epoch a lost disk has lowered.
+        record.expects_successor |= record.session != end.session
         record.ended_us, record.end_learned_us = created_us, now_us
         self._ended_addresses.add(end.owner)
         self._update_view(end.owner, now_us)
@@ -317,9 +325,11 @@ class Replica:
                 if record.ended_us == DISTANT_PAST_US:  # The held evidence may precede the notice.
                     return record.end_learned_us + MAX_SHUTDOWN_US + self.catch_up_us
                 if not has_restarted:  # Evidence of a later session may still be on its way.
-                    return max(self.catch_up_us, record.learned_us + MIN_CATCH_UP_US)
+                    expiry_us = max(self.catch_up_us, record.learned_us + MIN_CATCH_UP_US)
+                    return min(expiry_us, record.report_deadline_us)
             elif not has_restarted or record.ended_us == DISTANT_PAST_US:
-                return record.ended_us + LAST_WRITES_TIMEOUT_US * (not self._has_text_cells(record))
+                is_waiting = record.expects_successor or not self._has_text_cells(record)
+                return record.ended_us + LAST_WRITES_TIMEOUT_US * is_waiting
         return max(self._get_last_evidence_us(address) + GONE_TIMEOUT_US, self.catch_up_us)
 
     def _update_view(self, address: int, now_us: int, kinds: Sequence[int] = CELL_KINDS) -> None:
