@@ -20,7 +20,9 @@ carry it. A radio that hears a notice, and no relay's echo within five rounds, s
 
 A stop just after a wipe lost its notice in three more ways. The frame that set the node's clock did not make it plan its
 slots, so it stayed silent until the next frame. As a relay it waited for its turn. And it sent reports that no node could open
-without its new session. `test_node_sends_soon_after_the_frame_that_sets_its_clock` shows the first.
+without its new session. `test_node_sends_soon_after_the_frame_that_sets_its_clock` shows the first. A first fix of the
+third also withheld the report while a known session was announced again; at a duty limit of 0.01 that lost 10 of 180
+notices, and now none.
 
 **Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
 minutes, as after a crash. The last three of the table were not traced. Under a duty limit of 0.01, this also hits 2 of 4

@@ -6,6 +6,7 @@ from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
+from cellmesh.protocol.wire.frames import Shutdown
 from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
@@ -114,3 +115,19 @@ def test_restarted_radio_announces_its_session_in_a_window(start_mesh, monkeypat
         mesh.apply_action(action, [radio])
     sessions = mesh.get_node("ridge")._state.sessions
     mesh.wait_until(lambda: sessions.get_session(radio).epoch == 2, 75)
+
+
+def test_radio_that_repeats_its_announcement_still_sends_its_notice_in_reports(
+    start_mesh, monkeypatch
+):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
+    drop_frames(
+        monkeypatch, lambda frame, _: frame.origin.sender == radio and Shutdown() not in frame.items
+    )
+    drop_frames(monkeypatch, lambda *_: True, receiver=radio)
+    mesh.advance(10)
+    state = mesh.get_node(radio)._state
+    state.take_custody(state.owner.session)
+    mesh.apply_action("shutdown", [radio])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 60)

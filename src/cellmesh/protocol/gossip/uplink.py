@@ -79,6 +79,7 @@ class Uplink:
         self._token_us = 0  # When the token bucket was empty.
         self._extra_share = 0.0  # Of the frames heard in report slots, those not in their own.
         self._report_count = 0
+        self._announced_session: Session | None = None  # It stays while it is announced again.
         self._usage: TurnUsage | None = None
         self._is_unheard = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
@@ -218,6 +219,7 @@ class Uplink:
             self._repair.unanswered_count > MAX_UNANSWERED_COUNT and self._is_admitted()
         )
         self._report_count += 1
+        self._update_announced_session()
         reporter.start_cycle(slot)
         self.admission.start_cycle()
         reporter.unechoed_row = reporter.choose_row(now_us)
@@ -387,6 +389,10 @@ class Uplink:
     def _is_parity_request_due(self, now_us: int) -> bool:
         return self._parity_requests.is_request_due(now_us) and self.admission.is_admitted(True)
 
+    def _update_announced_session(self) -> None:
+        if (session := self._state.owner.session).key not in self._state.unacknowledged_entries:
+            self._announced_session = session
+
     def _is_restart_unannounced(self) -> bool:
         """A first session takes no window: in a cold start, all owners would need one."""
         session = self._state.owner.session
@@ -420,7 +426,8 @@ class Uplink:
         row = self._state.get_row(self._context.address, Form.FULL, now_us)
         body = self._envelope.create_body(HeaderForm.SHORT, slot)
         # No node can open a short header before it has the session.
-        is_announced = self._state.owner.session.key not in self._state.unacknowledged_entries
+        self._update_announced_session()
+        is_announced = self._state.owner.session is self._announced_session
         if (
             is_announced
             and row.form is Form.FULL
