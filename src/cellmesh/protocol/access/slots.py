@@ -51,6 +51,7 @@ class SlotGrid:
         radio, roster = network.radio, network.roster
         self.repeaters = sorted(key for key in roster if roster[key].kind is NodeKind.REPEATER)
         self.owner_count = max(roster, default=0) + 1
+        self._group_size = max(REPORT_COUNT, self.owner_count)  # The owners that a cycle holds.
         relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
         self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count) - LANE_OFFSET)
         needed_count = min(len(self.repeaters) / RELAYS_PER_TURN, MAX_COLOUR_COUNT)
@@ -142,16 +143,21 @@ class SlotGrid:
 
         If walk-ins make `member_count` a multiple of what a cycle holds, they alternate by cycle.
         """
-        group_size = max(REPORT_COUNT, self.owner_count)
-        group_count = max(1, round(member_count / group_size))
+        group, group_count = address // self._group_size, self._count_groups(member_count)
         count, cycle = self._cycle_report_count, max(0, self.get_cycle(address, first_slot))
         while True:
             # Wrapping the index would at times put two cycles between an owner's slots.
             index = address % count + _get_lane_offset(cycle, address // count, count)
             slot = self.get_slot(SlotKind.REPORT, cycle * count + index)
-            if slot >= first_slot and (cycle - address // group_size) % group_count == 0:
+            if slot >= first_slot and (cycle - group) % group_count == 0:
                 return slot
             cycle += 1
+
+    def get_report_interval_us(self, member_count: int) -> int:
+        return self.cycle_us * self._count_groups(member_count)
+
+    def _count_groups(self, member_count: int) -> int:
+        return max(1, round(member_count / self._group_size))
 
 
 @lru_cache(maxsize=64)

@@ -92,7 +92,6 @@ class Relay:
         self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
         self._repair = repair
         self._liveness = liveness
-        self._reader_timeout_us = READER_TIMEOUT_CYCLES * grid.cycle_us
         self._readers_us: dict[int, int] = {}  # When this relay last heard each node directly.
         self._session_coder = session_coder
         self._parity_requests = parity_requests
@@ -375,7 +374,8 @@ class Relay:
         return density + weight * (min(difference_count / record_count, 1) - density)
 
     def _hears_recipient(self, message: Message, now_us: int) -> bool:
-        since_us = now_us - self._reader_timeout_us
+        interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
+        since_us = now_us - READER_TIMEOUT_CYCLES * interval_us
         recipients = list_recipients(self._context.network, message.recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
