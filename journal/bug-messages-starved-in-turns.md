@@ -9,7 +9,8 @@
 | A child that lacked any session could not use its parent's own row | The header of the turn binds that row |
 | A direct message that its recipient missed waited for a digest, a request and an answer | A relay that hears the recipient and has no receipt sends it again, with a backoff |
 
-**Cost.** With the other changes to turns since `5bce3e4`, the position p95 of `make gate` rose from 184 s to 204 s.
+**Cost.** With the other changes to turns since `5bce3e4`, the position p95 of `make gate` rose from 184 s to 204 s. It is
+238 s with the [fix for stale copies](bug-stale-copies.md).
 
 **What remains.** A child ranks its parents by the RSSI of the frames that arrive, which overrates a marginal link. With
 other random draws, `test_radio_that_no_repeater_hears_works_through_other_radios[(80, 7)]` failed on 1 of 6 for that

@@ -15,7 +15,7 @@ only in every second, third or later cycle, by its address. Nodes need not agree
 | 10 + 60, after | 0 | 0 | 52 s |
 
 A tester (a model) then found that a stopping walk-in still counted on a slot in every cycle, and 8 of 40 lost their
-notices. That is fixed too.
+notices. That is fixed too, and the timeouts for gap notices and catching up follow the longer interval.
 
 **Cost.** Walk-ins that have left still count, as the roster's radios do.
 

@@ -1,7 +1,8 @@
 # Meshes often need more than 120 s to converge after faults (open)
 
 **Found by** the fault search. From seed 5100001, 22 of the first 500 `tiny` and `small` cases failed, and 28 of the first
-45 `medium` ones; at `5bce3e4`, 29 of those 45.
+45 `medium` ones; at `5bce3e4`, 29 of those 45. After the later fixes, 27 of the 45 failed, and 21 of 500 fresh `tiny` and
+`small` cases from seed 6200001. All failures were then late convergence or stuck copies.
 
 **Fixed.** A relay without spare airtime advertised one digest in an otherwise empty turn, and a matching digest from one
 side of a chain postponed its own for the other side. One difference went unnoticed for 280 s. Both are changed

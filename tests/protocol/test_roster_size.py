@@ -53,3 +53,15 @@ def test_walk_in_whose_report_slot_is_too_late_sends_its_notice_in_extra_frames(
         grid = node.node._gossip.grid
         slots = (grid.find_next_slot(time_us + 1) - 1 for time_us, _ in node.transmissions)
         assert set(map(grid.get_kind, slots)) - {SlotKind.WINDOW}, name
+
+
+def test_timeouts_grow_with_the_report_interval_of_many_walk_ins(start_mesh):
+    names = [f"walk-in-{index}" for index in range(8)]
+    mesh = start_mesh(walk_in_names=names)
+    node = mesh.get_node("ana")
+    gap_timer, replica = node._gossip._repair.gap_timer, node._state.replica
+    timeout_us, catch_up_us = gap_timer.timeout_us, replica.catch_up_us
+    mesh.apply_action("start", names)
+    mesh.advance(500)
+    assert gap_timer.timeout_us > timeout_us
+    assert replica.catch_up_us > catch_up_us

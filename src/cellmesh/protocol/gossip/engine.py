@@ -321,6 +321,8 @@ class Gossip:
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         if self._window.has_backlog(now_us) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
+        member_count = state.directory.count_members()
+        self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
         self.uplink.review_parent(self._turn_us, now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:

@@ -24,15 +24,17 @@ MAX_EVIDENCE_LAG_US = GONE_TIMEOUT_US // 3
 class GapTimer:
     def __init__(self, grid: SlotGrid, state: ReplicatedState) -> None:
         self._state = state
-        report_us = GAP_TIMEOUT_CYCLES * grid.cycle_us
-        self.timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + report_us
-        self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
+        self._grid = grid
         self._contact_addresses: set[int] = set()
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
         self._restarted_us = 0  # A restart may be too short to show as a loss of contact.
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
         self._updated_us = 0  # A running node updates the contacts at least once in a lap.
         self._resumed_us = 0  # When this node last woke from a pause.
+
+    @property
+    def timeout_us(self) -> int:
+        return GAP_TIMEOUT_LAPS * self._grid.lap_us + self._get_report_timeout_us()
 
     def note_message(self, created_us: int, now_us: int) -> None:
         if created_us < now_us - self.timeout_us:
@@ -43,7 +45,7 @@ class GapTimer:
         self._repaired_us = now_us
 
     def update_contacts(self, now_us: int) -> None:
-        since_us = now_us - self._contact_timeout_us
+        since_us = now_us - CONTACT_TICKS * TICK_US - self._get_report_timeout_us()
         if self._updated_us < now_us - self.timeout_us:
             self._resumed_us = now_us
         self._updated_us = now_us
@@ -72,6 +74,10 @@ class GapTimer:
                     since_us = max(since_us, heard_us)
         # A node can lose its disk without noticing, so a prospect without proof is bounded.
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
+
+    def _get_report_timeout_us(self) -> int:
+        member_count = self._state.directory.count_members()
+        return GAP_TIMEOUT_CYCLES * self._grid.get_report_interval_us(member_count)
 
     def _get_latest_session_id(self, message: Message) -> int | None:
         """A wiped sender's session has the lower epoch until it hears of the held one."""

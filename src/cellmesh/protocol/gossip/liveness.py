@@ -68,10 +68,13 @@ class Liveness:
         self._context = context
         self._clock = clock
         self._replica = replica
-        catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * get_slot_grid(context.network).cycle_us
-        replica.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
+        self.set_report_interval(get_slot_grid(context.network).cycle_us)
         self.relay_count = 0  # The other relays that this node hears.
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
+
+    def set_report_interval(self, interval_us: int) -> None:
+        catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * interval_us
+        self._replica.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
         masks = self._merged_masks
