@@ -25,7 +25,7 @@ failure.
 | 18 | Convergence only if the backlog fits the channel | Impossible otherwise: 120 s at 1 kbit/s carry 15 kB |
 | 19 | Meshes of 30 or more converge late | [Open](bug-slow-convergence.md): `test_district_converges_within_two_minutes_of_quiet` |
 | 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/fault-search.md#what-fails-a-seed) |
-| 21 | Cells stay readable for 15 minutes after a crash, and 2 after a shutdown | Impossible: a crash looks like lost frames, and a notice needs time to spread. [Two](bug-shutdown-notice-misjudged.md) [bugs](bug-wiped-owner-shutdown-ignored.md) that exceeded these limits are fixed. |
+| 21 | Cells stay readable for 15 minutes after a crash, and 2 after a shutdown | Impossible: a crash looks like lost frames, and a notice needs time to spread. [Two](bug-shutdown-notice-misjudged.md) [bugs](bug-wiped-owner-shutdown-ignored.md) that exceeded these limits are fixed. [Open](bug-shutdown-notice-lost.md) for a lost notice: `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` |
 | 22 | A holder of the network key can forge others' cells and channel messages; drift is assumed under 20 ppm | Open, and not attempted: `test_reader_shows_no_status_that_another_member_has_forged`. A signature takes half a second of air, twice a whole report. Without a bound on drift, no age is an upper bound. |
 | 23 | Positions are minutes old at 640 nodes, and more load overloads the mesh | [Open](bug-stale-copies.md): `test_millbrook_has_no_stuck_copy`. 60 s is beyond that channel's capacity. |
 | 24 | 200 readers with the same gap catch up late | [Open](bug-slow-convergence.md), with no test of its own |
