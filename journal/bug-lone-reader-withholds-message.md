@@ -7,11 +7,14 @@ neither "Help" nor a gap notice.
 
 **Cause.** A gap notice needed a relay with matching digests, and there was none.
 
-**Fix.** A reader that has heard no node for 5 minutes needs no match. "Help" now follows its notice after 372 s.
+**Fix.** A reader that has heard no node for 15 minutes, and so reports the sender gone, needs no match.
 
 **A bug of the first fix**, found by an independent tester (a model). A pause counted as silence, so a reader gave up
 at once on waking. A review that comes far too late now restarts both that time and the gap timeout.
 
-**Cost.** A reader that is only out of range gives up too. The missing messages then arrive late.
+The first fix waited only 5 minutes. The same tester showed that a partition of 420 s then gave a gap notice for
+messages that the running sender held.
+
+**Cost.** A reader that is out of range for over 15 minutes gives up too. The missing messages then arrive late.
 
 **Test.** `test_reader_that_hears_no_node_needs_no_matching_relay` and the next in tests/protocol/test_gaps.py.

@@ -13,6 +13,9 @@ The answers take 5 to 11% of the turns on `churn`, which rows lose. With answers
 delivered less. Readers that hear few turns still gain only about 50 sessions in 5 minutes (`wide`); that
 remainder is part of [stale copies](bug-stale-copies.md).
 
+A weak reader lost 8 of its 12 requests in shared report slots, and each cost a cycle. It now repeats an unanswered
+request once in an idle window.
+
 Not built: binding a row by time, where the reader's evidence of its session is later than the relay's learning
 of its own. It is safe, since sessions never overlap, but few checks fail now.
 

@@ -247,6 +247,13 @@ def test_reader_that_hears_no_node_needs_no_matching_relay(ana, ben, cho, is_iso
     assert describe_events(ben.take_events()) == ["gap 1-1", "b"] * is_isolated
 
 
+def test_isolated_reader_waits_while_the_sender_is_not_gone(ana, ben):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    review_every_lap(ben, GONE_TIMEOUT_US - 60 * SECOND_US)
+    assert ben.take_events() == []
+
+
 def test_pause_does_not_count_as_isolation(ana, ben):
     _, blocked = (ana.send_message("#all", text) for text in "ab")
     ben.merge_entries(blocked)

@@ -51,6 +51,19 @@ def send_through_lost_holder(mesh, text):
     return message_id
 
 
+def send_later_message_and_crash(mesh):
+    """Heal, and stop "ana" once "ridge" holds "later". It must not supply the lost message."""
+    mesh.advance(120)  # Until "ana", if it relays, has stopped repeating that message.
+    for node in ("ridge", "ben"):  # So "ana" does not learn that they lack it.
+        mesh.set_link_blocked(node, "ana", True)
+    mesh.apply_action("heal")
+    message_id = mesh.send_message("ana", "ben", "later")
+    mesh.wait_until(lambda: mesh.get_node("ridge")._state.store.get_message(message_id), 180)
+    mesh.apply_action("crash", ["ana"])
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked(node, "ana", False)
+
+
 def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mesh):
     mesh = start_mesh(duration_s=1800)
     open_stream(mesh)

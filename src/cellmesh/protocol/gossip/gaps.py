@@ -55,8 +55,8 @@ class GapTimer:
         self._contact_addresses = addresses
 
     def is_isolated(self, now_us: int) -> bool:
-        """Return whether this reader has run for `MAX_EVIDENCE_LAG_US` without hearing a node."""
-        return now_us > max(self._resumed_us, *self._state.replica.heard_us) + MAX_EVIDENCE_LAG_US
+        """Return whether this reader has heard no node for so long that all are gone."""
+        return now_us > max(self._resumed_us, *self._state.replica.heard_us) + GONE_TIMEOUT_US
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""

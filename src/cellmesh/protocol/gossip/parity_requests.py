@@ -25,11 +25,20 @@ class ParityRequests:
         self._demands: dict[int, tuple[float, int]] = {}  # By block: (sum count, requested_us)
         self._requested_index: int | None = None  # Of this node's last request, until its answer.
         self._due_us = NEVER_US
+        self._lost_us = NEVER_US  # When the last request counts as lost.
+        self._is_retry = False
         self._parity_share = 1.0
 
     def is_request_due(self, now_us: int) -> bool:
         """An answered request earns the next one a frame of its own."""
         return now_us >= self._due_us
+
+    def take_lost_request(self, now_us: int) -> bool:
+        """Return whether to repeat a request in a window. A weak radio loses most report slots."""
+        is_lost = self._requested_index is not None and now_us >= self._lost_us
+        if is_lost:
+            self._lost_us, self._is_retry = NEVER_US, True
+        return is_lost
 
     def note_turn(self, parity: SessionParity | None, exposure: float, now_us: int) -> None:
         self._parity_share += PARITY_SHARE_SMOOTHING * ((parity is not None) - self._parity_share)
@@ -54,6 +63,9 @@ class ParityRequests:
         request = min(requests, key=lambda each: each.sum_count, default=None)
         if request is not None and body.add_item(request, None, reserved_bits):
             self._requested_index = request.block_index
+            needs_retry = not (self._is_retry or body.origin.is_turn)
+            self._lost_us = now_us + ANSWER_LAPS * self._lap_us if needs_retry else NEVER_US
+            self._is_retry = False
 
     def add_answer(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
         """Add sums of the block that has been requested for longest."""

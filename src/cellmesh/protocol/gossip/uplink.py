@@ -95,6 +95,9 @@ class Uplink:
         return self._grid.find_report_slot(self._context.address, first_slot, member_count)
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
+        if self._parity_requests.take_lost_request(now_us) and self._are_windows_idle(first_slot):
+            self._needs_window = True
+            self.add_token()
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
             self._window_retry_us = NEVER_US
             if self.reporter.needs_window(now_us):
