@@ -92,7 +92,7 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind
 @pytest.mark.parametrize(
     ("is_holder_wiped", "is_noticed"), [(True, True), (True, False), (False, True)]
 )
-def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_wiped, is_noticed):
+def test_message_wiped_everywhere_needs_its_own_gap_notice(history, is_holder_wiped, is_noticed):
     first = history.send(0, 10, "node-1")
     history.hold(2, 11, first)
     history.acknowledge(12, first)
@@ -104,8 +104,7 @@ def test_message_wiped_everywhere_needs_only_some_gap_notice(history, is_holder_
     if is_noticed:
         history.notice_gap(1, 30, (*later[:2], 0))
     history.deliver(1, 30, later)
-    expected = {} if is_holder_wiped and is_noticed else {"loss_without_gap_notice": 1}
-    assert count_violations(history) == expected
+    assert count_violations(history) == {"loss_without_gap_notice": 1}
 
 
 def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(history):
@@ -118,6 +117,28 @@ def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(histo
     history.deliver(1, 30, later)
     history.deliver(1, 40, first)
     assert count_violations(history) == {"message_reordered": 1}
+
+
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [
+        ("legal", {}),
+        ("from number 1", {"loss_without_gap_notice": 1}),
+        ("other disk", {"loss_without_gap_notice": 1}),
+        ("connected holder", {"avoidable_gap_notice": 1}),
+    ],
+)
+def test_gap_notice_from_number_0_includes_earlier_sessions_of_that_disk(history, case, expected):
+    first = history.send(0, 10, "node-1")
+    history.hold(2, 11, first)
+    history.acknowledge(12, first)
+    history.restart(0, 13, *["wipe"] * (case == "other disk"))
+    skipped, later = (history.send(0, time_s, "node-1") for time_s in (15, 16))
+    history.add_action(20, "partition", 0 if case == "connected holder" else 1)
+    history.notice_gap(1, 30, (*skipped[:2], int(case == "from number 1")), skipped)
+    history.deliver(1, 30, later)
+    history.add_action(40, "heal")
+    assert count_violations(history) == expected
 
 
 @pytest.mark.parametrize("is_synced", [True, False])

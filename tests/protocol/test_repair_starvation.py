@@ -9,7 +9,7 @@ from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE
 from cellmesh.protocol.store import CELLS_TOPIC, Scope, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest, Inventory
+from cellmesh.protocol.wire.frames import Digest, Fragment, Inventory
 
 CELL_SCOPE = get_bucket_scope(CELLS_TOPIC, 0)
 
@@ -69,14 +69,39 @@ def test_former_relay_stops_requesting_a_channel_that_it_does_not_store(ben):
     assert not repair.has_requests()
 
 
-def test_only_its_recipient_offers_a_delivered_message_to_a_relay(ana, ben, ridge):
+def test_relay_that_answers_a_reader_offers_other_relays_no_delivered_message(ana, ridge):
     delivered, undelivered = (ana.send_message("ben", text) for text in "ab")
     ridge.merge_entries(delivered, undelivered, Receipt(delivered.id))
-    ben.merge_entries(delivered)
-    offered = []
-    for holder in (ridge, ben):
-        repair = Repair(
-            holder.context, holder.grid, holder.state, lambda *args: offered.append(args)
-        )
-        repair.receive_inventory(Inventory(Scope(delivered.recipient), ()), 0, 1, 1, 0)
-    assert [held.entry for held, _, _ in offered] == [undelivered, delivered]
+    offered, scope = [], Scope(delivered.recipient)
+    repair = Repair(ridge.context, ridge.grid, ridge.state, lambda held, *_: offered.append(held))
+    repair.is_relay = True
+    request = Digest(scope, ridge.state.store.compute_digest(scope), True)
+    repair.receive_digest(request, delivered.recipient, 0, 1, 0)
+    for time_s in (5, 600):  # The second inventory answers a request that "ridge" has not heard.
+        repair.receive_inventory(Inventory(scope, ()), 0, 1, 1, time_s * SECOND_US)
+    assert [held.entry for held in offered] == [undelivered, delivered, undelivered]
+
+
+def test_requests_that_expire_early_do_not_starve_the_last_fragments():
+    queue, sent_fragments = GossipQueue(SECOND_US), []
+    fragments = [Fragment(1, index, 4, b"") for index in range(4)]
+    for now_us in range(0, 8 * URGENT_ROUNDS * SECOND_US, 2 * URGENT_ROUNDS * SECOND_US):
+        assert queue.list_due_items(now_us) == []
+        for fragment in fragments:
+            queue.request_item(fragment, DISTANT_PAST_US, 1, now_us)
+        (_, item), *_ = queue.list_due_items(now_us)
+        queue.add_exposure(item.content.key, 1, None)
+        sent_fragments.append(item.content)
+    assert sent_fragments == fragments
+
+
+def test_relay_advertises_next_the_mail_that_a_reader_has_requested_twice(ana, ben, ridge):
+    ridge.merge_entries(*(ana.send_message(name, "text") for name in ("ben", "cho", "#all")))
+    repair = Repair(ridge.context, ridge.grid, ridge.state, lambda *_: None)
+    repair.is_relay, scope, now_us, scopes = True, Scope(ben.session.owner), 600 * SECOND_US, []
+    for _ in range(2):
+        repair.receive_digest(Digest(scope, 0, True), ben.session.owner, 0, 1, now_us)
+        body = ridge.envelope.create_body(HeaderForm.SHORT, ridge.grid.find_slot(SlotKind.TURN, 0))
+        repair.add_digests(body, 1, now_us)
+        scopes += [item.scope for item in body.items]
+    assert [each == scope for each in scopes] == [False, True]

@@ -1,11 +1,16 @@
 """Receipts, requests and shutdown notices on their way to a relay."""
 
+import pytest
+
 from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
+from cellmesh.protocol.wire.frames import Shutdown
+from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
+from tests.support.protocol_stack import ProtocolStack
 
 
 def are_delivered(mesh, message_ids):
@@ -59,3 +64,70 @@ def test_wiped_reader_requests_its_mail_without_extra_frames(start_mesh, monkeyp
         mesh.write_cell(reader, TelemetryWrite(battery_percent, 20))
         mesh.advance(4)
     assert read_texts(mesh, reader) == ["history"]
+
+
+def test_radio_passes_on_a_shutdown_notice_that_only_it_heard_once(start_mesh):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    owner, holder = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
+    for receiver in set(range(7)) - {owner, holder}:
+        mesh.set_link_blocked(owner, receiver, True)
+    mesh.get_node(holder)._gossip._window.add_offers = lambda *_: None  # As in busy windows.
+    mesh.apply_action("shutdown", [owner])
+    mesh.wait_until(lambda: mesh.get_owner(holder, owner).state is OwnerState.GONE, 30, 0.1)
+    mesh.set_link_blocked(owner, holder, True)
+    mesh.wait_until(lambda: mesh.get_owner("ridge", owner).state is OwnerState.GONE, 90)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A radio stops after 30 s, even if no node has its notice.",
+)
+def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("partition", ["ana"])
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(30)
+    mesh.apply_action("heal")
+    mesh.advance(120)
+    assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
+
+
+def test_node_sends_soon_after_the_frame_that_sets_its_clock(start_mesh):
+    mesh = start_mesh()
+    ana, ridge = DetachedNode(mesh, "ana"), ProtocolStack(mesh.get_host("ridge").provisioning)
+    ana.reboot()
+    assert not ana.receive_frame(ridge.seal_items(100_000, []))
+    ana.advance(10)
+    assert ana.transmissions
+
+
+def test_restarted_radio_announces_its_session_in_a_window(start_mesh, monkeypatch):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
+    drop_frames(
+        monkeypatch,
+        lambda frame, grid: (
+            frame.origin.sender == radio and grid.get_kind(frame.slot) is SlotKind.REPORT
+        ),
+    )
+    for action in ("crash", "start"):
+        mesh.apply_action(action, [radio])
+    sessions = mesh.get_node("ridge")._state.sessions
+    mesh.wait_until(lambda: sessions.get_session(radio).epoch == 2, 75)
+
+
+def test_radio_that_repeats_its_announcement_still_sends_its_notice_in_reports(
+    start_mesh, monkeypatch
+):
+    mesh = start_mesh([f"radio-{index}" for index in range(6)])
+    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
+    drop_frames(
+        monkeypatch, lambda frame, _: frame.origin.sender == radio and Shutdown() not in frame.items
+    )
+    drop_frames(monkeypatch, lambda *_: True, receiver=radio)
+    mesh.advance(10)
+    state = mesh.get_node(radio)._state
+    state.take_custody(state.owner.session)
+    mesh.apply_action("shutdown", [radio])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 60)

@@ -31,7 +31,7 @@ from cellmesh.protocol.entries import (
     Site,
     WalkIn,
 )
-from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE
+from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, Member, NodeKind
 from cellmesh.protocol.store import (
     CELLS_TOPIC,
@@ -130,7 +130,12 @@ class ItemGenerator:
         session, kind = self._draw_session(), self._rng.choice(CELL_KINDS)
         if kind in ROW_KINDS:
             sequence, value = self._draw_cell(kind)
-            return CellWrite(session, kind, sequence, value, sequence)
+            lineage = self._draw_tuple(
+                lambda: (self._draw_integer(), self._rng.getrandbits(SHORT_ID_BITS))
+            )
+            return CellWrite(
+                session, kind, sequence, value, sequence, (), lineage, self._draw_integer()
+            )
         sequence, stamp = 1 + self._draw_integer(), self._draw_integer(1 << 40)
         short_ids = self._draw_tuple(lambda: self._rng.getrandbits(SHORT_ID_BITS))
         return CellWrite(session, kind, sequence, self._draw_text(), stamp, short_ids)
@@ -148,7 +153,9 @@ class ItemGenerator:
                 links.append(Link(self._draw_recipient(), session_id, link_number))
         body = self._rng.randbytes(self._draw_integer(205))
         has_lost_disk = len(body) % 2 == 1
-        return Message(session, number, links[0].recipient, tuple(links[1:]), body, has_lost_disk)
+        recipient = links.pop(0).recipient
+        confirmed = tuple(link for link in links if is_direct(link.recipient) and link.number % 2)
+        return Message(session, number, recipient, tuple(links), body, has_lost_disk, confirmed)
 
     def _draw_lost_session(self):
         return LostSession(self._draw_session())
@@ -261,3 +268,9 @@ class ItemGenerator:
 
     def _draw_shutdown(self):
         return frames.Shutdown()
+
+    def _draw_congestion(self):
+        return frames.Congestion()
+
+    def _draw_parity_request(self):
+        return frames.ParityRequest(self._draw_integer(), self._draw_integer())

@@ -90,6 +90,7 @@ class MessageDelivered:
     text: str
     age_us: int | None = None  # An upper bound on the time since the send; None if unknown.
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
+    is_order_unknown: bool = False  # Then `is_late` is set too, but is not proven.
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,7 +100,7 @@ class GapNoticed:
     sender: int
     sender_name: str
     session_id: int
-    first_number: int
+    first_number: int  # 0: also whatever the inbox lacks of the sessions before this one.
     last_number: int  # Inclusive.
 
 
@@ -135,6 +136,13 @@ class OwnerGone:
 
 
 @dataclass(frozen=True, slots=True)
+class GoneWithdrawn:
+    """The owner's state changed from `gone` to `catching_up` or `alive`."""
+
+    owner: int
+
+
+@dataclass(frozen=True, slots=True)
 class ShutdownCompleted:
     """The host may now stop the node."""
 
@@ -150,6 +158,7 @@ Event = (
     | HistoryReset
     | MessageExpired
     | OwnerGone
+    | GoneWithdrawn
     | ShutdownCompleted
 )
 
@@ -170,3 +179,4 @@ class Effects:
     events: list[Event] = field(default_factory=list)
     transmission: Transmission | None = None
     sense_carrier: bool = False
+    changed_owners: list[int] = field(default_factory=list)  # Views that changed in another way.

@@ -85,6 +85,10 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     stamp: int
     # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
     clockless_ids: tuple[int, ...] = ()
+    # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
+    earlier_sessions: tuple[tuple[int, int], ...] = ()
+    # Row cells: for how long the mesh clock has stood still since that reader showed the cell.
+    clock_pause_s: int = 0
 
     @cached_property
     def key(self) -> Key:
@@ -92,7 +96,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
 
     @cached_property
     def order(self) -> tuple[int, ...]:
-        return (self.stamp, *self.session.order, self.sequence)
+        return (self.stamp, *self.session.order, self.sequence) + (0,) * len(self.earlier_sessions)
 
 
 class SessionEnd(SessionEntry, frozen=True, tag=2):
@@ -140,6 +144,7 @@ class Message(SessionEntry, frozen=True, tag=3):
     links: tuple[Link, ...]
     body: bytes
     has_lost_disk: bool = False  # The sender knew so; its links may then omit earlier messages.
+    confirmed_links: tuple[Link, ...] = ()  # Those of `links` for which the sender had a receipt.
 
     @cached_property
     def id(self) -> MessageId:

@@ -1,7 +1,7 @@
 """The node's own session and cells."""
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -16,7 +16,16 @@ from cellmesh.protocol.cells.rows import (
     TICK_US,
     Cell,
 )
-from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.cells.write_order import (
+    CLOCK_SET_MARKER,
+    MAX_CLOCKLESS_ID_COUNT,
+    RowOrigin,
+    WriteOrder,
+    compare_row_writes,
+    compare_text_writes,
+    extend_lineage,
+)
+from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
 from cellmesh.protocol.entries import (
@@ -34,17 +43,9 @@ SESSION_KEY = "session"
 LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
-MIN_SET_WALL_CLOCK_S = 1_577_836_800  # The year 2020. An unset clock starts at 1970.
-MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
-
-
-class RowOrigin(NamedTuple):
-    """The run in which a client wrote a row cell. Its mesh clock may have been behind."""
-
-    session: Session
-    clock_offset_s: int | None  # Its wall clock, if that was set, minus its mesh clock.
 
 
 class Owner:
@@ -103,15 +104,15 @@ class Owner:
         if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
-        clockless_ids = () if previous is None else previous.clockless_ids
+        clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
-            self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
+            self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
-            clockless_ids = ()
+            clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
-            stamp = 1
+            stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)
             short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
@@ -124,7 +125,7 @@ class Owner:
         for kind in ROW_KINDS:
             if kind in self.written_us and not self.is_ended:
                 write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
-                self._set_origin(kind, RowOrigin(self.session, self._get_clock_offset_s()))
+                self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
                 if stamp > write.stamp:
                     self._republish_write(write, now_us, stamp=stamp)
 
@@ -132,7 +133,7 @@ class Owner:
         """Raise the epoch above that of a session which this disk does not know of."""
         if other.history_id != self.session.history_id and not self.has_lost_disk:
             self._record_lost_disk()
-        if other != self.session and other.epoch >= self.session.epoch and not self.is_ended:
+        if other != self.session and other.epoch >= self.session.epoch:
             self._supersede_lost_session(other, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
@@ -142,16 +143,27 @@ class Owner:
             self._supersede_lost_session(session, now_us)
 
     def note_other_write(self, other: CellWrite, now_us: int) -> None:
-        """Take a write from a lost disk: adopt it, or stamp the present value above it."""
+        """Take a write from a lost disk: adopt it, or stamp the present value above it.
+
+        If their order is unknown, neither replaces the other until a client writes again.
+        """
         own = self._writes.get(other.kind)
         if self.is_ended or (own is not None and own.order >= other.order):
             return
-        if own is None or not self._is_own_write_later(own, other):
+        if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
-            self._republish_write(other, now_us)
-        else:
+            self._republish_write(other, now_us, earlier_sessions=(), clock_pause_s=0)
+        elif order is WriteOrder.OWN_IS_LATER:
+            self._set_conflict(own.kind, False)
             self._republish_write(own, now_us, stamp=other.stamp + 1)
+        else:
+            self._set_conflict(own.kind, True)
+
+    def has_conflict(self, kind: int) -> bool:
+        """Return whether a write of a lost disk may be later than the stored one."""
+        origin = self._origins.get(kind)
+        return origin is not None and origin.has_conflict
 
     def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
         """Take proof that another node holds `cell`, of the current session."""
@@ -168,33 +180,26 @@ class Owner:
         self._record_lost_disk()
         history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
         self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
+        if self.is_ended:  # A store keeps only the notice of the highest epoch.
+            self.end_session(now_us)
 
-    def _is_own_write_later(self, own: CellWrite, other: CellWrite) -> bool:
-        """`other` has the higher stamp, which proves nothing if `own` had no wall clock."""
+    def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
         if own.kind in self.written_us:
-            return True
-        if (origin := self._origins.get(own.kind)) and origin.session != other.session:
-            is_other_history = origin.session.history_id != other.session.history_id
-            if not is_other_history and other.session.epoch > origin.session.epoch:
-                return False  # `other` may descend from `own`, which no clock can rule out.
-            tick_count, offset_s = 0, self._get_clock_offset_s()
-            if origin.clock_offset_s is not None and offset_s is not None:
-                tick_count = round((origin.clock_offset_s - offset_s) * SECOND_US / TICK_US)
-                tick_count += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
-            return tick_count > 0 if tick_count else is_other_history
-        if not own.clockless_ids or len(other.clockless_ids) == MAX_CLOCKLESS_ID_COUNT:
-            return False
-        return own.clockless_ids[-1] not in other.clockless_ids
-
-    def _get_clock_offset_s(self) -> int | None:
-        if self._context.boot_wall_clock_s < MIN_SET_WALL_CLOCK_S:
-            return None
-        return round(self._context.boot_wall_clock_s - self._clock.offset_us / SECOND_US)
+            return WriteOrder.OWN_IS_LATER
+        if own.kind in TEXT_KINDS:
+            return compare_text_writes(own, other)
+        if origin := self._origins.get(own.kind):
+            return compare_row_writes(own, origin, other, self._clock.get_wall_offset_s())
+        return WriteOrder.OTHER_IS_LATER  # `own` was adopted or migrated.
 
     def _set_origin(self, kind: int, origin: RowOrigin | None) -> None:
         if origin != self._origins.get(kind):
             self._origins[kind] = origin
             self._context.store_record(f"{ORIGIN_KEY_PREFIX}{kind}", origin)
+
+    def _set_conflict(self, kind: int, has_conflict: bool) -> None:
+        if origin := self._origins.get(kind):
+            self._set_origin(kind, origin._replace(has_conflict=has_conflict))
 
     def _get_tick_stamp(self, time_us: int) -> int:
         return (time_us + self._clock.offset_us) // TICK_US << SUBTICK_BITS
@@ -209,6 +214,9 @@ class Owner:
         context.emit_event(SessionStarted(epoch, session_id))
         self._publish_entry(self.session, now_us, now_us)
         for write in list(self._writes.values()):
+            if origin := self._origins.get(write.kind):
+                later_sessions = extend_lineage(origin.later_sessions, self.session)
+                self._set_origin(write.kind, origin._replace(later_sessions=later_sessions))
             self._republish_write(write, now_us)
 
     def _republish_write(self, write: CellWrite, now_us: int, **changes: Any) -> None:

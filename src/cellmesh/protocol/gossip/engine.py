@@ -4,8 +4,9 @@ from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
+from cellmesh.protocol.access.discovery import GroupDiscovery
 from cellmesh.protocol.access.duty import AirtimeBudget
-from cellmesh.protocol.access.neighbours import MIN_NEARNESS, Neighbours
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.cells.rows import TICK_US, Form, Row
@@ -14,6 +15,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.reception import EntryReceiver, Reception
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS, Repair
@@ -28,9 +30,11 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     Acknowledgement,
+    Congestion,
     Digest,
     Inventory,
     LivenessSet,
+    ParityRequest,
     Reservation,
     Route,
     Rows,
@@ -42,7 +46,6 @@ from cellmesh.protocol.wire.frames import (
 )
 
 ABSENCE_LAPS = 3  # A relay sends an entry in about this many turns, so all may have been missed.
-SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
@@ -70,12 +73,22 @@ class Gossip:
         self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
         self._session_coder = SessionCoder(state, grid.owner_count)
+        self._parity_requests = ParityRequests(grid, self._session_coder)
         self._liveness = Liveness(context, clock, state.replica)
+        self._discovery = GroupDiscovery(context, grid, state.replica)
         self._repair = Repair(context, grid, state, self._offer_entry)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, clock, state, self._fragmenter)
         self.uplink = Uplink(
-            context, grid, clock, state, self._envelope, self._backbone, self._repair, self._window
+            context,
+            grid,
+            clock,
+            state,
+            self._envelope,
+            self._backbone,
+            self._repair,
+            self._window,
+            self._parity_requests,
         )
         self._entries = EntryReceiver(
             context, clock, state, self._repair, self._fragmenter, self.uplink
@@ -90,7 +103,8 @@ class Gossip:
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
-        self._has_clock = False
+        self._has_clock = self._has_free_window = False
+        self._boot_session = state.owner.session
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
         """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
@@ -100,7 +114,7 @@ class Gossip:
             return self._review_us
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
-            slots[Activity.REPORT] = grid.find_report_slot(self._context.address, first_slot)
+            slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
         if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():
@@ -178,14 +192,15 @@ class Gossip:
                 difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
                 if self.relay is not None:
                     self.relay.note_session_differences(difference_count, len(item.addresses))
+            elif isinstance(item, ParityRequest):
+                if self.relay is not None:
+                    self._parity_requests.note_request(item, now_us)
             elif isinstance(item, LivenessSet):
-                self._liveness.merge_set(item, now_us)
-                if item.mask >> self._context.address & 1:
-                    self.uplink.reporter.note_evidence(item.step * LIVENESS_STEP_US // TICK_US)
-                elif self.uplink.reporter.count_unheard_cycles(now_us) >= 1:
-                    self.uplink.note_exceptions(item, origin.time_us)
-            else:
+                self._receive_liveness_set(item, frame, now_us)
+            elif not isinstance(item, Congestion):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
+        if not origin.is_turn and self._is_sparse_relay():
+            self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
         if origin.is_turn and state.inbox.blocked_messages:
             self._entries.review_gaps(frame.items, now_us)
@@ -203,13 +218,18 @@ class Gossip:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
+            self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
+            self.uplink.admission.note_turn(Congestion in map(type, frame.items))
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
                 exposure = DEPENDENT_EXPOSURE
+            parity = next((each for each in frame.items if isinstance(each, SessionParity)), None)
+            self._parity_requests.note_turn(parity, exposure, now_us)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
         else:
-            self.uplink.note_report(sender, frame.slot)
+            self.uplink.voucher.note_neighbour(sender)
+            self.uplink.note_report(sender, frame.slot, Digest in map(type, frame.items))
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
@@ -220,6 +240,22 @@ class Gossip:
         if self.relay is not None:
             self.relay.note_sender(sender, demand, now_us)
         return Reception(origin, exposure, demand)
+
+    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
+        uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
+        if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
+            rows = uplink.voucher.receive_vouched_set(item)
+            if self.relay is not None:
+                self.relay.rows.note_rows(rows, (), 0, now_us)
+        self._liveness.merge_set(item, now_us)
+        if frame.origin.is_turn:
+            uplink.voucher.note_set(item)
+            if item.mask >> self._context.address & 1:
+                uplink.reporter.note_evidence(tick)
+            elif uplink.reporter.count_unheard_cycles(now_us) >= 1:
+                if lag := dict(item.exceptions).get(self._context.address):
+                    uplink.reporter.note_evidence(tick - lag * LIVENESS_STEP_US // TICK_US)
+                uplink.note_exceptions(item, frame.origin.time_us)
 
     def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:
         origin, rows = frame.origin, frame.items[0]
@@ -234,6 +270,8 @@ class Gossip:
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
             self._window.backoff.note_grant(frame.slot, address == self._context.address)
+            if address == self._context.address and self._window.offered_entries:
+                self.uplink.add_token()
             if self.relay is not None:
                 self.relay.grants.note_grant(address, frame.slot)
         elif self.relay is not None:
@@ -252,9 +290,10 @@ class Gossip:
         self._turns.note_usage(item, now_us)
         if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
             received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
-            self._window.are_turns_lost = self._turns.are_turns_lost()
-            if not self._window.are_turns_lost:
+            neighbour.missed_turn_count = self._turns.get_missed_count(sender)
+            if self._window.are_turns_lost and not self._turns.are_turns_lost():
                 self.uplink.announce_usage(None, now_us)
+            self._window.are_turns_lost = self._turns.are_turns_lost()
             self._borrower.release_colours(lost_mask)
             relay.note_received_turns(received_mask, sender, frame.slot)
             if not relay.queue.has_parallel_paths():
@@ -282,6 +321,8 @@ class Gossip:
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         if self._window.has_backlog(now_us) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
+        member_count = state.directory.count_members()
+        self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
         self.uplink.review_parent(self._turn_us, now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
@@ -301,6 +342,7 @@ class Gossip:
                 self._repair,
                 self._fragmenter,
                 self._session_coder,
+                self._parity_requests,
                 self._liveness,
                 now_us,
             )
@@ -310,6 +352,7 @@ class Gossip:
             state.new_entries += self._window.offered_entries.values()
             self._window.offered_entries.clear()
         self._entries.relay = self.relay
+        self._entries.review_overheard_ends(now_us)
         self._repair.review_blocked_messages(now_us)
         self._entries.request_missing_messages(now_us)
 
@@ -325,17 +368,22 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
-        frame = None
+        frame, is_probe = None, False
         if activity is Activity.REPORT:
             row = uplink.start_report(slot, now_us)
             self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
                 self._queue_own_items(self.relay, row, now_us)
-                if not self._needs_own_report(now_us):
+                is_probe = not self._needs_own_report(now_us)
+                if is_probe and not self._claim_probe(now_us):
                     return
+        if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
+            self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             return
-        if activity in (Activity.REPORT, Activity.EXTRA_REPORT):
+        if is_probe:
+            frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+        elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.WINDOW:
             frame = self._build_window(slot, now_us)
@@ -349,6 +397,8 @@ class Gossip:
         if frame is None:
             return
         self._last_slot, (form, body) = slot, frame
+        if grid.get_kind(slot) is not SlotKind.REPORT:
+            self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
         transmission = self._envelope.seal_frame(form, slot, body, message_ids)
         context.effects.transmission = transmission
@@ -357,17 +407,40 @@ class Gossip:
             self._store_clock_us = now_us
 
     def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
-        """Short reports must leave airtime for the longer frames that carry messages."""
+        """A frame must leave airtime for the longer ones that carry messages, and for a stop."""
         airtimes_us, kind = self.grid.airtimes_us, self.grid.get_kind(slot)
-        if kind is SlotKind.REPORT and self.relay is not None:
-            return airtimes_us[kind] + airtimes_us[SlotKind.TURN]
+        if self._state.owner.is_ended:
+            return airtimes_us[kind]
+        balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
+        # A radio's turns may reach no relay, so it can use one window between any two of them.
+        has_free_window = kind is SlotKind.WINDOW and self._has_free_window
+        if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
+            return balance_us + airtimes_us[SlotKind.TURN]
         if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
-            return airtimes_us[kind] + airtimes_us[SlotKind.WINDOW]
-        return airtimes_us[kind]
+            return balance_us + airtimes_us[SlotKind.WINDOW]
+        return balance_us
 
     def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
         return self._backbone.has_probed(now_us) and not relay.queue.list_keys()
+
+    def _is_sparse_relay(self) -> bool:
+        relay = self.relay
+        return (
+            relay is not None and bool(relay.queue.peers) and not relay.queue.has_parallel_paths()
+        )
+
+    def _claim_probe(self, now_us: int) -> bool:
+        """A repeater sends none, because it would destroy the reports that share its slot."""
+        may_probe = self._is_sparse_relay() and not self._context.is_repeater
+        return may_probe and self._discovery.claim_probe(now_us)
+
+    def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
+        """Send the own claim in a window if the sender is a relay whose turns are not heard."""
+        is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
+        if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
+            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            self.uplink.announce_usage(usage, now_us)
 
     def _needs_recruiting_report(self, now_us: int) -> bool:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
@@ -423,6 +496,8 @@ class Gossip:
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):
+            if window.are_turns_lost:  # They were the only path for its subtree's evidence.
+                self._liveness.add_window_set(frame[1], now_us)
             return frame
         if relay is None:
             return None
@@ -467,6 +542,8 @@ class Gossip:
         if needs_topology and (route := backbone.get_advertisement(now_us)) is not None:
             body.add_item(route)
             backbone.note_advertisement(True, now_us)
+        if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
+            body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot, now_us)
@@ -483,6 +560,7 @@ class Gossip:
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
         if origin.is_turn:
+            self.uplink.voucher.note_rows(rows)
             owners = [row.address for row in rows if row.form]
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:

@@ -24,24 +24,31 @@ MAX_EVIDENCE_LAG_US = GONE_TIMEOUT_US // 3
 class GapTimer:
     def __init__(self, grid: SlotGrid, state: ReplicatedState) -> None:
         self._state = state
-        report_us = GAP_TIMEOUT_CYCLES * grid.cycle_us
-        self.timeout_us = GAP_TIMEOUT_LAPS * grid.lap_us + report_us
-        self._contact_timeout_us = CONTACT_TICKS * TICK_US + report_us
+        self._grid = grid
         self._contact_addresses: set[int] = set()
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
         self._restarted_us = 0  # A restart may be too short to show as a loss of contact.
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
+        self._updated_us = 0  # A running node updates the contacts at least once in a lap.
+        self._resumed_us = 0  # When this node last woke from a pause.
+
+    @property
+    def timeout_us(self) -> int:
+        return GAP_TIMEOUT_LAPS * self._grid.lap_us + self._get_report_timeout_us()
 
     def note_message(self, created_us: int, now_us: int) -> None:
         if created_us < now_us - self.timeout_us:
             self._repaired_us = now_us
 
     def note_unknown_entries(self, now_us: int) -> None:
-        """Take proof that a relay holds mail which this reader lacks."""
+        """Take a sign that a relay holds mail which this reader lacks."""
         self._repaired_us = now_us
 
     def update_contacts(self, now_us: int) -> None:
-        since_us = now_us - self._contact_timeout_us
+        since_us = now_us - CONTACT_TICKS * TICK_US - self._get_report_timeout_us()
+        if self._updated_us < now_us - self.timeout_us:
+            self._resumed_us = now_us
+        self._updated_us = now_us
         heard_us = self._state.replica.heard_us if self._state.inbox.blocked_messages else []
         addresses = {address for address, time_us in enumerate(heard_us) if time_us > since_us}
         self._returned_us |= dict.fromkeys(addresses - self._contact_addresses, now_us)
@@ -49,9 +56,15 @@ class GapTimer:
         self._restarted_us = max((record.learned_us for record in records if record), default=0)
         self._contact_addresses = addresses
 
+    def is_isolated(self, now_us: int) -> bool:
+        """Return whether this reader has heard no node for so long that all are gone."""
+        return now_us > max(self._resumed_us, *self._state.replica.heard_us) + GONE_TIMEOUT_US
+
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
-        prospect_us = max([self._repaired_us, self._restarted_us, *self._returned_us.values()])
+        prospect_us = max(
+            self._repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
+        )
         heard_us = self._state.replica.heard_us[message.owner] + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):
@@ -61,6 +74,10 @@ class GapTimer:
                     since_us = max(since_us, heard_us)
         # A node can lose its disk without noticing, so a prospect without proof is bounded.
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
+
+    def _get_report_timeout_us(self) -> int:
+        member_count = self._state.directory.count_members()
+        return GAP_TIMEOUT_CYCLES * self._grid.get_report_interval_us(member_count)
 
     def _get_latest_session_id(self, message: Message) -> int | None:
         """A wiped sender's session has the lower epoch until it hears of the held one."""
@@ -89,14 +106,26 @@ class GapTimer:
         """
         return is_direct(link.recipient) and not self._state.inbox.is_sent_since_boot(sender, link)
 
+    def _has_confirmed(self, sender: int, link: Link) -> bool:
+        """Return whether a receipt exists for `link`, or for a later message to its recipient."""
+        state = self._state
+        receipt = state.store.get_receipt(MessageId(sender, link.session_id, link.number))
+        return receipt is not None or any(
+            each.recipient == link.recipient and each in state.inbox.list_missing_links(message)
+            for message, _, _ in state.inbox.blocked_messages[sender]
+            for each in message.confirmed_links
+        )
+
     def _may_sender_supply(self, message: Message, link: Link) -> bool:
         state = self._state
         # A sender that held a message of unknown recipient would have replaced that link.
         if link.recipient == message.owner or state.inbox.has_left_ring(message.owner, link):
             return False
-        receipt = state.store.get_receipt(MessageId(message.owner, link.session_id, link.number))
-        if receipt or (state.owner.has_lost_disk and self._may_have_confirmed(message.owner, link)):
+        if self._has_confirmed(message.owner, link):
             return False  # Nobody spreads a message that this node's earlier disk has confirmed.
         is_current = link.session_id == self._get_latest_session_id(message)
         has_same_disk = is_current or not state.inbox.has_reset(message.owner)
+        session = state.sessions.get_session(message.owner)
+        if session is not None and session.history_id == message.session.history_id:
+            has_same_disk |= state.inbox.is_in_history(message, link)  # The loss may be older.
         return has_same_disk or self._must_sender_supply(message, link)

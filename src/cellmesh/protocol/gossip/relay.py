@@ -4,14 +4,24 @@ from collections import deque
 
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.cells.rows import Form
+from cellmesh.protocol.cells.rows import ROW_KINDS, Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session
+from cellmesh.protocol.entries import (
+    CellWrite,
+    Entry,
+    Key,
+    Message,
+    Receipt,
+    Session,
+    SessionEnd,
+    WalkIn,
+)
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
@@ -31,6 +41,7 @@ REQUEST_SIZE_BITS = 60  # One digest with its scope.
 TYPICAL_ROW_COUNT = 40  # In a turn of a large mesh.
 # These are tuned, not derived: journal/exposure.md and journal/cold-start.md have the measurements.
 TRANSIT_EXPOSURE_LIMIT = 2  # For a message of which this relay hears no recipient.
+RESTART_EXPOSURE_LIMIT = 2.5  # For a session, where few others are missing.
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
@@ -54,7 +65,8 @@ def _is_requested_session(item: QueuedItem) -> bool:
 
 def _is_due_message(item: QueuedItem) -> bool:
     """Return whether `item` is an unsent or requested message, or a write that may pass those."""
-    is_message = isinstance(item.content, Message | Fragment)
+    # A walk-in's direct messages cannot be read without its identity.
+    is_message = isinstance(item.content, Message | Fragment | WalkIn)
     return item.is_promoted or (is_message and (item.demand > 0 or not item.is_sent))
 
 
@@ -68,6 +80,7 @@ class Relay:
         repair: Repair,
         fragmenter: Fragmenter,
         session_coder: SessionCoder,
+        parity_requests: ParityRequests,
         liveness: Liveness,
         now_us: int,
     ) -> None:
@@ -79,9 +92,9 @@ class Relay:
         self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
         self._repair = repair
         self._liveness = liveness
-        self._reader_timeout_us = READER_TIMEOUT_CYCLES * grid.cycle_us
         self._readers_us: dict[int, int] = {}  # When this relay last heard each node directly.
         self._session_coder = session_coder
+        self._parity_requests = parity_requests
         self._fragmenter = fragmenter
         self._max_entry_size_bytes = grid.sizes_bytes[SlotKind.TURN] - BEACON_SIZE_BYTES
         self.queue = GossipQueue(grid.round_us)
@@ -112,7 +125,8 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
         self.queue.set_peers(peers, relay_count)
-        self.rows.is_single_path = not self.queue.has_parallel_paths()
+        self._liveness.relay_count = relay_count
+        self.rows.is_single_path = self._repair.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
             for address in self._grid.repeaters:
                 if held := self._state.store.entries.get(("site", address)):
@@ -165,14 +179,15 @@ class Relay:
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
-        if is_solved and self.queue.has_parallel_paths():
+        is_restart = self._is_restart(held.entry)
+        if is_solved and self.queue.has_parallel_paths() and not is_restart:
             return  # It was solved for, and the readers that lack it can do the same.
         if isinstance(held.entry, Receipt) and (
             message := self._state.store.get_message(held.entry.id)
         ):
             for content in self._split_entry(message):
                 self.queue.remove_item(content.key)
-        limit = EXPOSURE_LIMITS[type(held.entry)]
+        limit = RESTART_EXPOSURE_LIMIT if is_restart else EXPOSURE_LIMITS[type(held.entry)]
         if (
             isinstance(held.entry, Message)
             and self.queue.has_parallel_paths()
@@ -185,9 +200,12 @@ class Relay:
             and self.queue.has_parallel_paths()
             and self._start_us < held.created_us <= now_us - URGENT_ROUNDS * self._grid.round_us
         )
+        # A row cell is an entry only on its way back to its owner. Having no age, it would
+        # be sent once, and without a peer no retry would follow.
+        is_returned = isinstance(held.entry, CellWrite) and held.entry.kind in ROW_KINDS
         for content in self._split_entry(held.entry):
             self.queue.add_item(content, limit, held.created_us, now_us)
-            if is_delayed:
+            if is_delayed or (is_returned and not self.queue.peers):
                 self.queue.request_item(content, held.created_us, TRANSIT_EXPOSURE_LIMIT, now_us)
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
@@ -228,6 +246,7 @@ class Relay:
             is_pending = type(self._state.unacknowledged_entries.get(key)) is Message or (
                 isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
             )
+            is_pending |= deficit > 0 and self._is_restart(item.content)
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
         if any(
             item.demand > 0 and type(item.content) in (Message, Fragment) for _, item in backlog
@@ -236,6 +255,7 @@ class Relay:
             backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
             recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
+        self._parity_requests.add_request(body, 0, now_us)
         self._liveness.add_set(body, now_us, self._count_message_bits(body, recent_items + backlog))
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
@@ -268,10 +288,11 @@ class Relay:
             Form.FULL, body.free_bits // MIN_ROW_SIZE_BITS, now_us
         )
         due_bits = count_row_bits(body, rows[:due_count])
-        is_idle = has_spare_airtime and 2 * due_bits < body.free_bits and not backlog
-        has_sketch = is_idle and rng.random() < SKETCH_SHARE
-        digest_count = SPARE_DIGEST_COUNT if is_idle and not has_sketch else DIGEST_COUNT
-        repair.add_digests(body, digest_count, now_us)
+        is_idle = 2 * due_bits < body.free_bits and not backlog
+        has_sketch = is_idle and has_spare_airtime and rng.random() < SKETCH_SHARE
+        # Digests are short, and a relay that has spent its airtime is the likeliest to differ.
+        has_digest_room = is_idle and not has_sketch and (has_spare_airtime or self.queue.peers)
+        repair.add_digests(body, SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT, now_us)
         unsent_bits = 0  # On a single path, no other relay carries an entry that does not fit here.
         if self.queue.has_parallel_paths() and not self.has_dependent_radio:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
@@ -288,6 +309,7 @@ class Relay:
             self._add_updates(body, messages, message_reserve_bits)
         else:
             backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
+        self._parity_requests.add_answer(body, overdue_bits, now_us)
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
             self._add_updates(body, backlog, reserved_bits)
@@ -334,6 +356,14 @@ class Relay:
             key=lambda pair: (pair[1].content.key not in self._lost_keys, self._is_repeat(pair[1])),
         )
 
+    def _is_restart(self, content: Entry | Fragment) -> bool:
+        """A few missing sessions make most turns useless, and readers solve for only one.
+
+        On a single path, every entry is repeated until the next relay has it anyway.
+        """
+        is_dense = self.queue.has_parallel_paths()
+        return isinstance(content, Session) and is_dense and not self.are_sessions_missing()
+
     def _is_repeat(self, item: QueuedItem) -> bool:
         """Return whether this relay has sent `item`, and no node is known to have missed it."""
         return item.is_sent and item.demand <= 0 and item.content.key not in self._lost_keys
@@ -344,7 +374,8 @@ class Relay:
         return density + weight * (min(difference_count / record_count, 1) - density)
 
     def _hears_recipient(self, message: Message, now_us: int) -> bool:
-        since_us = now_us - self._reader_timeout_us
+        interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
+        since_us = now_us - READER_TIMEOUT_CYCLES * interval_us
         recipients = list_recipients(self._context.network, message.recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
@@ -364,8 +395,22 @@ class Relay:
             if body.free_bits - reserved_bits < MIN_ENTRY_SIZE_BITS:
                 break
             update = Update(item.content, item.created_us + self._clock.offset_us)
-            if body.add_item(update, None if deficit else Purpose.REPAIR, reserved_bits):
-                self.queue.add_exposure(item.content.key, 1, None)
+            if isinstance(item.content, SessionEnd):
+                self._add_last_writes(body, item.content, reserved_bits + body.count_bits(update))
+            self._add_update(body, update, None if deficit else Purpose.REPAIR, reserved_bits)
+
+    def _add_last_writes(self, body: FrameBody, end: SessionEnd, reserved_bits: int) -> None:
+        """A reader shows no write that arrives after its gone report, so these precede `end`."""
+        for held in self._state.list_last_writes(end):
+            update = Update(held.entry, held.created_us + self._clock.offset_us)
+            self._add_update(body, update, None, reserved_bits)
+
+    def _add_update(
+        self, body: FrameBody, update: Update, purpose: Purpose | None, reserved_bits: int
+    ) -> None:
+        is_duplicate = isinstance(update.content, CellWrite) and update in body.items
+        if not is_duplicate and body.add_item(update, purpose, reserved_bits):
+            self.queue.add_exposure(update.content.key, 1, None)
 
     def _split_entry(self, entry: Entry) -> list[Entry] | list[Fragment]:
         if len(encode_entry(self._context.network, entry)) <= self._max_entry_size_bytes:

@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Callable
+from itertools import filterfalse
 
-from cellmesh.protocol.access.neighbours import MIN_NEARNESS
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
@@ -61,14 +62,19 @@ class Repair:
         self.settle_us = SETTLE_ROUNDS * grid.round_us
         self.gap_timer = GapTimer(grid, state)
         self.is_relay = False
+        self.is_single_path = False
         self.unanswered_count = 0  # Of requests that were sent again since the last progress.
         self.has_progress = False  # A request was answered since the caller last cleared this.
         self.has_oversized_request = False  # The last frame was too small for one, even if empty.
         self._requests: dict[Scope, int] = {}  # Each lapses when the scope's digest changes.
         self._sent_requests: dict[Scope, int] = {}
         self._retries: dict[Scope, tuple[int, int]] = {}  # (since_us, retry count)
+        self._retry_timeout_us = max(self.settle_us, 2 * grid.lap_us)
+        # By (scope, relay): the (digest, time) that showed mail which this node still lacks.
+        self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
         self._skipped_count = 0
         self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
+        self._reader_requests_us: dict[int, int] = {}  # By reader: when it last asked for its mail.
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
         self._listed_us: dict[Scope, int] = {}  # When another relay last sent an inventory.
@@ -128,15 +134,21 @@ class Repair:
     def retry_requests(self, now_us: int) -> None:
         """Repeat lost requests. The next digest of an old bucket may be many minutes away."""
         self.has_requests()
-        timeout_us = max(self.settle_us, 2 * self._grid.lap_us)
+        timeout_us, unsolved_scopes = self._retry_timeout_us, self._list_unsolved_scopes(now_us)
+        if any(scope.topic in self._state.inbox.recipient_names for scope in unsolved_scopes):
+            self.gap_timer.note_unknown_entries(now_us)
+        open_scopes = {*self._sent_requests, *filterfalse(self._is_large, unsolved_scopes)}
         for scope, (since_us, retry_count) in list(self._retries.items()):
             if scope in self._requests:
                 self._retries[scope] = (now_us, retry_count)
-            elif scope not in self._sent_requests or not self.is_subscribed(scope):
+            elif scope not in open_scopes or not self.is_subscribed(scope):
                 del self._retries[scope]
             elif retry_count < MAX_RETRY_COUNT and now_us >= since_us + (timeout_us << retry_count):
                 self._retries[scope] = (now_us, retry_count + 1)
                 self.request_scope(scope)
+        # A stopped owner sends no further row that would renew a lapsed request.
+        for owner in self._state.replica.list_awaited_owners():
+            self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
@@ -160,6 +172,9 @@ class Repair:
     ) -> None:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
+        self._unsolved_digests.pop((scope, sender), None)
+        if is_request and scope.topic == sender:
+            self._reader_requests_us[sender] = now_us
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
         if value == store.compute_digest(scope):
@@ -171,6 +186,8 @@ class Repair:
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
         missing_entries = find_missing_entries(store, scope, value)
+        if missing_entries is None and is_subscribed and exposure and scope.topic >= 0:
+            self._unsolved_digests[scope, sender] = (value, now_us)
         for held in missing_entries or () if demand else ():
             if is_request or held.received_us + self.settle_us <= now_us:
                 self._offer_entry(held, demand, now_us)
@@ -182,7 +199,12 @@ class Repair:
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
                 self._answer_unsolved_request(scope, demand, now_us)
+            elif is_repeated and scope.topic >= 0:
+                # No turn has had room for the entries. A digest keeps their reader waiting.
+                self._advertised_us[scope.get_bucket_scope()] = DISTANT_PAST_US
         elif missing_entries is None and is_subscribed and not is_request:
+            if scope.topic in self._state.inbox.recipient_names:
+                self.gap_timer.note_unknown_entries(now_us)
             self._narrow_requests(scope)
             # A relay's parts omit the ranges in which only this node has entries.
             is_split = self._is_large(scope) and (
@@ -209,7 +231,9 @@ class Repair:
             own_hashes.add(value := hash_entry(held.entry, salt))
             if value not in hashes:
                 surplus ^= held.entry.fingerprint
-                if (demand or scope in self._sent_requests) and self._is_worth_offering(held):
+                if (demand or scope in self._sent_requests) and self._is_worth_offering(
+                    held, now_us
+                ):
                     self._offer_entry(held, demand, now_us)
         is_answer = self._sent_requests.pop(scope, None) is not None
         self.has_progress |= is_answer
@@ -320,7 +344,7 @@ class Repair:
         return self.has_requests() and any(each.topic in topics for each in self._requests)
 
     def review_blocked_messages(self, now_us: int) -> None:
-        """Request what blocks a message. Give it up once a relay is known to lack it too."""
+        """Request what blocks a message. Give it up once a relay lacks it too, or none is heard."""
         inbox = self._state.inbox
         self.retry_requests(now_us)
         self.gap_timer.update_contacts(now_us)
@@ -330,6 +354,16 @@ class Repair:
                 sender, progress_us, now_us
             ):
                 self._state.skip_gap(sender, now_us)
+
+    def _list_unsolved_scopes(self, now_us: int) -> set[Scope]:
+        """A request lapses with any new entry, so it does not show that a difference has ended."""
+        since_us = now_us - (self._retry_timeout_us << MAX_RETRY_COUNT)
+        self._unsolved_digests = {
+            (scope, relay): (value, heard_us)
+            for (scope, relay), (value, heard_us) in self._unsolved_digests.items()
+            if heard_us > since_us and find_missing_entries(self._store, scope, value) is None
+        }
+        return {scope for scope, _ in self._unsolved_digests}
 
     def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
         """Request what the sender's first blocked message needs; return whether to give it up."""
@@ -342,6 +376,8 @@ class Repair:
             self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
             if is_direct(message.recipient):
                 return False  # It cannot be read without the sender's key.
+            if not topics:  # It lacks only the sender's name, whose repair may take an hour.
+                return now_us >= since_us + 2 * self.settle_us
         due_us = self.gap_timer.get_deadline_us(message, max(since_us, progress_us))
         if inbox.is_beyond_ring(sender):
             if now_us >= since_us + self.gap_timer.timeout_us:
@@ -353,7 +389,7 @@ class Repair:
         # A renewed request for the whole topic would go ahead of those for its parts, for ever.
         for topic in sorted(topics - {scope.topic for scope in self._requests if scope.depth}):
             self.request_scope(Scope(topic))
-        return now_us >= due_us and not topics
+        return now_us >= due_us and (not topics or self.gap_timer.is_isolated(now_us))
 
     def _note_match(self, digest: Digest, exposure: float, demand: float, now_us: int) -> None:
         scope, state = digest.scope, self._state
@@ -372,19 +408,22 @@ class Repair:
             if scope not in self._surpluses:  # Else another relay has listed entries that it lacks.
                 self._requests.pop(scope, None)
             advertised_us = self._advertised_us.get(scope, 0)
-            self._advertised_us[scope] = advertised_us + exposure * (now_us - advertised_us)
+            # On a single path, the peer on the other side has not heard that digest.
+            share = exposure * (SINGLE_PATH_EXPOSURE if self.is_single_path else 1)
+            self._advertised_us[scope] = advertised_us + share * (now_us - advertised_us)
             if not scope.depth:
                 self._matched_us[scope.topic] = now_us
                 self._unconfirmed_topics.discard(scope.topic)
             self.has_progress |= self._sent_requests.pop(scope, None) is not None
 
-    def _is_worth_offering(self, held: HeldEntry) -> bool:
-        """Only its recipient needs a relay to hold a delivered message: for a matching digest."""
+    def _is_worth_offering(self, held: HeldEntry, now_us: int) -> bool:
+        """A relay that answers a reader itself gives other relays none of its delivered mail."""
         entry = held.entry
         return (
             not isinstance(entry, Message)
-            or entry.recipient == self._context.address
             or self._store.get_receipt(entry.id) is None
+            or self._reader_requests_us.get(entry.recipient, DISTANT_PAST_US)
+            < now_us - self.settle_us
         )
 
     def _get_answer_demand(self, scope: Scope) -> float:

@@ -32,6 +32,7 @@ class Reporter:
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
+        self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
@@ -49,7 +50,8 @@ class Reporter:
             self._grid.get_cycle(self._address, slot)
             + get_bucket_scope(CELLS_TOPIC, self._address).prefix
         )
-        self._is_full_row_due |= phase % self._full_row_cycle_count == 0
+        self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
+        self._is_full_row_lost = False
 
     def choose_row(self, now_us: int) -> Row | None:
         """Return the row that is due, if any."""
@@ -59,9 +61,7 @@ class Reporter:
             self._echoed_position = self._echoed_full_row = None
             self._partial_echo_count = 0
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
-        is_idle = now_us > self.fix_us + IDLE_TIMEOUT_US
-        is_flush_due = is_idle and (echoed is None or row[3:5] != echoed[3:5])
-        if is_flush_due or (self._is_full_row_due and row != echoed):
+        if self._is_flush_due(row, now_us) or (self._is_full_row_due and row != echoed):
             return row
         if row.position != self._echoed_position:
             return state.get_row(self._address, Form.FIX, now_us)
@@ -70,18 +70,26 @@ class Reporter:
 
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
-        tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
-        tick_count = tick - self._echoed_tick - self._heartbeat_tick_count
+        tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
         return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
 
+    def get_unheard_us(self, now_us: int) -> int:
+        """Return the age of the newest evidence of this owner that a relay has sent."""
+        return min(self._count_unheard_ticks(now_us) * TICK_US, now_us)
+
     def needs_retry(self) -> bool:
-        """Return whether the last report seems lost. Telemetry lost once waits for the next."""
+        """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
         return row is not None and (
             row.tick > self._echoed_tick + 1
             or row.position not in (None, self._echoed_position)
             or self._partial_echo_count >= MAX_UNECHOED_COUNT
         )
+
+    def needs_window(self, now_us: int) -> bool:
+        """Return whether cells lack an echo that no later report is likely to get them."""
+        row = self._state.get_row(self._address, Form.FULL, now_us)
+        return self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
 
     def note_evidence(self, tick: int) -> None:
         """Take a relay's evidence of this owner."""
@@ -120,7 +128,7 @@ class Reporter:
             self._unechoed_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
-                self._partial_echo_count = 0
+                self._partial_echo_count, self._is_full_row_lost = 0, False
             self._echoed_full_row = row
         if row.position and (not self._echoed_position or row.position > self._echoed_position):
             self._echoed_position = row.position
@@ -130,13 +138,22 @@ class Reporter:
         # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.
         if row.tick < sent.tick - (row.form is Form.FIX):
             return
-        if sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry():
+        is_partial = sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry()
+        if is_partial:
             # The echo may be of a successor's report, which repeats no telemetry.
             if self._partial_echo_count >= MAX_UNECHOED_COUNT:
                 return
             self._partial_echo_count += 1
         self.unechoed_row = None
         self._is_full_row_due &= sent.form is not Form.FULL
+        self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
+
+    def _is_flush_due(self, row: Row, now_us: int) -> bool:
+        is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row
+        return is_idle and (echoed is None or row[3:5] != echoed[3:5])
+
+    def _count_unheard_ticks(self, now_us: int) -> int:
+        return self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick - self._echoed_tick
 
     def _get_echoed_telemetry(self) -> Cell | None:
         return None if self._echoed_full_row is None else self._echoed_full_row.telemetry

@@ -16,6 +16,7 @@ from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_ENTRY_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 4  # A report has room for one receipt, and a window for this many.
+CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 OFFER_LOAD = 8  # Offers in a window, if all owners had one. Few hold the same entry.
 
 
@@ -39,14 +40,13 @@ class Window:
         self._next_fragments: dict[Entry, int] = {}  # A long entry's parts are sent in rotation.
         self._sent_keys: set[Key] = set()  # In this node's last window.
         self._offered_us = 0
-        self._idle_us = DISTANT_PAST_US
         self._echoed_us = DISTANT_PAST_US
         self.are_turns_lost = False  # Then a relay sends its entries as any radio does.
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
-        is_relay &= not self.are_turns_lost
+        is_relay &= not (self.are_turns_lost or self._state.owner.is_ended)
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
@@ -82,15 +82,13 @@ class Window:
         part_counts = (each.part_count for each in contents if isinstance(each, Fragment))
         self.backoff.note_attempt(max(part_counts, default=1))
 
-    def note_idle_window(self, now_us: int) -> None:
-        self._idle_us = now_us
-        self.backoff.note_idle_window()
-
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
+        share = 1.0
         if not (is_fresh := self.has_due_entries(is_relay, now_us)):
             self.backoff.reset_probability()
+            share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
-        return self._context.rng.random() < self.backoff.get_probability(slot, is_fresh)
+        return self._context.rng.random() < share * self.backoff.get_probability(slot, is_fresh)
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if an entry has had its chance in one."""
@@ -108,12 +106,11 @@ class Window:
         for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
             self._add_entry(body, entry, None)
 
-    def add_offers(self, body: FrameBody, now_us: int) -> None:
-        """An offer may be needless, so it only follows an idle window."""
-        grid = self._grid
-        if now_us > self._idle_us + grid.round_us:
-            return
-        if self._context.rng.random() * grid.owner_count >= OFFER_LOAD:
+    def add_offers(self, body: FrameBody, slot: int, now_us: int) -> None:
+        """An offer may be needless, so without a grant only a few holders send it."""
+        if self.backoff.has_grant(slot):
+            self._offered_us = now_us
+        elif self._context.rng.random() * self._grid.owner_count >= OFFER_LOAD:
             return
         for entry in list(self.offered_entries.values()):
             if self._state.store.get_entry(entry.key) == entry:
