@@ -14,9 +14,11 @@ delivered less. Readers that hear few turns still gain only about 50 sessions in
 remainder is part of [stale copies](bug-stale-copies.md).
 
 A weak reader lost 8 of its 12 requests in shared report slots, and each cost a cycle. It now repeats an unanswered
-request once in an idle window.
+request once in an idle window. A wiped reader also discarded the solution of its own block up to four times, and now solves
+for its own session too, since relays may still hold that of its lost disk.
 
 Not built: binding a row by time, where the reader's evidence of its session is later than the relay's learning
 of its own. It is safe, since sessions never overlap, but few checks fail now.
 
-Tests: `tests/protocol/test_session_repair.py`. Both fail without the fixes.
+Tests: `tests/protocol/test_session_repair.py`. Each fails without its fix. The test of wiped nodes is marginal: on six
+other random streams, four take 360 to 600 s and two exceed its 600 s, both at the weak radio.

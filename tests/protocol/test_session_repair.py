@@ -1,5 +1,9 @@
 """A reader can use a turn's rows only with all their sessions, so those must reach it soon."""
 
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.entries import Session
+from cellmesh.protocol.gossip.session_parity import SessionCoder
+from cellmesh.protocol.wire.envelope import HeaderForm
 from tests.support.valley import generate_valley, list_nodes, start_valley
 
 
@@ -32,3 +36,16 @@ def test_restarts_in_a_large_mesh_reach_nearly_all_readers_within_three_minutes(
     mesh.advance(180)
     missing_count = sum(count_missing_sessions(mesh, reader, owners) for reader in radios)
     assert missing_count < 0.01 * len(radios) * len(owners)
+
+
+def test_wiped_reader_solves_parity_that_includes_its_lost_session(ridge, ben):
+    sessions = [Session(owner, 1, 1000 + owner) for owner in range(20, 30)]
+    ridge.merge_entries(ben.session, *sessions)
+    ben = ben.boot_successor({})
+    sender, reader = SessionCoder(ridge.state, 100), SessionCoder(ben.state, 100)
+    for number in range(4):
+        slot = ridge.grid.get_slot(SlotKind.TURN, number)
+        body = ridge.envelope.create_body(HeaderForm.SHORT, slot)
+        sender.add_parity(body, ridge.context.rng)
+        reader.merge_parity(body.items[0], body.origin.salt, 0)
+    assert [ben.state.sessions.get_session(each.owner) for each in sessions] == sessions

@@ -130,6 +130,8 @@ class SessionCoder:
         if len(known) == len(item.addresses):
             self._merge_values(item, known, now_us)
             return 0  # Parity cannot replace an outdated session; digests do that.
+        # The relays may hold a session of this node's lost disk, which would void every solution.
+        known.pop(own_address := self._state.owner.session.owner, None)
         block = self._blocks.setdefault(index, _Block())
         block.unverified_items.append(item)
         terms = [
@@ -142,6 +144,7 @@ class SessionCoder:
         ]
         # Substitute the sessions that arrived in other ways since the earlier equations.
         all_known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
+        all_known.pop(own_address, None)
         unknowns = reduce(int.__or__, block.equations.values(), 0)
         equations += (
             value << MAX_NODE_COUNT | 1 << key
