@@ -25,5 +25,5 @@ Messages share those turns. On `churn`, wiped nodes fetch their history, message
 up to 2 deliveries in 10,000 are still missing after 300 s of quiet; on `thousand` (1,800 s), 5 in 1,000.
 The checker finds none of them lost.
 
-Tests: `test_district_converges_within_two_minutes_of_quiet` and
+Tests: `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
 `test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet`.

@@ -43,4 +43,7 @@ a higher weight.
 - **Slow modems.** Their cold start alone takes over 15 minutes.
 
 Tests: `test_millbrook_has_no_stuck_copy`, `test_no_copy_of_district_is_over_a_minute_stale` and
-`test_slow_modem_leaves_no_copy_stuck`. These misses do not change the exit status of `run`.
+`test_slow_modem_leaves_no_copy_stuck`.
+
+These misses do not change the exit status of `run`, or every large mesh would fail it and hide the wrong answers:
+`test_run_that_misses_a_timing_promise_exits_with_status_1`.

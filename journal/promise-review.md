@@ -17,7 +17,7 @@ failure.
 | 10 | A wiped or restored reader repeats or omits a message | Impossible: only the lost disk knew what it had shown. It omits only direct messages that it had confirmed. |
 | 11 | Once every copy is wiped, any later gap notice suffices | [Fixed](bug-gap-hides-session.md): the checker no longer excuses it |
 | 12 | A sender stops trying when a direct message leaves its ring | Unchanged: the brief bounds the ring. The sender is told, and a [late receipt](bug-late-receipt-ignored.md) now counts. |
-| 13 | Stale copies, and late or no convergence or delivery, do not fail a run | Open, with no test: the verdict is `missed`, and the exit status 0 |
+| 13 | Stale copies, and late or no convergence or delivery, do not fail a run | [Open](bug-stale-copies.md): `test_run_that_misses_a_timing_promise_exits_with_status_1` |
 | 14 | Copies pass 60 s from about 30 radios | [Open](bug-stale-copies.md): `test_no_copy_of_district_is_over_a_minute_stale` |
 | 15 | The metrics count only settled pairs, allow a gone report 30 s, and call it false only after 8 connected minutes | Unchanged. These are tolerances of the measurement; the protocol's timeout is 15 minutes, and `excluded_share` states what is left out. |
 | 16 | Evidence that is carried between partitions keeps an owner alive | [Impossible](../docs/guarantees.md#evidence-through-a-carrier): the owner was heard, and a reader cannot tell a carrier from a slow relay |
@@ -28,4 +28,4 @@ failure.
 | 21 | Cells stay readable for 15 minutes after a crash, and 2 after a shutdown | Impossible: a crash looks like lost frames, and a notice needs time to spread. [Two](bug-shutdown-notice-misjudged.md) [bugs](bug-wiped-owner-shutdown-ignored.md) that exceeded these limits are fixed. [Open](bug-shutdown-notice-lost.md) for a lost notice: `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` |
 | 22 | A holder of the network key can forge others' cells and channel messages; drift is assumed under 20 ppm | Open, and not attempted: `test_reader_shows_no_status_that_another_member_has_forged`. A signature takes half a second of air, twice a whole report. Without a bound on drift, no age is an upper bound. |
 | 23 | Positions are minutes old at 640 nodes, and more load overloads the mesh | [Open](bug-stale-copies.md): `test_millbrook_has_no_stuck_copy`. 60 s is beyond that channel's capacity. |
-| 24 | 200 readers with the same gap catch up late | [Open](bug-slow-convergence.md), with no test of its own |
+| 24 | 200 readers with the same gap catch up late | [Open](bug-slow-convergence.md): `test_readers_of_implosion_catch_up_within_two_minutes` |

@@ -1,5 +1,8 @@
 """The timing promises on the reference scenarios. The README lists each expected failure."""
 
+import subprocess
+import sys
+
 import pytest
 
 from cellmesh.scenario.editing import truncate_scenario
@@ -52,3 +55,17 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
 @expect_failure("slow-convergence")
 def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
     assert run_reference(tmp_path, "thousand", 1200)["message_delivery_ratio"] == 1
+
+
+@expect_failure("slow-convergence")
+def test_readers_of_implosion_catch_up_within_two_minutes(tmp_path):
+    catch_up_s = run_reference(tmp_path, "implosion", 3100)["catch_up_delay_s"]["p99"]
+    assert catch_up_s is not None
+    assert catch_up_s <= 120
+
+
+@expect_failure("stale-copies")
+def test_run_that_misses_a_timing_promise_exits_with_status_1(tmp_path):
+    arguments = ["district", "--duration", "1500", "--in-process", "--output", tmp_path / "run"]
+    process = subprocess.run([sys.executable, "-m", "cellmesh", "run", *arguments], check=False)
+    assert process.returncode == 1
