@@ -13,3 +13,6 @@ name, so it is still refused.
 
 **Test:** `test_title_between_two_tables_is_skipped_with_a_warning` and
 `test_incomplete_row_is_no_title` in `tests/scenario/test_misread_input.py`.
+
+**A bug of the first fix**, found by an independent tester (a model): rows pasted with another delimiter have one
+cell too, and were skipped as a title. A cell with two equal delimiters is no title.

@@ -53,8 +53,9 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
 
 
 @expect_failure("slow-convergence")
-def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
-    assert run_reference(tmp_path, "thousand", 1200)["message_delivery_ratio"] == 1
+@pytest.mark.parametrize("case", [("thousand", 1200, 3), ("churn", 4500, 2)], ids=str)
+def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path, case):
+    assert run_reference(tmp_path, *case)["message_delivery_ratio"] == 1
 
 
 @expect_failure("slow-convergence")

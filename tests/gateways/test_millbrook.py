@@ -1,5 +1,6 @@
 """Both gateways with their real clients on the live 640-node Millbrook mesh."""
 
+import contextlib
 import re
 import time
 
@@ -16,6 +17,18 @@ CHANNEL_TEXT = "To all from the west end"
 MESH_TIMEOUT_S = 420
 
 
+class SlowColdStartError(Exception):
+    """Only the steps that depend on the speed of a cold start have failed."""
+
+
+@contextlib.contextmanager
+def defer_failure(failures):
+    try:
+        yield
+    except AssertionError as error:
+        failures.append(error)
+
+
 def expect_both_messages(page):
     # The scenario's own messages fill the list too.
     for text, message_filter in ((DIRECT_TEXT, "Direct messages"), (CHANNEL_TEXT, "#all")):
@@ -25,13 +38,14 @@ def expect_both_messages(page):
 
 @pytest.mark.slow
 # Not strict, because the collisions of a live mesh differ from run to run.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-slow-cold-start.md")
+@pytest.mark.xfail(strict=False, raises=SlowColdStartError, reason="journal/bug-slow-cold-start.md")
 def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path):
     scenario = load_scenario("millbrook")
     radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
     sender = min(radios, key=lambda node: node.longitude).name
     reader = max(radios, key=lambda node: node.longitude).name
     reader_id = format_node_id(get_node_number(scenario.node_index_by_name[reader]))
+    slow_steps = []
 
     with LiveMesh(tmp_path, "millbrook", speed=1, arguments=("--protocol", "cells")) as mesh:
         with (
@@ -39,7 +53,8 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
             open_node_page(browser, mesh.data_directory, reader) as page,
         ):
             arguments = ("--sendtext", DIRECT_TEXT, "--dest", reader_id, "--ack")
-            assert "Received an ACK." in run_meshtastic_cli(gateway, *arguments)
+            with defer_failure(slow_steps):
+                assert "Received an ACK." in run_meshtastic_cli(gateway, *arguments)
             # One other node holds this message at the kill, so the mesh must carry it onward.
             arguments = ("--sendtext", CHANNEL_TEXT, "--ack")
             assert "Received an implicit ACK" in run_meshtastic_cli(gateway, *arguments)
@@ -55,10 +70,16 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
             expect_both_messages(page)
         with mesh.connect(sender) as node:
             states = {message.text: message.state for message in node.list_sent_messages()}
-        assert (states[DIRECT_TEXT], states[CHANNEL_TEXT]) == ("delivered", "acknowledged")
+        assert states[CHANNEL_TEXT] == "acknowledged"
+        with defer_failure(slow_steps) if slow_steps else contextlib.nullcontext():
+            assert states[DIRECT_TEXT] == "delivered"
 
-        with mesh.connect(sender) as node:  # It learns of the 15 walk-in radios on air.
+        # The sender learns of the 15 walk-in radios on air.
+        with mesh.connect(sender) as node, defer_failure(slow_steps):
             wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
         with run_gateway("meshtastic", mesh.data_directory, sender) as gateway:
             node_table = run_meshtastic_cli(gateway, "--nodes")
-        assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
+        with defer_failure(slow_steps) if slow_steps else contextlib.nullcontext():
+            assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
+    if slow_steps:
+        raise SlowColdStartError(slow_steps)

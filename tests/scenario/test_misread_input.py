@@ -307,6 +307,7 @@ def test_title_between_two_tables_is_skipped_with_a_warning(tmp_path, caplog):
     [
         [["ben"], [], HEADER],
         [[], ["ben"]],
+        [[], ["ben|handheld|39.372|-121.02"], [], HEADER],
         [[], ["ben"], ["cho", *RADIO[1:]], HEADER],
         [[], ["ben", "handheld"], HEADER],
     ],

@@ -30,6 +30,7 @@ from cellmesh.scenario.numbers import (
 )
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, warn_of_skipped
 
+DELIMITERS = ",;\t|"
 BOOLEANS = dict.fromkeys(("yes", "y", "true", "1"), True) | dict.fromkeys(
     ("no", "n", "false", "0"), False
 )
@@ -169,6 +170,8 @@ class Table:
             row = self.rows[index]
             if sum(bool(cell.strip()) for cell in row.cells) > 1:
                 break
+            if any(cell.count(delimiter) > 1 for cell in row.cells for delimiter in DELIMITERS):
+                break  # A row of data with another delimiter.
             if row.line_number > self.rows[index - 1].line_number + 1:
                 start_index = index
         locations = [row.location for row in self.rows[start_index:]]

@@ -10,9 +10,8 @@ from pathlib import Path
 from cellmesh.errors import InputError
 from cellmesh.scenario.header import MAX_TITLE_LINE_COUNT, Schema
 from cellmesh.scenario.source import Location
-from cellmesh.scenario.table import Grid, Table, select_table
+from cellmesh.scenario.table import DELIMITERS, Grid, Table, select_table
 
-DELIMITERS = ",;\t|"
 
 
 def iterate_rows(
