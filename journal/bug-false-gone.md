@@ -48,6 +48,24 @@ present figures.
 - Windows for unheard owners cost messages under overload: `surge` delivered 0.990 instead of 0.999 in the row
   that used busy windows, which also answered requests for parity before messages.
 
+## Gain and cost of all the protocol's fixes
+
+Whole runs, worst of seeds 1 to 3, before (`526bfea`) and after (`c375938`).
+
+| Scenario | False gone | Delivered | Position p95 (s) |
+|---|---|---|---|
+| `millbrook` | 647 to 0 | 1 to 1 | 209 to 330 |
+| `settle` | 5,099 to 0 | 1 to 1 | |
+| `wide` | 8,558 to 0 | 0.99986 to 0.99975 | 790 to 1,007 |
+| `churn` | 11,983 to 45 | 0.99694 to 0.99979 | 1,172 to 2,815 |
+| `implosion` | 9,701 to 1,037 | 1 to 1 | |
+| `thousand` | 1,295,570 to 1,081 | 0.99998 to 0.99996 | 2,596 to 3,636 |
+| `surge` | 212,681 to 37,974 | **0.95341 to 0.83492** | 2,239 to 4,147 |
+
+**The loss on `surge` is an untraced regression.** The runs of 2,400 s, which delivered 0.998, ended too early to show
+it. The likely cause is that liveness sets precede messages and grow under overload; admission of requests is another
+candidate. Measure whole runs of `surge` before the next change.
+
 ## What remains
 
 On `thousand`, a cycle takes 251 s and the cold start over 25 minutes, so one lost report exceeds the budget.

@@ -25,7 +25,8 @@ weighs 0.15 for each cycle. Seed 3, in seconds, about the means from 2,400 to 3,
 | 0.44, and distant relays' sends count less | 340 | 320 | 1,300 |
 | 0.6, likewise | 360 | 290 | 950 |
 
-I chose 0.6, because positions rank above telemetry. The cost is a quarter more position staleness.
+I chose 0.6, because positions rank above telemetry. The cost is a quarter more position staleness in that
+period, and more during the cold start.
 Test: `test_telemetry_of_millbrook_is_not_starved`.
 
 **Wrong guess: the frontier relays only need a push.** A quarter of the owners reach only half of the valley,
