@@ -13,7 +13,6 @@ from cellmesh.scenario.source import Location
 from cellmesh.scenario.table import DELIMITERS, Grid, Table, select_table
 
 
-
 def iterate_rows(
     header_location: Location, text: str, delimiter: str
 ) -> Iterator[tuple[int, list[str]]]:
