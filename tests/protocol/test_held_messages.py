@@ -1,7 +1,5 @@
 """A direct message that only radios hold must return to the relays."""
 
-import pytest
-
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.store import UNDELIVERED_TOPIC
@@ -38,9 +36,6 @@ def test_held_message_is_delivered_after_a_relay_wipe(start_mesh):
     check_delivery_after_relay_wipe(start_mesh(duration_s=1800))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-held-message-not-delivered.md"
-)
 def test_held_message_is_delivered_when_audits_collide_in_report_slots(start_mesh, monkeypatch):
     drop_frames(monkeypatch, is_audit_in_report_slot)
     mesh = start_mesh(duration_s=1800)

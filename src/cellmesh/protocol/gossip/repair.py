@@ -141,7 +141,9 @@ class Repair:
         for scope, (since_us, retry_count) in list(self._retries.items()):
             if scope in self._requests:
                 self._retries[scope] = (now_us, retry_count)
-            elif scope not in open_scopes or not self.is_subscribed(scope):
+            elif scope not in open_scopes or not (
+                self.is_subscribed(scope) or self._is_audit(scope)
+            ):
                 del self._retries[scope]
             elif retry_count < MAX_RETRY_COUNT and now_us >= since_us + (timeout_us << retry_count):
                 self._retries[scope] = (now_us, retry_count + 1)
@@ -266,9 +268,7 @@ class Repair:
                 continue
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
-            self.unanswered_count += (
-                self._sent_requests.get(scope) == request.value and scope.topic != UNDELIVERED_TOPIC
-            )
+            self.unanswered_count += self._sent_requests.get(scope) == request.value
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
             self._unconfirmed_topics.add(scope.topic)
@@ -322,6 +322,7 @@ class Repair:
             digest = self._store.compute_digest(scope)
             if digest != audited_digest or now_us >= audited_us + interval_us:
                 self._audits[sender] = (now_us, digest)
+                self._retries.setdefault(scope, (now_us, 0))
                 self.request_scope(scope)
                 return
 
@@ -396,13 +397,13 @@ class Repair:
         if state.unacknowledged_entries:
             for held in self._store.list_entries(scope):
                 state.acknowledge_entry(held.entry)
-        for sender in self._audits if scope.topic == UNDELIVERED_TOPIC else ():
+        for sender in self._audits if scope.topic == UNDELIVERED_TOPIC and exposure else ():
             audit = Scope(UNDELIVERED_TOPIC, ADDRESS_BITS, sender)
             if scope == audit or scope in audit.list_ancestors():  # It stands for this node's.
                 self._audits[sender] = (now_us, self._store.compute_digest(audit))
         if digest.is_request and scope in self._requests and scope not in self._surpluses:
             self._sent_requests[scope] = self._requests.pop(scope)  # One answer serves both.
-        if digest.is_request and self.is_relay and scope.topic >= 0:
+        if digest.is_request and self.is_relay and (scope.topic >= 0 or self._is_audit(scope)):
             self._replies[scope] = MIN_NEARNESS
         if exposure and not digest.is_request:
             if scope not in self._surpluses:  # Else another relay has listed entries that it lacks.
@@ -438,6 +439,9 @@ class Repair:
         return math.sqrt(
             max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE)
         )
+
+    def _is_audit(self, scope: Scope) -> bool:
+        return scope[:2] == (UNDELIVERED_TOPIC, ADDRESS_BITS)
 
     def _is_large(self, scope: Scope) -> bool:
         return len(self._store.list_entries(scope)) >= MAX_CANDIDATE_COUNT
