@@ -5,7 +5,7 @@
 **Symptom.** A radio set its status, got the acknowledgement and stopped. A reader reported it gone without ever
 showing that status.
 
-**Cause.** A shutdown notice names the last status, and a reader that lacks it waits 100 s. In that time:
+**Cause.** A shutdown notice names the last status, and a reader that lacks it waits for it. In that time:
 
 1. Relays sent the notice three times as often as the status, so a reader could get the one without the other.
 2. The reader asked once. The request lapsed with any other entry of the same 16 owners, and only a further row of

@@ -6,6 +6,7 @@ from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.cells.rows import POSITION, Form
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.node import SHUTDOWN_TIMEOUT_US
 from cellmesh.protocol.values import CellKind
 
 
@@ -193,3 +194,42 @@ def test_time_for_which_the_reader_was_off_counts_toward_the_timeout(start_mesh)
     mesh.apply_action("start", ["ben"])
     mesh.advance(330)
     assert get_state(mesh) is OwnerState.GONE
+
+
+@pytest.mark.parametrize("is_shut_down", [False, True])
+def test_gone_owner_returns_without_the_cells_that_it_has_replaced(start_mesh, is_shut_down):
+    mesh, shown_values = start_mesh(duration_s=1800), set()
+    mesh.write_cell("ana", StatusWrite("all clear"))
+    mesh.advance(60)
+    if is_shut_down:
+        mesh.apply_action("shutdown", ["ana"])
+        mesh.advance(60)
+    mesh.apply_action("partition", ["ana"])
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 960)
+    if is_shut_down:
+        mesh.apply_action("start", ["ana"])
+    writes = StatusWrite("need help"), PositionWrite(45.003, -120.002)
+    copies = [mesh.write_cell("ana", write) for write in writes]
+    mesh.advance(120)
+    mesh.apply_action("heal")
+    for _ in range(480):
+        mesh.advance(0.25)
+        cells = mesh.get_owner("ben", "ana").cells
+        shown_values |= {cells[copy.kind].copy.value for copy in copies if copy.kind in cells}
+    assert shown_values == {copy.value for copy in copies}
+    assert CellKind.TELEMETRY in cells
+    assert mesh.finish().violations == []
+
+
+def test_notice_at_the_end_of_a_shutdown_is_reported_within_two_minutes_of_its_start(ana, ben):
+    """A notice in a report has the time of its frame. The last status never arrives."""
+    address, replica = ana.session.owner, ben.state.replica
+    ana.state.owner.write_cell(0, CellKind.STATUS, "need help")
+    ana.state.owner.end_session(0)
+    ben.now_us = SHUTDOWN_TIMEOUT_US
+    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=SHUTDOWN_TIMEOUT_US)
+    replica.expire_owners(replica.next_expiry_us - 1)  # Another owner's timer.
+    assert replica.get_state(address) is OwnerState.ALIVE
+    assert replica.next_expiry_us < 120 * SECOND_US
+    replica.expire_owners(replica.next_expiry_us)
+    assert replica.get_state(address) is OwnerState.GONE

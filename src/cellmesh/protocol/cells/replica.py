@@ -6,7 +6,7 @@ The node holds the session with the highest epoch, but shows a cell of it only i
 - the session has evidence from after this node learned of the session that it showed before.
   Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs;
 - the cell was current at some time since this node's boot, so it is not older than what the node
-  showed before; and
+  showed before, and since the owner last timed out; and
 - the node knows of no later write, which the owner's disk may have lost.
 """
 
@@ -39,8 +39,9 @@ from cellmesh.protocol.values import CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
 MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a report may be late.
-# How long after a shutdown a reader waits for the last text cells; it must report within 120 s.
-LAST_WRITES_TIMEOUT_US = 100 * SECOND_US
+# How long a reader waits for the last text cells after a notice. With the scan interval, and the
+# 30 s by which a notice in a report can follow the shutdown, it then reports within 120 s.
+LAST_WRITES_TIMEOUT_US = 80 * SECOND_US
 MAX_SHUTDOWN_US = 35 * SECOND_US  # An owner stops 30 s after its notice, whose time is rounded.
 MIN_CATCH_UP_US = 120 * SECOND_US  # The time in which a mesh must converge.
 GONE_KEY_PREFIX = "gone/"
@@ -60,12 +61,17 @@ class OwnerRecord:
     written_us: list[int] = field(default_factory=lambda: [DISTANT_PAST_US] * len(CELL_KINDS))
     # What a client last saw, perhaps of an earlier session. It stays while the owner is gone.
     shown_cells: dict[int, ShownCell] = field(default_factory=dict)
+    hidden_kinds: frozenset[int] = frozenset()  # Of `shown_cells`: unproven since a gone report.
+    required_cell_us: int = 0  # A cell is shown once it is known to have been current since then.
     ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
     end_learned_us: int = DISTANT_PAST_US  # When this node first held that notice.
     # Another session has its epoch, or a later one a lower epoch. The owner then opens a new one.
     expects_successor: bool = False
     report_deadline_us: int = NEVER_US  # Set by a predecessor's notice that waited for `session`.
     is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
+
+    def list_current_kinds(self) -> list[int]:
+        return sorted(self.shown_cells.keys() - self.hidden_kinds)
 
 
 class Replica:
@@ -101,7 +107,10 @@ class Replica:
         previous = self.records[session.owner]
         record = self.records[session.owner] = OwnerRecord(session, now_us)
         if previous is not None:
-            record.shown_cells = previous.shown_cells
+            record.shown_cells, record.hidden_kinds = previous.shown_cells, previous.hidden_kinds
+            record.required_cell_us = previous.required_cell_us
+            if session.owner not in self._alive_addresses:
+                record.hidden_kinds = frozenset(record.shown_cells)
             record.expects_successor = previous.session.epoch == session.epoch
             if previous.expects_successor and previous.ended_us is not None:
                 deadline_us = previous.ended_us + LAST_WRITES_TIMEOUT_US
@@ -201,7 +210,7 @@ class Replica:
         next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
-                self._report_gone(address)
+                self._report_gone(address, now_us)
                 continue
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
@@ -225,6 +234,7 @@ class Replica:
                 None if written_us == DISTANT_PAST_US else now_us - written_us,
             )
             for kind, (session, cell, written_us, _) in sorted(record.shown_cells.items())
+            if kind not in record.hidden_kinds
         }
 
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
@@ -301,16 +311,17 @@ class Replica:
         if cell is None or record.evidence_us < record.required_evidence_us:
             return False
         if shown is not None and shown.session is record.session:
-            return True
-        if shown is not None and shown.session.epoch == record.session.epoch:
+            if kind not in record.hidden_kinds:
+                return True
+        elif shown is not None and shown.session.epoch == record.session.epoch:
             return False  # Its sequence may be the lower. `LostSession` makes the owner raise it.
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
             shown = self._shown_rows.get_cell(record.session.owner, kind)
             if cell.sequence < max(lost_stamp, 0 if shown is None else shown.cell.sequence):
                 return False
-        return record.written_us[kind] >= 0 or (
-            record.full_row_us >= 0 and self._has_text_cells(record, (kind,))
+        return record.written_us[kind] >= record.required_cell_us or (
+            record.full_row_us >= record.required_cell_us and self._has_text_cells(record, (kind,))
         )
 
     def _get_last_evidence_us(self, address: int) -> int:
@@ -340,22 +351,17 @@ class Replica:
         for kind in kinds:
             cell, shown = record.cells[kind], record.shown_cells.get(kind)
             is_shown = shown is not None and shown.cell is cell and shown.session is record.session
-            if cell is not None and not is_shown and self._may_show(record, kind):
+            if cell is None or (is_shown and kind not in record.hidden_kinds):
+                continue
+            if self._may_show(record, kind):
                 changed_kinds.append(kind)
-                if not record.is_synced:
-                    record.is_synced = True
-                    self._context.store_record(get_record_key(record.session), record.session)
-                # A later session's first version may be a republished value of any age.
-                is_dated = record.session.epoch == 1 or (
-                    shown is not None and shown.session is record.session
-                )
-                written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
-                offset_s = self._clock.get_wall_offset_s()
-                record.shown_cells[kind] = ShownCell(record.session, cell, written_us, offset_s)
-                if kind in ROW_KINDS:
-                    self._shown_rows.store_cell(kind, record.shown_cells[kind])
+                if kind in record.hidden_kinds:
+                    record.hidden_kinds -= {kind}
+                if not is_shown:
+                    self._store_shown_cell(record, kind, cell)
         if address not in self._alive_addresses:
-            changed_kinds = sorted(record.shown_cells) if self._report_alive(record, now_us) else []
+            is_alive = self._report_alive(record, now_us)
+            changed_kinds = record.list_current_kinds() if is_alive else []
         context = self._context
         for kind in changed_kinds:
             session, cell, _, _ = record.shown_cells[kind]
@@ -363,9 +369,22 @@ class Replica:
         is_member = address in self._member_addresses
         if record.ended_us is not None and is_member and address not in self._gone_addresses:
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
-                self._report_gone(address)
+                self._report_gone(address, now_us)
             else:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
+
+    def _store_shown_cell(self, record: OwnerRecord, kind: int, cell: Cell) -> None:
+        if not record.is_synced:
+            record.is_synced = True
+            self._context.store_record(get_record_key(record.session), record.session)
+        # A later session's first version may be a republished value of any age.
+        shown, session = record.shown_cells.get(kind), record.session
+        is_dated = session.epoch == 1 or (shown is not None and shown.session is session)
+        written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
+        offset_s = self._clock.get_wall_offset_s()
+        record.shown_cells[kind] = ShownCell(session, cell, written_us, offset_s)
+        if kind in ROW_KINDS:
+            self._shown_rows.store_cell(kind, record.shown_cells[kind])
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
@@ -373,7 +392,7 @@ class Replica:
         is_gone = address in self._gone_addresses
         if (
             record.evidence_us < record.required_evidence_us
-            or not (record.shown_cells or record.full_row_us >= 0)
+            or not (record.list_current_kinds() or record.full_row_us >= record.required_cell_us)
             or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
             or address not in self._member_addresses
             or (record.ended_us is not None and (is_gone or self._is_heard_after_notice(record)))
@@ -386,6 +405,7 @@ class Replica:
         # The host reports events after copies, so an unreported one would hide the new copies.
         if OwnerGone(address) in self._context.effects.events:
             self._context.effects.events.remove(OwnerGone(address))
+            record.hidden_kinds = frozenset()
         return True
 
     def _schedule_expiry(self, address: int, now_us: int) -> None:
@@ -398,8 +418,11 @@ class Replica:
         self._context.effects.changed_owners.append(address)
         self._context.emit_event(GoneWithdrawn(address))
 
-    def _report_gone(self, address: int) -> None:
+    def _report_gone(self, address: int, now_us: int) -> None:
         self._alive_addresses.discard(address)
         self._gone_addresses.add(address)
+        if (record := self.records[address]) is not None and record.ended_us is None:
+            record.hidden_kinds = frozenset(record.shown_cells)
+            record.required_cell_us = now_us
         self._context.store_record(f"{GONE_KEY_PREFIX}{address}", True)
         self._context.emit_event(OwnerGone(address))
