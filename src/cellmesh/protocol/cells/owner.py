@@ -165,6 +165,10 @@ class Owner:
         origin = self._origins.get(kind)
         return origin is not None and origin.has_conflict
 
+    def is_first_position_pending(self) -> bool:
+        """Return whether this session has a position, and no other node is known to hold any."""
+        return self.cells[POSITION] is not None and POSITION not in self._acknowledged_sequences
+
     def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
         """Take proof that another node holds `cell`, of the current session."""
         if cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):

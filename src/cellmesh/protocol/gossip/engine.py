@@ -225,6 +225,7 @@ class Gossip:
                 exposure = DEPENDENT_EXPOSURE
             parity = next((each for each in frame.items if isinstance(each, SessionParity)), None)
             self._parity_requests.note_turn(parity, exposure, now_us)
+            self.uplink.note_turn(origin, parity is not None, now_us)
             if self.relay is not None or neighbour is self._backbone.get_parent():
                 demand = MIN_NEARNESS
         else:

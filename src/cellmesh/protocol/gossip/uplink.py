@@ -22,6 +22,7 @@ from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
+    FrameOrigin,
     LivenessSet,
     Route,
     Rows,
@@ -86,9 +87,23 @@ class Uplink:
         self._retry_us = self._window_retry_us = NEVER_US
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
-        if self._is_restart_unannounced():  # The first report slot may be minutes away.
-            self.add_token()
-            self._retry_us = 0
+        self._has_boot_token = True
+        self._parent_parity_us = 0  # When the parent last sent session parity.
+
+    def note_turn(self, origin: FrameOrigin, has_parity: bool, now_us: int) -> None:
+        """Announce a restart at once, since the first report slot may be minutes away.
+
+        That needs a relay whose session is on this node's disk. Otherwise all owners may have
+        restarted, and their extra frames would destroy the reports.
+        """
+        if has_parity and (route := self._backbone.route) and route.parent == origin.sender:
+            self._parent_parity_us = now_us
+        record = self._state.replica.records[origin.sender] if self._has_boot_token else None
+        if record and not record.learned_us and record.session.session_id == origin.session_id:
+            self._has_boot_token = False
+            if self._is_restart_unannounced():
+                self.add_token()
+                self._retry_us = 0
 
     def find_report_slot(self, first_slot: int) -> int:
         member_count = self._state.directory.count_members()
@@ -100,7 +115,7 @@ class Uplink:
             self.add_token()
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
             self._window_retry_us = NEVER_US
-            if self.reporter.needs_window(now_us):
+            if self.reporter.needs_window(now_us) or self._is_first_position_lost(now_us):
                 self._needs_window = True
                 self.add_token()
         if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
@@ -400,6 +415,14 @@ class Uplink:
         """A first session takes no window: in a cold start, all owners would need one."""
         session = self._state.owner.session
         return session.epoch > 1 and session.key in self._state.unacknowledged_entries
+
+    def _is_first_position_lost(self, now_us: int) -> bool:
+        """Restarted readers show none before it. A parent that sends parity echoes no rows."""
+        return (
+            self._state.owner.session.epoch > 1
+            and self._state.owner.is_first_position_pending()
+            and now_us > self._parent_parity_us + self._grid.lap_us
+        )
 
     def _is_admitted(self) -> bool:
         return self.admission.is_admitted(self._repair.has_message_requests())

@@ -65,7 +65,12 @@ class Envelope:
         self._clock = clock
         self._state = state
         self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
-        self.has_lagging_neighbour = False  # Until this node next sends its clock.
+        # Each stays until it is heard on time, or this node sends its clock.
+        self._lagging_senders: set[int] = set()
+
+    @property
+    def has_lagging_neighbour(self) -> bool:
+        return bool(self._lagging_senders)
 
     def create_body(self, form: HeaderForm, slot: int) -> FrameBody:
         context = self._context
@@ -77,7 +82,8 @@ class Envelope:
         self, form: HeaderForm, slot: int, body: FrameBody, message_ids: tuple[MessageId, ...]
     ) -> Transmission:
         context = self._context
-        self.has_lagging_neighbour &= form is not HeaderForm.WITH_CLOCK
+        if form is HeaderForm.WITH_CLOCK:
+            self._lagging_senders.clear()
         nonce = _create_nonce(form, context.address, body.origin.session_id, slot)
         payload = nonce[: form.size_bytes] + encrypt_with_nonce(
             context.network.key,
@@ -124,14 +130,18 @@ class Envelope:
             if body is None:
                 continue
             if slot < current_slot or slot <= last_slot:
-                self.has_lagging_neighbour |= session_id != last_session_id or slot > last_slot
+                if session_id != last_session_id or slot > last_slot:
+                    self._lagging_senders.add(sender)
                 return None
             origin = self._create_origin(sender, session_id, slot)
             items = decode_items(network, origin, body)
             self._last_frames[sender] = (session_id, slot)
             # A turn that is late by less than its slot still overlaps this node's reports.
             lag_us = request_us + self._clock.offset_us - origin.time_us
-            self.has_lagging_neighbour |= 2 * lag_us > self._grid.airtimes_us[SlotKind.REPORT]
+            if 2 * lag_us > self._grid.airtimes_us[SlotKind.REPORT]:
+                self._lagging_senders.add(sender)
+            else:
+                self._lagging_senders.discard(sender)
             return Frame(origin, slot, items, form == HeaderForm.WITH_PREDECESSORS)
         return None
 
