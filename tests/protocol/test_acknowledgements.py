@@ -48,6 +48,6 @@ def test_each_window_and_each_reservation_has_one_grant(network):
 def test_retry_defers_to_the_grant_of_another_node(network, is_own):
     grid = get_slot_grid(network)
     backoff = WindowBackoff(grid)
-    backoff.note_attempt(part_count=1)
+    backoff.note_attempt(part_count=1, slot=0)
     backoff.note_grant(grid.get_slot(SlotKind.TURN, 0), is_own)
     assert backoff.get_probability(grid.get_slot(SlotKind.WINDOW, 1), is_fresh=False) == is_own

@@ -56,7 +56,7 @@ def test_session_is_announced_again_if_no_relay_sends_its_cells(ana, echo_form):
     state.acknowledge_entry(ana.session)
     for index in range(MAX_UNECHOED_COUNT + 1):
         state.owner.write_position(0, 45 + index / 100, -120)
-        reporter.start_cycle(index)
+        reporter.start_cycle(index, 0)
         reporter.unechoed_row = row = state.get_row(ana.session.owner, Form.FIX, 0)
         reporter.note_echo(row if echo_form else Row(row.address, echo_form, row.tick))
     is_announced = ana.session.key in state.unacknowledged_entries

@@ -16,6 +16,9 @@ MAX_WINDOW_LOAD = 2.5  # Frames for each lane, if all owners send with the lowes
 UNHEARD_PROBABILITY = 0.15  # A node that nobody answers spends 2% of its time on idle windows.
 BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
 BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
+BACKLOG_ROUNDS = 20  # The grants of this many rounds measure how many senders wait.
+CONGESTED_SHARE = 0.15  # Of those rounds.
+MAX_PERSISTENCE = 0.5
 GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
 
 
@@ -61,6 +64,8 @@ class WindowBackoff:
         self._repeat_count = 0.0  # The same, where all fragments of an entry count as one.
         self._own_round = self._granted_round = -GRANT_ROUNDS
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
+        self._granted_rounds: deque[int] = deque(maxlen=BACKLOG_ROUNDS)
+        self._attempt_round = 0
 
     def get_probability(self, slot: int, is_fresh: bool) -> float:
         """A first attempt after a pause is `is_fresh`, and defers to no grant."""
@@ -68,13 +73,24 @@ class WindowBackoff:
         if is_fresh or self.has_grant(slot):
             return 1.0
         is_reserved = round_number < self._granted_round + GRANT_ROUNDS
-        return self._compute_retry_probability(slot) * (1 - is_reserved / self._grid.lane_count)
+        probability = self._compute_retry_probability(slot)
+        if self.attempt_count and self.is_congested(slot):
+            is_echo_due = round_number > self._attempt_round + ECHO_ROUNDS - self.attempt_count
+            persistence = MAX_PERSISTENCE * (1 - self._get_granted_share(slot))
+            probability = max(probability, persistence) * (is_echo_due or self._repeat_count < 1)
+        return probability * (1 - is_reserved / self._grid.lane_count)
+
+    def is_congested(self, slot: int) -> bool:
+        """Return whether many senders wait, in a mesh where a radio hears few of them."""
+        return self._grid.lane_count >= 2 and self._get_granted_share(slot) >= CONGESTED_SHARE
 
     def has_grant(self, slot: int) -> bool:
         return self._grid.count_slots(SlotKind.WINDOW, slot) == self._own_round
 
     def note_grant(self, slot: int, is_own: bool) -> None:
         self._granted_round = self._grid.count_slots(SlotKind.WINDOW, slot)
+        if self._granted_round not in self._granted_rounds:
+            self._granted_rounds.append(self._granted_round)
         if is_own:
             self._own_round = self._granted_round
 
@@ -90,15 +106,20 @@ class WindowBackoff:
         self._probability = min(1.0, self._probability / BACKOFF_FACTOR)
         self._busy_rounds.clear()
 
-    def note_attempt(self, part_count: int) -> None:
+    def note_attempt(self, part_count: int, slot: int) -> None:
         """No relay answers before it has all of an entry's `part_count` fragments."""
         self.attempt_count += 1
+        self._attempt_round = self._grid.count_slots(SlotKind.WINDOW, slot)
         self._repeat_count += 1 / part_count
         if self.attempt_count >= ECHO_ROUNDS:
             self._probability = max(self._min_probability, self._probability * BACKOFF_FACTOR)
 
     def reset_probability(self) -> None:
         self._probability, self.attempt_count, self._repeat_count = 1.0, 0, 0
+
+    def _get_granted_share(self, slot: int) -> float:
+        first_round = self._grid.count_slots(SlotKind.WINDOW, slot) - BACKLOG_ROUNDS
+        return sum(each > first_round for each in self._granted_rounds) / BACKLOG_ROUNDS
 
     def _compute_retry_probability(self, slot: int) -> float:
         if not self.attempt_count:

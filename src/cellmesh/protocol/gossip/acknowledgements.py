@@ -54,7 +54,8 @@ class PendingAcknowledgements:
             each.content.key for each in body.items if type(each) is Update
         }
         items = []
-        for key in sorted(keys, reverse=True):
+        # A session's repeats use report slots, but any other entry's take the windows.
+        for key in sorted(keys, key=lambda each: (each[0] != "session", each), reverse=True):
             if key in keys and (run := list(_iterate_run(self._store, self._store.get_entry(key)))):
                 items.append(Acknowledgement(run[0].fingerprint, len(run) - 1))
                 keys.difference_update(entry.key for entry in run)

@@ -190,6 +190,8 @@ class Gossip:
                     self.relay.note_row_differences(*result)
             elif isinstance(item, SessionParity):
                 difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
+                if sender in self.grid.initial_colours and self._context.address in item.addresses:
+                    self.uplink.reporter.listed_session = state.owner.session
                 if self.relay is not None:
                     self.relay.note_session_differences(difference_count, len(item.addresses))
             elif isinstance(item, ParityRequest):
@@ -562,6 +564,7 @@ class Gossip:
         if origin.is_turn:
             self.uplink.voucher.note_rows(rows)
             owners = [row.address for row in rows if row.form]
+            self.uplink.reporter.relayed_row_count += len(owners)
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
             if self.relay is not None:
                 unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))

@@ -8,6 +8,7 @@ it has had as much exposure as the request demanded.
 from collections import Counter
 from dataclasses import dataclass, field
 
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS
 from cellmesh.protocol.entries import (
     CellWrite,
     Entry,
@@ -50,7 +51,9 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_urgent: bool = False
+    is_new: bool = False  # It is queued for all readers, not only on request.
     is_sent: bool = False
+    is_overheard: bool = False  # In a turn of another relay.
     requested_us: int = 0
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
@@ -83,6 +86,7 @@ class GossipQueue:
         self.request_item(content, created_us, 0, now_us)
         is_recent = self._is_recent(created_us, now_us)
         self._items[content.key].deficit = limit if is_recent else min(limit, OLD_EXPOSURE_LIMIT)
+        self._items[content.key].is_new = True
         self._items[content.key].retry_count = self._retry_count * (
             type(content) is not Session or not self.has_parallel_paths()
         )
@@ -111,7 +115,10 @@ class GossipQueue:
                 item.is_sent, item.is_promoted = True, False
                 if isinstance(item.content, Fragment):
                     self._count_fragment_send(key)
+                if item.is_new and not item.is_overheard and self.has_parallel_paths():
+                    item.demand = MIN_NEARNESS  # No parallel relay is known to hold it.
             else:
+                item.is_overheard |= exposure > 0
                 item.holders.add(sender)
                 item.retry_count *= not self.peers <= item.holders
 

@@ -174,7 +174,7 @@ class EntryReceiver:
         is_new = state.merge_entry(entry, created_us, now_us)
         if relay is not None:
             relay.acknowledgements.add_exposure(entry.key, reception.exposure)
-            relay.note_received_entry(entry, origin, demand, is_new)
+            relay.note_received_entry(entry, origin, demand, is_new, now_us)
         receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
         if demand and receipt is not None and not is_new:
             self.offer_entry(state.store.entries[receipt.key], demand, now_us)

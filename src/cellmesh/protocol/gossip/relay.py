@@ -4,6 +4,7 @@ from collections import deque
 
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import ROW_KINDS, Form
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
@@ -16,6 +17,7 @@ from cellmesh.protocol.entries import (
     Receipt,
     Session,
     SessionEnd,
+    Site,
     WalkIn,
 )
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
@@ -42,6 +44,7 @@ TYPICAL_ROW_COUNT = 40  # In a turn of a large mesh.
 # These are tuned, not derived: journal/exposure.md and journal/cold-start.md have the measurements.
 TRANSIT_EXPOSURE_LIMIT = 2  # For a message of which this relay hears no recipient.
 RESTART_EXPOSURE_LIMIT = 2.5  # For a session, where few others are missing.
+REDELIVERY_RELAY_COUNT = 6  # Of the relays in range, so many take part in one attempt.
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
@@ -50,6 +53,7 @@ ROW_SHARE_EXPONENT = 0.25  # Unsent rows reserve four fifths of the free bits on
 HEARTBEAT_SHARE = 0.04  # Of a turn that carries session parity.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 MAX_PARITY_SHARE = 0.95  # Of the turns.
+PARITY_TURN_SHARE = 0.3  # Of those: the turns that leave the exposed entries to parallel relays.
 # A density is the share of sessions, or of rows, in which other relays differ from this one.
 CRITICAL_DENSITY = 1 / TYPICAL_ROW_COUNT  # Above it, the session check of most turns fails.
 INITIAL_SESSION_DENSITY = 0.3  # A new relay assumes a cold start.
@@ -135,16 +139,22 @@ class Relay:
 
     def note_sender(self, sender: int, demand: float, now_us: int) -> None:
         self._readers_us[sender] = now_us
-        if held := self._redelivery.choose_message(sender, now_us):
+        if (held := self._redelivery.choose_message(sender, now_us)) and (
+            not self.queue.has_parallel_paths()
+            or self._context.rng.random() * self._liveness.relay_count < REDELIVERY_RELAY_COUNT
+        ):
             self.offer_entry(held, demand, now_us)
 
     def note_received_entry(
-        self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool
+        self, entry: Entry, origin: FrameOrigin, demand: float, is_new: bool, now_us: int
     ) -> None:
         """Acknowledge `entry` if its sender repeats it until then."""
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
             is_awaited = not (is_new or origin.is_turn)
+            held = self._state.store.entries.get(entry.key)
+            if held is not None and held.entry != entry:  # Its sender gains nothing from parity.
+                self.queue.request_item(held.entry, held.created_us, demand, now_us)
         elif isinstance(entry, Receipt) and not is_new:  # Its author is the message's recipient.
             message = self._state.store.get_message(entry.id)
             is_awaited |= message is None or message.recipient == origin.sender
@@ -210,7 +220,9 @@ class Relay:
 
     def offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
         # The other relays' turns lower the density again, and say nothing of a dependent radio.
-        if isinstance(held.entry, Session) and not self.has_dependent_radio:
+        if isinstance(held.entry, Session) and not (
+            self.has_dependent_radio or self._is_replacement(held.entry)
+        ):
             self._session_density += REQUEST_DENSITY
             if self._state.is_session_fresh(held.entry.owner) and self.are_sessions_missing():
                 return  # Parity serves all readers that lack sessions at once.
@@ -247,6 +259,8 @@ class Relay:
                 isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
             )
             is_pending |= deficit > 0 and self._is_restart(item.content)
+            # Repeaters that hold different sites derive different colours, so their turns collide.
+            is_pending |= isinstance(item.content, Site) and (item.demand > 0 or not item.is_sent)
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
         if any(
             item.demand > 0 and type(item.content) in (Message, Fragment) for _, item in backlog
@@ -255,8 +269,18 @@ class Relay:
             backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
             recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
+        # Rows and digests are of no use to the readers whose sessions differ from this relay's.
+        parity_share = min(MAX_PARITY_SHARE, (self._session_density / CRITICAL_DENSITY) ** 2)
+        is_parity_turn = (
+            self.queue.has_parallel_paths() and rng.random() < PARITY_TURN_SHARE * parity_share
+        )
         self._parity_requests.add_request(body, 0, now_us)
-        self._liveness.add_set(body, now_us, self._count_message_bits(body, recent_items + backlog))
+        if is_parity_turn:
+            recent_items = [pair for pair in recent_items if not pair[1].is_overheard]
+            backlog = [pair for pair in backlog if not pair[1].is_overheard]
+        else:
+            message_bits = self._count_message_bits(body, recent_items + backlog)
+            self._liveness.add_set(body, now_us, message_bits)
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
@@ -271,10 +295,7 @@ class Relay:
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
-        # Rows and digests are of no use to the readers whose sessions differ from this relay's.
-        if self._readers_us and rng.random() < min(
-            MAX_PARITY_SHARE, (self._session_density / CRITICAL_DENSITY) ** 2
-        ):
+        if self._readers_us and (is_parity_turn or rng.random() < parity_share):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
             rows, due_count = self.rows.list_rows(
                 Form.HEARTBEAT,
@@ -361,8 +382,19 @@ class Relay:
 
         On a single path, every entry is repeated until the next relay has it anyway.
         """
-        is_dense = self.queue.has_parallel_paths()
-        return isinstance(content, Session) and is_dense and not self.are_sessions_missing()
+        return (
+            isinstance(content, Session)
+            and self.queue.has_parallel_paths()
+            and (self._is_replacement(content) or not self.are_sessions_missing())
+        )
+
+    def _is_replacement(self, session: Session) -> bool:
+        """Return whether readers have confirmed an earlier session, which parity cannot replace.
+
+        Soon after this relay's own boot, all nodes may have restarted.
+        """
+        held = self._state.store.entries[session.key]
+        return session.epoch > 1 and held.received_us > GONE_TIMEOUT_US
 
     def _is_repeat(self, item: QueuedItem) -> bool:
         """Return whether this relay has sent `item`, and no node is known to have missed it."""

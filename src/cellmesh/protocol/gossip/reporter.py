@@ -1,8 +1,10 @@
 """Which row an owner reports, judged by the echoes of its earlier reports."""
 
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.entries import Session
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
 from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
@@ -34,16 +36,21 @@ class Reporter:
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
+        self.relayed_row_count = 0  # Of any owner's rows with cells, in the turns since then.
+        self.listed_session: Session | None = None  # The last one in a repeater's parity.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
-    def start_cycle(self, slot: int) -> None:
+    def start_cycle(self, slot: int, now_us: int) -> None:
         if self.unechoed_row is not None and self.unechoed_row.form is not Form.HEARTBEAT:
             self._unechoed_count += 1
-        if self._unechoed_count >= MAX_UNECHOED_COUNT:
+        if self._unechoed_count >= MAX_UNECHOED_COUNT and (
+            self.listed_session is not self._state.owner.session
+            or self._have_turns_had_room(now_us)
+        ):
             # The relay that acknowledged the session may have resigned without passing it on.
-            self._unechoed_count = 0
+            self._unechoed_count = self.relayed_row_count = 0
             self._state.take_custody(self._state.owner.session)
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = (
@@ -125,7 +132,7 @@ class Reporter:
     def note_echo(self, row: Row) -> None:
         self.note_evidence(row.tick)
         if row.form is not Form.HEARTBEAT:
-            self._unechoed_count = 0
+            self._unechoed_count = self.relayed_row_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
                 self._partial_echo_count, self._is_full_row_lost = 0, False
@@ -147,6 +154,12 @@ class Reporter:
         self.unechoed_row = None
         self._is_full_row_due &= sent.form is not Form.FULL
         self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
+
+    def _have_turns_had_room(self, now_us: int) -> bool:
+        """In a cold start or under overload, the cells of most owners get no echo."""
+        since_us = now_us - GONE_TIMEOUT_US
+        live_count = sum(each > since_us for each in self._state.replica.heard_us)
+        return self.relayed_row_count >= MAX_UNECHOED_COUNT * live_count
 
     def _is_flush_due(self, row: Row, now_us: int) -> bool:
         is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row

@@ -95,7 +95,11 @@ class Uplink:
         return self._grid.find_report_slot(self._context.address, first_slot, member_count)
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
-        if self._parity_requests.take_lost_request(now_us) and self._are_windows_idle(first_slot):
+        if (
+            self._parity_requests.take_lost_request(now_us)
+            and self._are_windows_idle(first_slot)
+            and not self.window.backoff.is_congested(first_slot)
+        ):
             self._needs_window = True
             self.add_token()
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
@@ -223,7 +227,7 @@ class Uplink:
         )
         self._report_count += 1
         self._update_announced_session()
-        reporter.start_cycle(slot)
+        reporter.start_cycle(slot, now_us)
         self.admission.start_cycle()
         reporter.unechoed_row = reporter.choose_row(now_us)
         retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
@@ -240,7 +244,11 @@ class Uplink:
         )
         if has_requests or self._is_restart_unannounced():
             self._request_window(now_us)
-        elif is_overdue and self._is_window_free(WINDOW_ROW_ROUNDS, now_us):
+        elif (
+            is_overdue
+            and self._is_window_free(WINDOW_ROW_ROUNDS, now_us)
+            and not self.window.backoff.is_congested(slot)
+        ):
             self._needs_window, self._window_row_us = True, now_us
         if is_stale and self._are_windows_idle(slot):
             self._needs_window = self._needs_route = True
@@ -376,7 +384,7 @@ class Uplink:
         if not body.items:
             return None
         if has_due_entries:
-            self.window.note_attempt(body)
+            self.window.note_attempt(body, slot)
         if usage is not None or not has_due_entries:
             self._spend_token(now_us)
         return HeaderForm.WITH_SESSION, body

@@ -77,10 +77,10 @@ class Window:
             self._echoed_us = now_us
         return is_answer or is_pending
 
-    def note_attempt(self, body: FrameBody) -> None:
+    def note_attempt(self, body: FrameBody, slot: int) -> None:
         contents = (item.content for item in body.items if isinstance(item, Update))
         part_counts = (each.part_count for each in contents if isinstance(each, Fragment))
-        self.backoff.note_attempt(max(part_counts, default=1))
+        self.backoff.note_attempt(max(part_counts, default=1), slot)
 
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
         share = 1.0
