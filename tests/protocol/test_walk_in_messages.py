@@ -8,6 +8,7 @@ from cellmesh.protocol.entries import WalkIn
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Update
 from tests.support.detached_node import DetachedNode
+from tests.support.inbox import read_texts
 from tests.support.protocol_stack import ProtocolStack
 
 
@@ -34,3 +35,18 @@ def test_requested_identity_goes_before_unsent_rows(start_mesh):
         gossip.relay.fill_turn(body, slot, False, ridge.now_us)
         sent_count += any(type(item) is Update and item.content == identity for item in body.items)
     assert sent_count > 30
+
+
+def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(start_mesh):
+    mesh = start_mesh(["ana"], ["dee", "eve", "fay"], 1800, walk_in_channels=["#aid"])
+    mesh.apply_action("start", ["dee", "eve", "fay"])
+    mesh.advance(120)
+    holders = ["dee", "eve"]
+    mesh.apply_action("partition", holders)
+    mesh.send_message("dee", "#aid", "help")
+    mesh.advance(180)
+    assert read_texts(mesh, "eve") == ["help"]
+    mesh.apply_action("crash", holders)
+    mesh.apply_action("heal")
+    mesh.apply_action("start", holders)
+    mesh.wait_until(lambda: read_texts(mesh, "fay") == ["help"], 120)

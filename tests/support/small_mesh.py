@@ -16,13 +16,16 @@ def start_mesh(tmp_path_factory):
     Periodic writes stop after two minutes. Walk-in radios are off until the test starts them.
     """
 
-    def start(radio_names=("ana", "ben", "cho"), walk_in_names=(), duration_s=900):
+    def start(
+        radio_names=("ana", "ben", "cho"), walk_in_names=(), duration_s=900, walk_in_channels=()
+    ):
         nodes = [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())]
         for index, name in enumerate((*radio_names, *walk_in_names)):
             latitude, longitude = 45 + index % 16 * 0.0004, -120 + index // 16 % 16 * 0.0005
             on_roster = index < len(radio_names)
+            channels = ("#all",) if on_roster else ("#all", *walk_in_channels)
             nodes.append(
-                Node(name, NodeKind.HANDHELD, latitude, longitude, 1.5, 22, ("#all",), on_roster)
+                Node(name, NodeKind.HANDHELD, latitude, longitude, 1.5, 22, channels, on_roster)
             )
         settings = Settings(warmup_s=SETTLING_TIME_S, duration_s=duration_s)
         events = [Event(120, Action.QUIET)]

@@ -6,8 +6,8 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site
-from cellmesh.protocol.mail.recipients import is_direct
+from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site, WalkIn
+from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE, get_channel_code, is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import RING_SIZE, MessageId
 
@@ -226,6 +226,10 @@ class EntryStore:
             self._streams[stream_key] = (*self._streams.get(stream_key, ()), entry.id.number)
         if isinstance(entry, Receipt) and (message := self.entries.get(("message", *entry.id))):
             self._remove_from_buckets(message, (UNDELIVERED_TOPIC,), held.received_us)
+        # A relay advertises an empty bucket too, so that a holder of its messages supplies them.
+        for channel in entry.member.channels if isinstance(entry, WalkIn) else ():
+            if (topic := get_channel_code(self._context.network, channel)) >= FIRST_HASHED_CODE:
+                self.get_bucket(Scope(topic))
 
     def _unlist_receipts(self, new: Receipt, now_us: int) -> None:
         for number in self._streams.get(_get_stream_key(new), ()):
