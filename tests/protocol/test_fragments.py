@@ -8,6 +8,7 @@ from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.entries import WalkIn
 from cellmesh.protocol.gossip.fragments import MAX_TRACKED_ENTRY_COUNT, Fragmenter
+from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Update
@@ -87,3 +88,16 @@ def test_relay_grants_the_next_window_until_it_has_every_fragment(start_mesh):
         assert ridge.receive_frame(ana.seal_items(slot, items, HeaderForm.WITH_SESSION))
         addresses.append(ridge.node._gossip.relay.grants.grant_window(slot + 1, ridge.now_us))
     assert addresses == [ana.session.owner] * (len(fragments) - 1) + [None]
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_offer_of_a_long_message_does_not_expire_after_a_grant(ana, ben, is_granted):
+    message = ana.send_message("#all", create_raw_text(70))
+    ben.merge_entries(message)
+    window = Window(ben.context, ben.grid, ben.clock, ben.state, create_fragmenter(ben))
+    window.offer_entry(message, ben.now_us)
+    slot = ben.grid.find_slot(SlotKind.WINDOW, 100)
+    window.backoff.note_grant(slot, is_granted)
+    window.add_offers(ben.envelope.create_body(HeaderForm.WITH_SESSION, slot), slot, ben.now_us)
+    window.expire_offers(600 * SECOND_US)
+    assert window.has_due_entries(False, 600 * SECOND_US) == is_granted

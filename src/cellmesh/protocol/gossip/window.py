@@ -115,6 +115,10 @@ class Window:
         for entry in list(self.offered_entries.values()):
             if self._state.store.get_entry(entry.key) == entry:
                 self._add_entry(body, entry, Purpose.REPAIR)
+                # An offer expires, and one lost grant stops it for a cycle between two fragments.
+                is_granted = self.backoff.has_grant(slot) and entry.key in self._sent_keys
+                if is_granted and isinstance(entry, Message) and entry in self._next_fragments:
+                    self._state.take_custody(self.offered_entries.pop(entry.key))
             else:
                 del self.offered_entries[entry.key]
 
