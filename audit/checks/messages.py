@@ -99,7 +99,8 @@ class _InboxChecker:
         self, message: InboxMessage, send: Send, newest_s: float
     ) -> Iterator[tuple[str, str]]:
         is_overtaken, is_noticed = send.start_s < newest_s, self._is_in_any_gap(send)
-        if (is_overtaken or is_noticed) and not message.is_late:
+        is_marked = message.is_late or (message.is_order_unknown and not is_noticed)
+        if (is_overtaken or is_noticed) and not is_marked:
             yield "late_mark_missing", repr(send.text)
         # `_check_gap` judges whether the notice was justified.
         if is_overtaken and not (is_noticed and message.is_late):

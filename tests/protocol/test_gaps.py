@@ -6,7 +6,7 @@ from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import GapNoticed
-from cellmesh.protocol.entries import Receipt, Session
+from cellmesh.protocol.entries import Receipt, Session, WalkIn
 from cellmesh.protocol.gossip.differences import MAX_CANDIDATE_COUNT
 from cellmesh.protocol.gossip.gaps import GapTimer
 from cellmesh.protocol.gossip.repair import Repair
@@ -228,13 +228,55 @@ def test_channel_message_of_a_walk_in_waits_only_briefly_for_its_name(ben, provi
     assert describe_events(ben.take_events()) == ["a"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-walk-in-message-unreadable.md"
-)
-def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(ben, provisionings):
+def test_direct_message_of_a_walk_in_is_readable_without_its_identity(ben, provisionings):
     ben.merge_entries(ProtocolStack(provisionings["dee"]).send_message("ben", "help"))
+    create_repair(ben).review_blocked_messages(ben.now_us + 60 * SECOND_US)
+    assert describe_events(ben.take_events()) == ["help"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(
+    ben, provisionings, is_restarted
+):
+    dee = ProtocolStack(provisionings["dee"])
+    identity = WalkIn(dee.context.member)
+    dee.state.acknowledge_entry(identity)
+    ben.merge_entries(dee.send_message("ben", "help"), dee.send_message("#all", "later"))
+    review_every_lap(ben, GONE_TIMEOUT_US)
+    assert ben.take_events() == []
     review_every_lap(ben, 4 * GONE_TIMEOUT_US)
-    assert describe_events(ben.take_events()) == ["gap 1-1"]
+    assert describe_events(ben.take_events()) == ["gap 1-1", "later"]
+    ben = ben.boot_successor() if is_restarted else ben
+    assert deliver_messages(ben, identity) == ["help (late)"]
+    assert describe_events(ben.boot_successor().boot_events) == []
+
+
+def test_late_message_that_waits_for_a_predecessor_survives_a_restart(ana, ben):
+    messages, _ = skip_sessions(ana, ben, "#all", MAX_SESSION_HEAD_COUNT + 1)
+    assert deliver_messages(ben, messages[1]) == []
+    ben = ben.boot_successor().boot_successor()
+    assert deliver_messages(ben, messages[0]) == ["skipped (late)"] * 2
+    assert describe_events(ben.boot_successor().boot_events) == []
+
+
+def test_reader_waits_for_a_sender_that_holds_the_message_in_spite_of_an_old_wipe(ana, ben):
+    lost_session, ana = ana.session, ana.boot_successor({})
+    ana.merge_entries(lost_session)
+    ben.merge_entries(ana.send_message("#all", "after the wipe"))
+    ana = ana.boot_successor()
+    ana.send_message("#all", "missing")
+    ana = ana.boot_successor()
+    blocked = ana.send_message("#all", "blocked")
+    ben.merge_entries(blocked, ana.boot_successor().session)
+    assert get_deadline_us(ben, blocked, GONE_TIMEOUT_US) > GONE_TIMEOUT_US
+
+
+@pytest.mark.parametrize("restart_count", [1, MAX_SESSION_HEAD_COUNT])
+def test_gap_notices_after_a_complete_session_are_exact(ana, ben, restart_count):
+    ana = ana.boot_successor()
+    ben.merge_entries(ana.send_message("#all", "delivered"))
+    _, gaps = skip_sessions(ana, ben, "#all", restart_count - 1)
+    assert [gap.first_number for gap in gaps] == [1] * restart_count
 
 
 @pytest.mark.parametrize("is_isolated", [False, True])

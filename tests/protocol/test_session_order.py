@@ -9,14 +9,16 @@ from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.protocol.entries import Receipt
+from cellmesh.protocol.mail.lineage import MAX_ANCESTOR_COUNT
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.inbox_events import describe_delivery
 
 NOTICE_NAMES = {GapNoticed: "gap", HistoryReset: "reset"}
 
 
 def describe_events(events):
     return [
-        NOTICE_NAMES.get(type(event)) or event.text + " (late)" * event.is_late
+        NOTICE_NAMES.get(type(event)) or describe_delivery(event)
         for event in events
         if isinstance(event, GapNoticed | HistoryReset | MessageDelivered)
     ]
@@ -71,10 +73,10 @@ def test_linked_messages_of_unknown_age_are_not_late_after_a_reset(ana, ben, is_
     assert deliver_messages(ben, overtaken, third, second) == ["b (late)", "d", "e"]
 
 
-def test_message_that_a_reset_overtook_is_late_at_a_restarted_reader(ana, ben):
+def test_message_that_a_reset_overtook_is_marked_at_a_restarted_reader(ana, ben):
     first, overtaken = (ana.send_message("#all", text) for text in "ab")
     deliver_messages(ben, first, ana.boot_successor({}).send_message("#all", "c"))
-    assert deliver_messages(ben.boot_successor(), overtaken) == ["b (late)"]
+    assert deliver_messages(ben.boot_successor(), overtaken) == ["b (order unknown)"]
 
 
 def test_reader_that_once_lost_a_disk_gets_a_direct_message_from_a_restored_sender(ana, ben):
@@ -84,7 +86,7 @@ def test_reader_that_once_lost_a_disk_gets_a_direct_message_from_a_restored_send
     ana = ana.boot_successor().boot_successor()
     assert deliver_messages(ben, ana.send_message("#all", "a")) == ["a"]
     message = ana.boot_successor(snapshot).send_message("ben", "b")
-    assert deliver_messages(ben, message) == ["reset", "b (late)"]
+    assert deliver_messages(ben, message) == ["reset", "b (order unknown)"]
 
 
 def test_gap_at_the_start_of_a_later_session_is_not_known_to_be_beyond_the_ring(ana, ben):
@@ -139,7 +141,7 @@ def test_sender_that_knows_of_its_lost_disk_tells_a_new_reader(ana, ben, is_mess
     ana.merge_entries(other if is_message_recovered else other.session)
     messages = [ana.send_message("#all", text) for text in "cd"]
     assert deliver_messages(ben, *messages) == ["reset", "c", "d"]
-    assert deliver_messages(ben, overtaken)[-1] == "a (late)"
+    assert deliver_messages(ben, overtaken)[-1] in ("a (late)", "a (order unknown)")
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])
@@ -191,22 +193,55 @@ def test_late_mark_says_whether_it_is_proven(ana, ben):
     *_, newest = ben.merge_entries(ana.send_message("#all", "d"), created_us=ben.now_us)
     *_, late = ben.merge_entries(overtaken, created_us=DISTANT_PAST_US)
     marks = [(event.is_late, event.is_order_unknown) for event in (unproven, newest, late)]
-    assert marks == [(True, True), (False, False), (True, False)]
+    assert marks == [(False, True), (False, False), (True, False)]
 
 
-@pytest.mark.xfail(strict=True, reason="The late mark also stands for an unknown order.")
 def test_newest_message_of_unknown_age_is_not_late_after_a_wipe(ana, ben):
     deliver_messages(ben, ana.send_message("#all", "a"))
-    assert deliver_messages(ben, ana.boot_successor({}).send_message("#all", "b")) == ["reset", "b"]
+    message = ana.boot_successor({}).send_message("#all", "b")
+    assert deliver_messages(ben, message) == ["reset", "b (order unknown)"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-looks-like-restart.md"
-)
-def test_reader_that_knew_only_the_lost_session_gets_a_reset_notice(ana, ben):
-    snapshot = dict(ana.records)
-    ana = ana.boot_successor()
-    ana.send_message("#all", "overtaken")
-    ben.merge_entries(ana.session)
-    message = ana.boot_successor(snapshot).boot_successor().send_message("#all", "a")
+def restore_after_one_session(sender, reader):
+    """Return the restored sender. Of its lost disk, `reader` has only a session."""
+    snapshot = dict(sender.records)
+    sender = sender.boot_successor()
+    sender.send_message("#all", "overtaken")
+    reader.merge_entries(sender.session)
+    return sender.boot_successor(snapshot)
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+@pytest.mark.parametrize("restart_count", [1, 2, 40])
+def test_reader_that_knew_only_the_lost_session_gets_a_reset_notice(
+    ana, ben, restart_count, is_reader_restarted
+):
+    ana = restore_after_one_session(ana, ben)
+    for _ in range(restart_count):
+        ana = ana.boot_successor()
+    if is_reader_restarted:
+        ben.merge_entries(ana.session)
+        ben.context.flush_deferred_records()
+        ben = ben.boot_successor()
+    message = ana.send_message("#all", "a")
     assert deliver_messages(ben, message, created_us=ben.now_us) == ["reset", "a"]
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_restarts_give_no_reset_notice_and_name_few_ancestors(ana, ben, is_acknowledged):
+    for _ in range(2 * MAX_ANCESTOR_COUNT):
+        if is_acknowledged:
+            ana.state.acknowledge_entry(ana.session)
+        ana.context.flush_deferred_records()
+        ana = ana.boot_successor()
+        first, second = (ana.send_message("#all", text) for text in "ab")
+        assert deliver_messages(ben, first, second) == ["a", "b"]
+    assert len(first.ancestors) == (1 if is_acknowledged else MAX_ANCESTOR_COUNT)
+    assert second.ancestors == ()
+
+
+def test_two_superseded_sessions_of_one_epoch_give_a_reset_notice(ana, ben):
+    snapshot, ana = dict(ana.records), ana.boot_successor()
+    ben.merge_entries(ana.boot_successor().session, ana.session)
+    message = ana.boot_successor(snapshot).send_message("#all", "a")
+    assert deliver_messages(ben, message)[0] == "reset"

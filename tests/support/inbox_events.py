@@ -4,12 +4,16 @@ from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 
 
+def describe_delivery(event):
+    return event.text + " (late)" * event.is_late + " (order unknown)" * event.is_order_unknown
+
+
 def describe_events(events):
     descriptions = []
     for event in events:
         match event:
             case MessageDelivered():
-                descriptions.append(event.text + " (late)" * event.is_late)
+                descriptions.append(describe_delivery(event))
             case GapNoticed():
                 descriptions.append(f"gap {event.first_number}-{event.last_number}")
             case HistoryReset():

@@ -155,7 +155,20 @@ class ItemGenerator:
         has_lost_disk = len(body) % 2 == 1
         recipient = links.pop(0).recipient
         confirmed = tuple(link for link in links if is_direct(link.recipient) and link.number % 2)
-        return Message(session, number, recipient, tuple(links), body, has_lost_disk, confirmed)
+        epochs = range(session.epoch - 1, 0, -1 - number % 3)[: len(body) % 3]
+        return Message(
+            session,
+            number,
+            recipient,
+            tuple(links),
+            body,
+            has_lost_disk,
+            confirmed,
+            are_links_held=number % 3 == 0,
+            are_links_complete=number % 4 == 0,
+            ancestors=tuple((epoch, epoch % (1 << SHORT_ID_BITS)) for epoch in epochs),
+            public_key=bytes(range(KEY_SIZE_BYTES)) * (number % 5 == 0),
+        )
 
     def _draw_lost_session(self):
         return LostSession(self._draw_session())

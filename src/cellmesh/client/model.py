@@ -105,7 +105,7 @@ class InboxMessage(Struct, frozen=True, tag="message"):
     sent_at: float | None = None  # `received_at` less `delay_s` in real time; None if unknown.
     delay_s: float | None = None  # An upper bound on the time from send to delivery.
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
-    is_order_unknown: bool = False  # Then `is_late` is set too, but is not proven.
+    is_order_unknown: bool = False  # Its sender lost a disk, so it may be late or the newest.
 
 
 class InboxGap(Struct, frozen=True, tag="gap"):

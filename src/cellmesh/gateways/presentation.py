@@ -48,7 +48,9 @@ def describe_gap(gap: InboxGap) -> str:
 
 def describe_delay(message: InboxMessage) -> str | None:
     """Return a warning, unless `message` is known to have arrived promptly and in order."""
-    warnings = ["order unknown" if message.is_order_unknown else "late"] if message.is_late else []
+    warnings = (
+        ["order unknown"] if message.is_order_unknown else ["late"] if message.is_late else []
+    )
     if message.delay_s is None:
         warnings.append("send time unknown")
     elif message.delay_s >= MIN_REPORTED_DELAY_S:

@@ -91,7 +91,7 @@ def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
             event.text,
             sent_at=None if delay_s is None else received_at - delay_s / speed,
             delay_s=delay_s,
-            is_late=event.is_late,
+            is_late=event.is_late and not event.is_order_unknown,  # `7be78c5` stored both.
             is_order_unknown=event.is_order_unknown,
         )
     fields = (cursor, received_at, event.sender_name, event.sender, event.session_id)

@@ -90,7 +90,7 @@ class MessageDelivered:
     text: str
     age_us: int | None = None  # An upper bound on the time since the send; None if unknown.
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
-    is_order_unknown: bool = False  # Then `is_late` is set too, but is not proven.
+    is_order_unknown: bool = False  # Its sender lost a disk, so it may be late or the newest.
 
 
 @dataclass(frozen=True, slots=True)

@@ -145,6 +145,11 @@ class Message(SessionEntry, frozen=True, tag=3):
     body: bytes
     has_lost_disk: bool = False  # The sender knew so; its links may then omit earlier messages.
     confirmed_links: tuple[Link, ...] = ()  # Those of `links` for which the sender had a receipt.
+    are_links_held: bool = False  # With `has_lost_disk`: the sender held every linked message.
+    # `links` cover each send, since the oldest of them, that may share a reader with this one.
+    are_links_complete: bool = False
+    ancestors: tuple[tuple[int, int], ...] = ()  # Of `session`; see `mail/lineage.py`.
+    public_key: bytes = b""  # Of a walk-in sender whose identity was not yet acknowledged.
 
     @cached_property
     def id(self) -> MessageId:

@@ -43,6 +43,7 @@ from cellmesh.protocol.entries import (
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.mail.directory import Directory
 from cellmesh.protocol.mail.inbox import Inbox
+from cellmesh.protocol.mail.lineage import Ancestor, HeardSessions, OwnLineage
 from cellmesh.protocol.mail.outbox import Outbox
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.store import EntryStore, HeldEntry
@@ -67,6 +68,8 @@ class ReplicatedState:
         self.inbox = Inbox(context, self.directory)
         self.outbox = Outbox(context, self.directory, self.store)
         self.owner = Owner(context, clock, self._publish_entry)
+        self._lineage = OwnLineage(context, self.owner.session)
+        self._heard_sessions = HeardSessions(context)
         self.new_entries: list[Entry] = []  # Stored since the caller last emptied this list.
         self.unacknowledged_entries: dict[Key, Entry] = {}  # No other relay is known to hold them.
         self._copied_ids: list[MessageId] = []  # Another node holds them; not yet reported.
@@ -74,8 +77,14 @@ class ReplicatedState:
         self._restore_entries()
 
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
-        owner = self.owner
-        message = self.outbox.create_message(owner.session, recipient, text, owner.has_lost_disk)
+        message = self.outbox.create_message(
+            self.owner.session,
+            recipient,
+            text,
+            self.owner.has_lost_disk,
+            self._lineage.ancestors,
+            self._is_identity_pending(),
+        )
         self._publish_entry(message, now_us)
         return message.id
 
@@ -143,8 +152,10 @@ class ReplicatedState:
             self._copied_ids.append(entry.id)
         elif isinstance(entry, CellWrite) and entry.session == self.owner.session:
             self.owner.acknowledge_cell(entry.kind, Cell(entry.sequence, entry.value))
+        elif entry == self.owner.session:
+            self._lineage.acknowledge_session()
         # No reader can decrypt or attribute a walk-in's message without its identity.
-        if ("member", self._context.address) not in self.unacknowledged_entries:
+        if not self._is_identity_pending():
             while self._copied_ids:
                 self.outbox.acknowledge_message(self._copied_ids.pop(0))
 
@@ -217,6 +228,9 @@ class ReplicatedState:
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
 
+    def _is_identity_pending(self) -> bool:
+        return ("member", self._context.address) in self.unacknowledged_entries
+
     def _restore_entries(self) -> None:
         context, store = self._context, self.store
         entries = [held.entry for held in store.entries.values()]
@@ -263,12 +277,23 @@ class ReplicatedState:
             ):
                 self.inbox.note_session_start(held, record.learned_us)
                 self.inbox.note_unordered_sessions(held, session, is_later, now_us)
+            self._heard_sessions.add_session(held)
+            self._heard_sessions.add_session(session)
+            self._compare_lineage(session, (), now_us)
             if session.epoch == held.epoch:  # The stores drop one, so its owner may never hear it.
                 lost = LostSession(min(held, session, key=lambda each: each.order))
                 if self.store.is_new(lost):
                     self._add_entry(lost, DISTANT_PAST_US, now_us)
 
+    def _compare_lineage(
+        self, session: Session, ancestors: tuple[Ancestor, ...], now_us: int
+    ) -> None:
+        for other in self._heard_sessions.list_conflicts(session, ancestors):
+            self.inbox.note_unordered_sessions(other, session, False, now_us)
+
     def _publish_entry(self, entry: Entry, now_us: int, created_us: int | None = None) -> None:
+        if isinstance(entry, Session):
+            self._lineage.start_session(entry)
         if self.store.is_new(entry):
             self._add_entry(entry, now_us if created_us is None else created_us, now_us)
             self.unacknowledged_entries[entry.key] = entry
@@ -316,6 +341,7 @@ class ReplicatedState:
                     self.replica.add_member(entry.owner, now_us)
                     self.inbox.deliver_messages(entry.owner, now_us)
             case Message():
+                self._compare_lineage(entry.session, entry.ancestors, now_us)
                 self.inbox.add_message(entry, created_us, now_us)
             case Receipt():
                 self.unacknowledged_entries.pop(("message", *entry.id), None)

@@ -75,6 +75,11 @@ class GapTimer:
         # A node can lose its disk without noticing, so a prospect without proof is bounded.
         return min(max(since_us, prospect_us), since_us + GONE_TIMEOUT_US) + self.timeout_us
 
+    def get_key_deadline_us(self, sender: int, since_us: int) -> int:
+        """Return until when `sender` may still supply its public key, awaited since `since_us`."""
+        heard_us = self._state.replica.heard_us[sender]
+        return max(since_us, heard_us, self._resumed_us) + GONE_TIMEOUT_US
+
     def _get_report_timeout_us(self) -> int:
         member_count = self._state.directory.count_members()
         return GAP_TIMEOUT_CYCLES * self._grid.get_report_interval_us(member_count)

@@ -374,9 +374,9 @@ class Repair:
             topics = set(inbox.recipient_names)
         if self._state.directory.get_member(sender) is None:
             self.request_scope(get_bucket_scope(CELLS_TOPIC, sender))
-            if is_direct(message.recipient):
-                return False  # It cannot be read without the sender's key.
-            if not topics:  # It lacks only the sender's name, whose repair may take an hour.
+            if is_direct(message.recipient) and not self._state.directory.get_public_key(sender):
+                progress_us = max(progress_us, self.gap_timer.get_key_deadline_us(sender, since_us))
+            elif not topics:  # It lacks only the sender's name, whose repair may take an hour.
                 return now_us >= since_us + 2 * self.settle_us
         due_us = self.gap_timer.get_deadline_us(message, max(since_us, progress_us))
         if inbox.is_beyond_ring(sender):

@@ -11,9 +11,17 @@ class Directory:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._walk_ins: dict[int, Member] = {}
+        self._public_keys: dict[int, bytes] = {}  # From messages, for lack of a walk-in's identity.
 
     def add_member(self, member: Member) -> None:
         self._walk_ins[member.address] = member
+
+    def add_public_key(self, address: int, public_key: bytes) -> None:
+        self._public_keys[address] = public_key
+
+    def get_public_key(self, address: int) -> bytes | None:
+        member = self.get_member(address)
+        return self._public_keys.get(address) if member is None else member.public_key
 
     def get_member(self, address: int) -> Member | None:
         return self._context.network.roster.get(address) or self._walk_ins.get(address)
@@ -55,7 +63,6 @@ class Directory:
 
     def get_pairwise_key(self, address: int) -> bytes:
         """Raise ValueError if the node's public key is unknown or invalid."""
-        member = self.get_member(address)
-        if member is None:
+        if (public_key := self.get_public_key(address)) is None:
             raise ValueError(f"the public key of address={address} is unknown")
-        return derive_pairwise_key(self._context.provisioning.private_key, member.public_key)
+        return derive_pairwise_key(self._context.provisioning.private_key, public_key)

@@ -9,7 +9,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.protocol.entries import Link, Message, Receipt, Session, get_short_id
 from cellmesh.protocol.mail.directory import Directory
-from cellmesh.protocol.mail.recipients import get_channel_code
+from cellmesh.protocol.mail.recipients import get_channel_code, is_direct
 from cellmesh.protocol.text import decompress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data
@@ -30,6 +30,8 @@ class SenderState(msgspec.Struct, array_like=True):
     evicted_numbers: dict[int, int] = {}
     gap_ranges: dict[int, list[tuple[int, int]]] = {}  # By session id: (first, last number).
     is_cursor_migrated: bool = False  # Then `last_session` may have had no message to this reader.
+    # (session id, number) of the held messages that a cursor has passed, but the inbox lacks.
+    withheld_ids: list[tuple[int, int]] = []
 
     def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
         """A migrated record has only the end of the last range."""
@@ -63,8 +65,12 @@ def _sort_messages(messages: list[ReceivedMessage]) -> None:
     )
 
 
-def _may_hide_links(message: Message, link: Link) -> bool:
-    """Return whether the first messages of the session of `link` may name earlier sessions."""
+def _may_hide_links(message: Message, link: Link, cursors: dict[int, int]) -> bool:
+    """Return whether the first messages of the session of `link` may name missing ones."""
+    if message.are_links_complete and any(
+        each.number <= cursors.get(each.session_id, 0) for each in message.links
+    ):
+        return False
     session = message.session
     is_first = get_short_id(link.session_id) == session.history_id
     # A sender that learns of a lost disk starts a new history on its present one.
@@ -91,11 +97,17 @@ class Inbox:
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
+        self._keyless_messages: dict[int, list[ReceivedMessage]] = {}  # Gap-noticed, by sender.
+        self._stored_withheld_ids = {
+            (sender, *key) for sender, state in self._senders.items() for key in state.withheld_ids
+        }
         self.receipts: list[Receipt] = []  # To be published.
 
     def add_message(self, message: Message, sent_us: int, now_us: int) -> None:
         """Take a message that has just been stored."""
         if self._is_addressed(message):
+            if message.public_key:
+                self._directory.add_public_key(message.owner, message.public_key)
             self.note_session_start(message.session, now_us)
             state = self._get_state(message.owner)
             state.is_reset_due |= message.has_lost_disk and not state.has_reset
@@ -132,7 +144,8 @@ class Inbox:
         """Take a message that was found on the disk."""
         if self._is_addressed(message):
             cursors = self._get_state(message.owner).cursors
-            if message.number > cursors.get(message.session.session_id, 0):
+            is_withheld = message.id in self._stored_withheld_ids
+            if message.number > cursors.get(message.session.session_id, 0) or is_withheld:
                 self.add_message(message, DISTANT_PAST_US, 0)
 
     def note_session_start(self, session: Session, started_us: int) -> None:
@@ -171,9 +184,10 @@ class Inbox:
         return (sender, link.session_id) in self._fresh_sessions
 
     def is_in_history(self, message: Message, link: Link) -> bool:
-        """Return whether `link` is known to name a message of the history of `message`."""
+        """Return whether `link` is known to name a message on the disk that sent `message`."""
         session = message.session
-        if not message.has_lost_disk or link.session_id == session.session_id:
+        is_same_session = link.session_id == session.session_id
+        if not message.has_lost_disk or message.are_links_held or is_same_session:
             return True
         last = self._get_state(session.owner).last_session
         if last is not None and last.session_id == link.session_id:
@@ -216,7 +230,10 @@ class Inbox:
         )
 
     def deliver_messages(self, sender: int, now_us: int) -> None:
-        messages = self.blocked_messages.get(sender, [])
+        messages = self.blocked_messages.setdefault(sender, [])
+        if sender in self._keyless_messages and self._directory.get_public_key(sender):
+            messages += self._keyless_messages.pop(sender)
+            _sort_messages(messages)
         while self._directory.get_member(sender) and (
             ready := [each for each in messages if not self.list_missing_links(each.message)]
         ):
@@ -225,15 +242,30 @@ class Inbox:
         if not messages:
             self.blocked_messages.pop(sender, None)
             self._overheard_ids.pop(sender, None)
+        self._store_withheld_ids(sender, messages + self._keyless_messages.get(sender, []))
 
     def skip_gap(self, sender: int, now_us: int) -> None:
         """Deliver the first blocked message, after notices for whatever it waits for."""
-        message, sent_us, _ = self.blocked_messages[sender].pop(0)
+        received = self.blocked_messages[sender].pop(0)
+        message, sent_us, _ = received
         while links := self.list_missing_links(message):
             link = links[-1]
-            self._notice_gap(sender, link.session_id, link.number, _may_hide_links(message, link))
+            may_hide_links = _may_hide_links(message, link, self._get_state(sender).cursors)
+            self._notice_gap(sender, link.session_id, link.number, may_hide_links)
         self._deliver_message(message, sent_us, now_us)
+        if is_direct(message.recipient) and self._directory.get_public_key(sender) is None:
+            self._keyless_messages.setdefault(sender, []).append(received)
         self.deliver_messages(sender, now_us)
+
+    def _store_withheld_ids(self, sender: int, messages: list[ReceivedMessage]) -> None:
+        """Record which of the undelivered `messages` a boot would take for delivered ones."""
+        if (state := self._senders.get(sender)) is None:
+            return
+        keys = (each.message.id[1:] for each in messages)
+        withheld_ids = [key for key in keys if key[1] <= state.cursors.get(key[0], 0)]
+        if withheld_ids != state.withheld_ids:
+            state.withheld_ids = withheld_ids
+            self._context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
 
     def _note_backlog(self, sender: int, sent_us: int, now_us: int) -> bool:
         """Renew the wait for `sender` if it began after `sent_us`; return whether it did."""
@@ -301,7 +333,7 @@ class Inbox:
                 self.recipient_names[message.recipient],
                 text,
                 None if sent_us == DISTANT_PAST_US else now_us - sent_us,
-                is_late or is_order_unknown,
+                is_late,
                 is_order_unknown,
             )
         )

@@ -7,6 +7,7 @@ from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, Recei
 from cellmesh.protocol.entries import Link, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.directory import Directory
+from cellmesh.protocol.mail.lineage import Ancestor
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.text import compress_text
@@ -61,7 +62,13 @@ class Outbox:
         return [key for key, sent in self._ring.items() if sent.state is WriteState.PENDING]
 
     def create_message(
-        self, session: Session, recipient_name: str, text: str, has_lost_disk: bool
+        self,
+        session: Session,
+        recipient_name: str,
+        text: str,
+        has_lost_disk: bool,
+        ancestors: tuple[Ancestor, ...],
+        is_identity_pending: bool,
     ) -> Message:
         """Append to the ring. The caller stores the message in the same sync."""
         recipient = self._directory.resolve_recipient(recipient_name)
@@ -79,7 +86,24 @@ class Outbox:
         has_lost_disk |= any(each.recipient != session.owner for each in self._recovered_links)
         links = self._list_all_links(link)
         confirmed_links = tuple(filter(self._has_receipt, links))
-        message = Message(session, number, recipient, links, body, has_lost_disk, confirmed_links)
+        # Every reader gets an earlier message of this session first, which names the ancestors.
+        has_predecessor = any(
+            each.session_id == session.session_id and (key or each.recipient == recipient)
+            for each in links
+        )
+        message = Message(
+            session,
+            number,
+            recipient,
+            links,
+            body,
+            has_lost_disk,
+            confirmed_links,
+            are_links_held=has_lost_disk and all(map(self._is_held, links)),
+            are_links_complete=self._are_links_complete(link, links),
+            ancestors=() if has_predecessor else ancestors,
+            public_key=self._context.member.public_key if key and is_identity_pending else b"",
+        )
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
         self._set_state(sent, WriteState.PENDING)
@@ -145,6 +169,26 @@ class Outbox:
             ):
                 heads.append(link)
         return heads
+
+    def _are_links_complete(self, new: Link, links: tuple[Link, ...]) -> bool:
+        """Return whether `links` name an earlier session, and omit no send since the oldest."""
+        remaining_links = {link for link in links if link.session_id != new.session_id}
+        for sent in reversed(self._ring.values()) if remaining_links else ():
+            link = sent.link
+            if (
+                link.session_id != new.session_id
+                and self._may_share_reader(link.recipient, new.recipient)
+                and not any(_covers_link(each, link, new) for each in links)
+            ):
+                return False
+            remaining_links.discard(link)
+            if not remaining_links:
+                return all(index <= sent.index for index in self._recovered_links.values())
+        return False
+
+    def _is_held(self, link: Link) -> bool:
+        message_id = MessageId(self._context.address, link.session_id, link.number)
+        return self._store.get_message(message_id) is not None
 
     def _has_receipt(self, link: Link) -> bool:
         message_id = MessageId(self._context.address, link.session_id, link.number)

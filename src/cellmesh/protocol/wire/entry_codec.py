@@ -16,7 +16,7 @@ from cellmesh.protocol.entries import (
     WalkIn,
 )
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
-from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
+from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, MAX_NODE_COUNT, Network
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter
 from cellmesh.protocol.wire.frames import FrameOrigin
@@ -85,8 +85,31 @@ def _write_message(writer: BitWriter, message: Message) -> None:
         if is_direct(link.recipient):
             writer.write_flag(link in message.confirmed_links)
         session_id, number = link.session_id, link.number
-    writer.write_flag(message.has_lost_disk)
+    flags = (message.has_lost_disk, message.are_links_held, message.are_links_complete)
+    if writer.write_flag(any((*flags, message.ancestors, message.public_key))):
+        for flag in flags:
+            writer.write_flag(flag)
+        _write_ancestors(writer, message)
+        if writer.write_flag(bool(message.public_key)):
+            writer.write_bytes(message.public_key)
     writer.write_sized_bytes(message.body)
+
+
+def _write_ancestors(writer: BitWriter, message: Message) -> None:
+    writer.write_unsigned(len(message.ancestors))
+    later_epoch = message.session.epoch
+    for epoch, short_id in message.ancestors:
+        writer.write_unsigned(later_epoch - 1 - epoch)
+        writer.write_bits(short_id, SHORT_ID_BITS)
+        later_epoch = epoch
+
+
+def _read_ancestors(reader: BitReader, epoch: int) -> tuple[tuple[int, int], ...]:
+    ancestors = []
+    for _ in range(reader.read_unsigned()):
+        epoch -= 1 + reader.read_unsigned(0, epoch - 2)
+        ancestors.append((epoch, reader.read_bits(SHORT_ID_BITS)))
+    return tuple(ancestors)
 
 
 def _read_message(reader: BitReader, session: Session) -> Message:
@@ -101,9 +124,19 @@ def _read_message(reader: BitReader, session: Session) -> Message:
         links.append(Link(link_recipient, session_id, number))
         if is_direct(link_recipient) and reader.read_flag():
             confirmed_links.append(links[-1])
-    has_lost_disk, body = reader.read_flag(), reader.read_sized_bytes()
+    has_options = reader.read_flag()
     return Message(
-        session, own_number, recipient, tuple(links), body, has_lost_disk, tuple(confirmed_links)
+        session,
+        own_number,
+        recipient,
+        tuple(links),
+        confirmed_links=tuple(confirmed_links),
+        has_lost_disk=has_options and reader.read_flag(),
+        are_links_held=has_options and reader.read_flag(),
+        are_links_complete=has_options and reader.read_flag(),
+        ancestors=_read_ancestors(reader, session.epoch) if has_options else (),
+        public_key=reader.read_bytes(KEY_SIZE_BYTES) if has_options and reader.read_flag() else b"",
+        body=reader.read_sized_bytes(),
     )
 
 

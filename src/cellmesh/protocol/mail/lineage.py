@@ -1,0 +1,64 @@
+"""Detects a restored disk: an owner that keeps its disk has one session in each epoch."""
+
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.entries import Session, get_short_id
+
+ANCESTORS_KEY = "ancestors"
+HEARD_SESSIONS_KEY_PREFIX = "heard-sessions/"
+MAX_ANCESTOR_COUNT = 8  # Each adds 17 bits to a session's first message to each recipient.
+MAX_HEARD_SESSION_COUNT = 8  # For each owner.
+
+Ancestor = tuple[int, int]  # (epoch, short id)
+
+
+def create_ancestor(session: Session) -> Ancestor:
+    return session.epoch, get_short_id(session.session_id)
+
+
+class OwnLineage:
+    """The sessions that this disk has run, from the last one that a relay acknowledged."""
+
+    def __init__(self, context: NodeContext, stored_session: Session) -> None:
+        self._context = context
+        default = (create_ancestor(stored_session),) if stored_session.session_id else ()
+        self._lineage: tuple[Ancestor, ...] = context.load_record(
+            ANCESTORS_KEY, default, tuple[Ancestor, ...]
+        )
+        self.ancestors: tuple[Ancestor, ...] = ()  # Of the current session, newest first.
+
+    def start_session(self, session: Session) -> None:
+        """Keep the oldest, since lost sessions have the epochs that follow the restored one."""
+        self.ancestors = self._lineage[:1] + self._lineage[1:][1 - MAX_ANCESTOR_COUNT :]
+        self._lineage = (create_ancestor(session), *self.ancestors)
+        self._context.store_record(ANCESTORS_KEY, self._lineage)
+
+    def acknowledge_session(self) -> None:
+        self._lineage = self._lineage[:1]
+        self._context.defer_record(ANCESTORS_KEY, self._lineage)
+
+
+class HeardSessions:
+    """The last sessions that this reader has heard of, for each owner that has had several."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        records = context.load_records(HEARD_SESSIONS_KEY_PREFIX, tuple[Session, ...])
+        self._sessions: dict[int, tuple[Session, ...]] = {
+            int(owner): sessions for owner, sessions in records
+        }
+
+    def add_session(self, session: Session) -> None:
+        if session not in (sessions := self._sessions.get(session.owner, ())):
+            sessions = (*sessions, session)[-MAX_HEARD_SESSION_COUNT:]
+            self._sessions[session.owner] = sessions
+            self._context.defer_record(f"{HEARD_SESSIONS_KEY_PREFIX}{session.owner}", sessions)
+
+    def list_conflicts(self, session: Session, ancestors: tuple[Ancestor, ...]) -> list[Session]:
+        """Return its history's other sessions with the epoch of `session` or of an ancestor."""
+        short_ids = dict((create_ancestor(session), *ancestors))
+        return [
+            other
+            for other in self._sessions.get(session.owner, ())
+            if other.history_id == session.history_id
+            and short_ids.get(other.epoch) not in (None, get_short_id(other.session_id))
+        ]
