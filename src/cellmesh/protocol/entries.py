@@ -59,7 +59,7 @@ class Session(BaseEntry, frozen=True, tag=0):
     def key(self) -> Key:
         return ("session", self.owner)
 
-    @cached_property
+    @property
     def order(self) -> tuple[int, ...]:
         return (self.epoch, self.session_id)
 

@@ -1,5 +1,7 @@
 """Bit coding of entries. An entry of the frame's own session omits its owner and session id."""
 
+from functools import lru_cache
+
 from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, TELEMETRY, TEXT_KINDS
 from cellmesh.protocol.entries import (
     SESSION_ID_BITS,
@@ -59,14 +61,27 @@ def _write_session(writer: BitWriter, session: Session, origin: FrameOrigin | No
         writer.write_bits(session.inherited_history_id, SHORT_ID_BITS)
 
 
+@lru_cache(maxsize=2 * MAX_NODE_COUNT)
+def _intern_session(owner: int, epoch: int, session_id: int, history_id: int = 0) -> Session:
+    """Return one object for equal sessions, which every stored message would otherwise repeat."""
+    return Session(owner, epoch, session_id, history_id)
+
+
+@lru_cache(maxsize=MAX_NODE_COUNT)
+def _intern_public_key(public_key: bytes) -> bytes:
+    return public_key
+
+
 def _read_session(reader: BitReader, origin: FrameOrigin | None) -> Session:
     if origin is not None and reader.read_flag():
         owner, session_id = origin[:2]
     else:
         owner, session_id = reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS)
     if reader.read_flag():
-        return Session(owner, 1, session_id)
-    return Session(owner, reader.read_unsigned(2), session_id, reader.read_bits(SHORT_ID_BITS))
+        return _intern_session(owner, 1, session_id)
+    return _intern_session(
+        owner, reader.read_unsigned(2), session_id, reader.read_bits(SHORT_ID_BITS)
+    )
 
 
 def _write_message(writer: BitWriter, message: Message) -> None:
@@ -135,7 +150,9 @@ def _read_message(reader: BitReader, session: Session) -> Message:
         are_links_held=has_options and reader.read_flag(),
         are_links_complete=has_options and reader.read_flag(),
         ancestors=_read_ancestors(reader, session.epoch) if has_options else (),
-        public_key=reader.read_bytes(KEY_SIZE_BYTES) if has_options and reader.read_flag() else b"",
+        public_key=_intern_public_key(reader.read_bytes(KEY_SIZE_BYTES))
+        if has_options and reader.read_flag()
+        else b"",
         body=reader.read_sized_bytes(),
     )
 
