@@ -229,6 +229,24 @@ def test_direct_message_keeps_a_recipient_that_was_just_typed(page, stub_node):
     assert page.locator("#recipient").input_value() == "#all"
 
 
+def test_question_clears_a_recipient_that_has_the_focus_since_the_last_send(page, stub_node):
+    page.locator("#text").fill("hold")
+    page.locator("#recipient").fill("ben")
+    page.keyboard.press("Enter")
+    expect_draft(page, "ben", "")
+    stub_node.deliver_message(1, "base", "where to?")
+    expect_draft(page, "", "")
+
+
+def test_new_tab_takes_its_conversation_and_draft_from_one_tab(page):
+    open_conversation(page, "#command")
+    open_conversation(open_second_tab(page), "#all")
+    page.locator("#text").fill("first tab")
+    new_tab = open_second_tab(page)
+    expect_draft(new_tab, "#command", "first tab")
+    expect(new_tab.get_by_label("Show messages")).to_have_value("#command")
+
+
 def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
     page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
     page.route("**/api/messages", lambda route: route.abort(), times=1)
@@ -322,16 +340,23 @@ def test_open_page_marks_a_message_that_was_lost_while_no_gateway_ran(browser, s
 
 
 @pytest.mark.parametrize("is_gateway_restarted", [False, True])
-def test_delivered_message_that_the_node_lacks_is_marked(browser, stub_node, is_gateway_restarted):
+@pytest.mark.parametrize(
+    ("recipient", "state", "label"),
+    [("ben", "delivered", "✓ Delivered"), ("#all", "acknowledged", "another radio has it")],
+    ids=["direct", "channel"],
+)
+def test_delivered_message_that_the_node_lacks_is_marked(
+    browser, stub_node, is_gateway_restarted, recipient, state, label
+):
     with contextlib.ExitStack() as gateways:
         gateway = gateways.enter_context(run_gateway("web", stub_node.data_directory, "base"))
         with open_page(browser, gateway.address) as page:
             row = page.locator("#message-list li")
             expect(page.locator("#node-name")).to_have_text("base")
-            send_page_message(page, "ben", "pull back")
+            send_page_message(page, recipient, "pull back")
             expect(row).to_contain_text("Pending")
-            stub_node.set_message_state(0, "delivered")
-            expect(row).to_contain_text("✓ Delivered")
+            stub_node.set_message_state(0, state)
+            expect(row).to_contain_text(label)
             if is_gateway_restarted:
                 gateways.close()
             stub_node.stop()

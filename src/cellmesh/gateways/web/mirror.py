@@ -64,7 +64,7 @@ class MessageEntry(Struct, frozen=True):
     delay_warning: str | None = None
     idempotency_key: str | None = None
     sort_key: float = 0  # `timestamp`, unless a step of the clock would reorder the entries.
-    is_unlisted: bool = False  # It was delivered, but the node no longer lists it.
+    is_unlisted: bool = False  # It reached its final state, but the node no longer lists it.
 
     def is_unfinished(self) -> bool:
         is_direct = not self.recipient.startswith("#")
@@ -211,7 +211,7 @@ class NodeMirror(NodeFollower):
                 continue
             if entry.is_unfinished():
                 self._add_entry(replace(entry, state="lost"))
-            elif entry.state == "delivered":
+            elif entry.state in ("acknowledged", "delivered"):
                 self._add_entry(replace(entry, is_unlisted=True))
         for message in messages:
             self._add_entry(self._create_sent_entry(message, self._sent_sort_key))

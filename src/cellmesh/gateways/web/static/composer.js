@@ -114,7 +114,7 @@ export class Composer {
     const draft = readForm();
     const hasFocus = (id) => document.activeElement === getElement(id);
     const isInUse =
-      draft.text || hasFocus("recipient") || (this.#isRecipientTyped && hasFocus("text"));
+      draft.text || (this.#isRecipientTyped && (hasFocus("recipient") || hasFocus("text")));
     if (isInUse || isSameRecipient(draft.recipient, recipient)) return;
     this.#fillForm({ recipient: "", text: "" });
   }

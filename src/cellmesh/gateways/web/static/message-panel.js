@@ -119,8 +119,11 @@ export class MessagePanel {
   #markLostEntries() {
     for (const key of this.#unverifiedKeys) {
       const entry = this.#entries.get(key);
-      if (isUnfinished(entry)) this.#entries.set(key, { ...entry, state: "lost" });
-      if (entry.state === "delivered") this.#entries.set(key, { ...entry, is_unlisted: true });
+      if (isUnfinished(entry)) {
+        this.#entries.set(key, { ...entry, state: "lost" });
+      } else if (["acknowledged", "delivered"].includes(entry.state)) {
+        this.#entries.set(key, { ...entry, is_unlisted: true });
+      }
     }
     this.#unverifiedKeys.clear();
   }

@@ -5,6 +5,7 @@ import { createBadge, createElement } from "./dom.js";
 import { formatTimestamp } from "./format.js";
 
 function createStateBadge({ state, recipient, delay_warning, is_unlisted }) {
+  if (is_unlisted) return createBadge(`Was ${state}, but a restore may have erased it`, "warning");
   switch (state) {
     case "pending":
       return createBadge("Pending: no other radio has it yet", "warning");
@@ -13,9 +14,7 @@ function createStateBadge({ state, recipient, delay_warning, is_unlisted }) {
         ? createBadge("Acknowledged: another radio has it")
         : createBadge("Acknowledged, not delivered yet", "warning");
     case "delivered":
-      return is_unlisted
-        ? createBadge("Was delivered, but a restore may have erased it", "warning")
-        : createBadge("✓ Delivered", "success");
+      return createBadge("✓ Delivered", "success");
     case "expired":
       return createBadge("Expired: no receipt, and your radio has stopped trying", "danger");
     case "lost":

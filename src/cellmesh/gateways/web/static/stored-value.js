@@ -16,21 +16,22 @@ function storeValue(storageName, key, value) {
   }
 }
 
+const tabValues = new Map(); // This tab's own values, by key.
+
 export class StoredValue {
   #key;
   #value;
-  #storageNames;
 
   /**
    * With `handleChange`, all tabs share the value. Without it each tab has its own, and a new tab
-   * starts with the one that was written last.
+   * starts with all the values of the tab that wrote last, since they depend on one another.
    */
   constructor(key, defaultValue, handleChange = null) {
     this.#key = key;
-    this.#storageNames = handleChange ? ["localStorage"] : ["sessionStorage", "localStorage"];
-    const values = this.#storageNames.map((name) => loadValue(name, key));
+    const storageNames = handleChange ? ["localStorage"] : ["sessionStorage", "localStorage"];
+    const values = storageNames.map((name) => loadValue(name, key));
     this.#value = values.find((value) => value !== null) ?? defaultValue;
-    if (!handleChange) storeValue("sessionStorage", key, this.#value);
+    if (!handleChange) this.#storeTabValue();
     addEventListener("storage", (event) => {
       if (!handleChange || event.key !== key) return;
       this.#value = loadValue("localStorage", key) ?? defaultValue;
@@ -44,6 +45,16 @@ export class StoredValue {
 
   set value(value) {
     this.#value = value;
-    for (const name of this.#storageNames) storeValue(name, this.#key, value);
+    if (tabValues.has(this.#key)) {
+      this.#storeTabValue();
+      for (const entry of tabValues) storeValue("localStorage", ...entry);
+    } else {
+      storeValue("localStorage", this.#key, value);
+    }
+  }
+
+  #storeTabValue() {
+    tabValues.set(this.#key, this.#value);
+    storeValue("sessionStorage", this.#key, this.#value);
   }
 }
