@@ -7,8 +7,8 @@
 - **Cause:** Only an ACK renewed the 5 s deadline. After a setting, the CLI ignores the reply and
   stays until its timeout.
 - **Fix:** Every packet and reply renews the deadline. A lost or superseded write gets a NAK. A
-  client that is no phone app consumes nothing once it has sent a packet other than a text.
+  client consumes nothing once it has sent a packet other than a text.
 - **Cost:** A program that sends a setting and then listens leaves its texts for the next client.
 - **Test:** `test_client_that_waited_for_a_nak_consumes_nothing`,
-  `test_only_a_phone_app_consumes_texts_after_a_setting` in `tests/gateways/test_meshtastic_backlog.py`.
+  `test_client_consumes_nothing_after_a_setting` in `tests/gateways/test_meshtastic_backlog.py`.
   `test_message_that_the_node_has_lost_gets_nak` in `tests/gateways/test_meshtastic_session.py`.

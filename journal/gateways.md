@@ -50,7 +50,7 @@ socket buffer. The protocol has no receipts.
 |---|---|
 | Advance at the client's next frame | Not enough. The library's heartbeat has its own thread, so it continues when the reader hangs. It also comes only every 300 s, so each `--listen` would repeat up to 5 minutes. |
 | Advance at an orderly close | Chosen. A socket that closes with unread data sends a reset. The library shuts down its sending side first, so the gateway waits 1 s for a reset after the end of the stream. |
-| Both | Chosen for phone apps, which are recognized by their two-stage handshake. A port forwarder reads and closes in order for a phone that hangs. |
+| Both | Chosen for a client in the first of a phone app's two handshake stages. A port forwarder reads and closes in order for a phone that hangs. After the second stage, [nothing is consumed](bug-phone-consumes-unread-texts.md). |
 
 The cost is that a reset repeats the whole connection's texts. A client that reads a text from its
 socket and hangs before showing it is not detected.

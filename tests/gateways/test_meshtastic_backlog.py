@@ -115,11 +115,11 @@ def test_client_that_waits_for_acknowledgement_consumes_nothing(stub_node):
         assert read_backlog(gateway, stub_node) == ["not printed"]
 
 
-def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
+def test_client_without_nodes_consumes_only_texts_before_its_last_frame(stub_node):
     with start_gateway(stub_node) as gateway:
-        with open_reader(gateway, (69420, 69421)) as client:
-            stub_node.deliver_message(1, "#all", "read by the app")
-            assert read_entry(client) == "read by the app"
+        with open_reader(gateway, (69420,)) as client:
+            stub_node.deliver_message(1, "#all", "read by the client")
+            assert read_entry(client) == "read by the client"
             time.sleep(MIN_READER_DURATION_S)
             client.send_message(heartbeat={})
             assert next(client.messages).HasField("queueStatus")
@@ -211,11 +211,11 @@ def test_client_that_waited_for_a_nak_consumes_nothing(stub_node):
 
 
 @pytest.mark.parametrize(
-    ("config_ids", "expected_backlog"),
-    [((5,), ["hello"]), ((69420,), ["hello"]), ((69420, 69421), [])],
+    "config_ids",
+    [(5,), (69420,), (69420, 69421)],
     ids=["cli", "cli_without_nodes", "phone_app"],
 )
-def test_only_a_phone_app_consumes_texts_after_a_setting(stub_node, config_ids, expected_backlog):
+def test_client_consumes_nothing_after_a_setting(stub_node, config_ids):
     with start_gateway(stub_node) as gateway:
         with open_reader(gateway, config_ids) as client:
             client.send_packet(**create_admin_packet(reboot_seconds=1))
@@ -225,7 +225,7 @@ def test_only_a_phone_app_consumes_texts_after_a_setting(stub_node, config_ids, 
             time.sleep(MIN_READER_DURATION_S + 0.5)
             client.send_message(heartbeat={})
             assert next(client.messages).HasField("queueStatus")
-        assert read_backlog(gateway, stub_node) == expected_backlog
+        assert read_backlog(gateway, stub_node) == ["hello"]
 
 
 def test_client_that_reconnects_gets_its_acknowledgement_and_consumes_nothing(stub_node):
@@ -257,8 +257,8 @@ def test_phone_that_is_lost_in_its_first_stage_consumes_nothing(stub_node):
 
 def test_heartbeat_that_crosses_a_text_does_not_consume_it(stub_node):
     with start_gateway(stub_node) as gateway:
-        with open_reader(gateway, (69420, 69421)) as client:
-            stub_node.deliver_message(1, "#all", "read by the app")
+        with open_reader(gateway, (69420,)) as client:
+            stub_node.deliver_message(1, "#all", "read by the client")
             read_entry(client)
             time.sleep(MIN_READER_DURATION_S)
             for text in ("in flight", "also in flight"):
@@ -306,10 +306,6 @@ def test_node_list_that_stays_connected_consumes_nothing(stub_node):
         assert read_backlog(gateway, stub_node) == ["not printed"]
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-phone-consumes-unread-texts.md"
-)
 def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
     with start_gateway(stub_node) as gateway:
         with open_reader(gateway, (69420, 69421)) as client:
@@ -319,3 +315,44 @@ def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
             client.send_message(heartbeat={})  # The app sent it before the text.
             read_remaining_data(client)
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
+
+
+@pytest.mark.parametrize("is_second_stage_late", [False, True])
+def test_consumed_texts_reach_a_phone_app_and_are_reported_to_other_clients(
+    stub_node, is_second_stage_late
+):
+    def read_notice(client):
+        messages = client.read_until(
+            lambda message: message.HasField("clientNotification") or message.HasField("packet")
+        )
+        return messages[-1].clientNotification.message
+
+    with NodeClient(stub_node.data_directory, stub_node.name) as node:
+        node.send_message("ben", "pull back")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            consumed_texts = [read_entry(client), read_entry(client)]
+            time.sleep(MIN_READER_DURATION_S)
+        stub_node.deliver_message(1, "base", "unread")
+        with open_reader(gateway) as client:
+            assert "up to cursor=1 are not sent" in read_notice(client)
+        with open_reader(gateway, (69420,)) as phone:
+            if is_second_stage_late:
+                assert read_entry(phone) == "unread"
+            phone.read_handshake(69421)
+            assert [read_entry(phone) for _ in range(3)] == [*consumed_texts, "unread"]
+
+
+def test_client_that_leaves_while_the_gateway_is_paused_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "not printed"
+            client.send_packet(b"x" * 201)  # Its NAK renews the deadline.
+            client.read_routing()
+            gateway.process.send_signal(signal.SIGSTOP)
+        time.sleep(READER_DURATION_S)
+        gateway.process.send_signal(signal.SIGCONT)
+        assert read_backlog(gateway, stub_node) == ["not printed"]

@@ -1,18 +1,39 @@
-"""The sending side of a client's socket, and what TCP reveals about the client's reads."""
+"""A client's socket, and what TCP reveals about the client's reads."""
 
 import contextlib
+import io
+import math
 import select
 import socket
+import time
+from typing import Any
 
 from cellmesh.gateways.meshtastic.framing import encode_frame
 
 # The official library closes its socket up to 0.25 s after it shuts down the sending side.
 RESET_TIMEOUT_MS = 1000
+POLL_INTERVAL_MS = 200
 
 
-class ClientConnection:
+class ClientConnection(io.RawIOBase):
     def __init__(self, client_socket: socket.socket) -> None:
         self._socket = client_socket
+        # The latest `time.monotonic` at which the stream had not ended. The time at which its end
+        # is read is only an upper bound, since this process may have been paused.
+        self.last_open_time_s = -math.inf
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        poller = select.poll()
+        poller.register(self._socket, select.POLLIN)
+        while True:
+            now_s = time.monotonic()
+            if poller.poll(0):
+                return self._socket.recv_into(buffer)
+            self.last_open_time_s = now_s
+            poller.poll(POLL_INTERVAL_MS)
 
     def send_payloads(self, payloads: list[bytes]) -> None:
         """Never raises: a client's last packet must be executed even if it has disconnected."""

@@ -5,19 +5,21 @@ import time
 from collections import deque
 
 from cellmesh.gateways.meshtastic.backlog import ReadState
+from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID, WITHOUT_NODES_CONFIG_ID
 
 # The backlog advances only for a client that stays this long after its handshake and its last
 # reply, because `meshtastic --info` and `--sendtext --ack` print no received messages.
 MIN_READER_DURATION_S = 5.0
-# A phone's frame that arrives sooner after a text may have been sent before the text reached it.
+# A forwarded frame that arrives sooner after a text may have been sent before the text was read.
 MAX_ROUND_TRIP_S = 5.0
 
 
 class ReadTracker:
     """Each `state` parameter covers all that the connection has forwarded so far."""
 
-    def __init__(self) -> None:
+    def __init__(self, connection: ClientConnection) -> None:
+        self._connection = connection
         self.read_state: ReadState | None = None  # Valid unless the connection is reset.
         self.has_sent_command = False  # A packet other than a text.
         self._config_ids: set[int] = set()  # Those of a phone app's two stages.
@@ -28,7 +30,12 @@ class ReadTracker:
     @property
     def may_wait_for_command(self) -> bool:
         """After a command, the official CLI may ignore the reply and stay until its timeout."""
-        return self.has_sent_command and ONLY_NODES_CONFIG_ID not in self._config_ids
+        return self.has_sent_command and not self.is_phone_app
+
+    @property
+    def is_phone_app(self) -> bool:
+        """A phone app consumes nothing: behind its tunnel, no frame proves that it read a text."""
+        return ONLY_NODES_CONFIG_ID in self._config_ids
 
     @property
     def _may_be_phone_app(self) -> bool:
@@ -37,6 +44,8 @@ class ReadTracker:
 
     def record_config_request(self, config_id: int) -> None:
         self._config_ids |= {config_id} & {WITHOUT_NODES_CONFIG_ID, ONLY_NODES_CONFIG_ID}
+        if self.is_phone_app:
+            self.read_state = None
 
     def renew_deadline(self) -> None:
         self._deadline_s = time.monotonic() + MIN_READER_DURATION_S
@@ -59,7 +68,8 @@ class ReadTracker:
             self._update_read_state(state)
 
     def _update_read_state(self, state: ReadState) -> None:
-        if not self.may_wait_for_command and time.monotonic() >= self._deadline_s:
+        has_stayed = self._connection.last_open_time_s >= self._deadline_s
+        if has_stayed and not (self.is_phone_app or self.has_sent_command):
             self.read_state = state
 
     def _discard_old_texts(self) -> None:

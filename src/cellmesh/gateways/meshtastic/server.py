@@ -1,5 +1,6 @@
 """The TCP server. Each client has its own threads and node connections, so none stalls another."""
 
+import io
 import logging
 import socketserver
 import threading
@@ -51,9 +52,8 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
             return
         server, connection = self.server, ClientConnection(self.connection)
         try:
-            self._run_session(
-                Session(server.locator, server.backlog, server.waiting_clients, connection)
-            )
+            session = Session(server.locator, server.backlog, server.waiting_clients, connection)
+            self._run_session(session, io.BufferedReader(connection))
         except (InputError, FramingError) as error:
             logger.warning("Closed a connection: %s", error)
         except ConnectionError:
@@ -61,9 +61,9 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
         finally:
             self.server.client_semaphore.release()
 
-    def _run_session(self, session: Session) -> None:
+    def _run_session(self, session: Session, stream: io.BufferedIOBase) -> None:
         try:
-            for payload in read_payloads(self.rfile):
+            for payload in read_payloads(stream):
                 try:
                     session.handle_payload(payload)
                 except DecodeError as error:
