@@ -7,12 +7,22 @@
 - **Fix:** Both take `--after-received-at`, with which the node decides exactly. The watermark beside
   the database keeps the highest cursor that a replaced inbox showed, and the commands refuse a
   cursor alone up to that one.
+- **Restore of the whole data directory:** The watermark goes back too. So it holds the change time of
+  an empty file, which is created anew at each of its writes, and which no copy can preserve. After a
+  mismatch the node takes a new `inbox_id`, and the commands refuse a cursor alone above the restored
+  inbox's size.
 - **Options:** Continuing the numbers after a wipe would break the rule that cursors count from 1.
   Refusing in the API would break the clients that rightly check `inbox_id` instead.
-- **Cost:** A script that passes a cursor alone must read from 0 until the new inbox is longer than
-  the replaced one.
-- **Test:** `test_commands_refuse_a_cursor_of_a_replaced_inbox` and
-  `test_cursor_alone_skips_nothing_in_a_replaced_inbox` in `tests/live/test_write_outcomes.py`.
-- **Open:** A restore of the whole data directory also restores the watermark, so no file records the
-  later cursors. `test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory` is an
-  expected failure.
+- **Cost:** After a wipe, a script that passes a cursor alone must read from 0 until the new inbox is
+  longer than the replaced one. After a copy of the whole directory, a move to another disk or a
+  recursive `chown`, it needs `--after-received-at` for good: nothing records how far the lost inbox
+  went. Each write of the watermark takes four syncs instead of two.
+- **Test:** `test_commands_refuse_a_cursor_of_a_replaced_inbox`,
+  `test_cursor_alone_skips_nothing_in_a_replaced_inbox` and
+  `test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory` in
+  `tests/live/test_write_outcomes.py`; `tests/live/test_copy_marker.py`.
+- **Open:** The rollback of a filesystem or machine snapshot returns every byte and every change time,
+  so the node reads exactly what it reads after a restart. The request is the same too. A program must
+  therefore refuse a cursor alone after every restart, or accept it after a rollback. The same holds
+  for a whole directory from an earlier release, which has no marker.
+  `test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file` is an expected failure.

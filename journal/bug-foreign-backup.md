@@ -16,10 +16,22 @@ by 460 m. Stored channels are ranks by member count, and positions are relative 
 
 **Options and cost:** Hashing those too would still accept other keys, which direct messages are
 encrypted with. So a database cannot move to a new mesh at all.
-A backup of an earlier release has no `identity.json`, and is taken on trust.
 
-**Test:** `tests/live/test_backup.py`, `test_backup_of_another_node_is_refused_and_unchanged` and
-`test_database_of_another_mesh_is_refused`.
+**Backups of `dd29bf4` and `5bce3e4`** have no `identity.json`. They are opened, and refused before any
+record changes if one of these shows another owner:
 
-**Open:** `test_backup_of_another_node_is_refused_if_an_earlier_release_made_it` is an expected
+| Evidence | Present in |
+|---|---|
+| The address in the own session | Every database of `5bce3e4` |
+| The sender of the own messages, or the recipient of a direct message in the inbox | Those of `dd29bf4` with such a message |
+| An `inbox_id` that another node's watermark has | A mesh that has run since its upgrade from `dd29bf4` |
+| A record format from before the mesh was created | Meshes with `first_record_format` in `mesh.json` |
+
+**Test:** `tests/live/test_backup.py`, each test with `refused` in its name.
+
+**Open:** A database without any of these is accepted. Such a
+database holds no key and no `mesh_id`. Unless it has a direct message or a walk-in's public key, the
+same address of two meshes of one scenario can store the same bytes, so no check can tell them apart.
+Those two cases are not checked. Refusing every unproven backup would refuse a node's own, which must
+open. `test_earlier_backup_of_the_same_address_is_refused_by_another_earlier_mesh` is an expected
 failure.

@@ -13,7 +13,6 @@
 - **Test:** `test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat` in
   `tests/gateways/test_web_messages.py`; `test_restore_of_one_node_changes_the_inbox_id_if_it_loses_a_key`;
   `test_new_inbox_id_of_an_intact_inbox_repeats_no_text`.
-- **Open:** A restore of the whole data directory also takes back the watermark, so the node cannot
-  tell it from a restart. The recipient's inbox goes back too, but its user may have read the message.
-  `test_restore_that_loses_an_idempotency_key_changes_the_inbox_id` in
-  `tests/live/test_write_outcomes.py` is an expected failure.
+- **Restore of the whole data directory:** The node [detects the copy](bug-cursor-alone-skips-entries.md)
+  and takes a new `inbox_id`: `test_restore_that_loses_an_idempotency_key_changes_the_inbox_id` in
+  `tests/live/test_write_outcomes.py`. It cannot detect the rollback of a snapshot, which is open there.

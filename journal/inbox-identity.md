@@ -9,7 +9,8 @@ an old copy, so the evidence must come from outside it.
 | Option | Result |
 |---|---|
 | A new `inbox_id` at every boot | Detects everything, but every existing client rereads its whole inbox after each restart. Rejected. |
-| The inode or change time of a file | `cp` over an existing file keeps the inode, a filesystem snapshot keeps both, and moving a directory to another disk changes both. Rejected without building it. |
+| The inode of a file | `cp` over an existing file keeps it. Rejected without building it. |
+| The change time of a file | A filesystem snapshot keeps it, and a move to another disk changes it, so it was first rejected. But it detects every restore by copying, and a false alarm only costs a second read. **Built**, beside the watermark. |
 | A watermark file beside the database | Existing clients are right after any restore of one node's database. Blind if the whole data directory is restored, since the file goes back too. **Built.** |
 | The client names its last entry (`after_received_at`) | Exact after any restore, and a client that read only the common prefix rereads nothing. Needs a change in the client. **Built**, and documented first. |
 

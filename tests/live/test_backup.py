@@ -122,17 +122,49 @@ def test_database_of_another_mesh_is_refused(tmp_path, is_row_appended):
         mesh.run_drill("start", "ana")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
-)
-def test_backup_of_another_node_is_refused_if_an_earlier_release_made_it(tmp_path):
-    with tarfile.open(next(path for path in ARCHIVE_PATHS if "5bce3e4" in path.name)) as archive:
-        archive.extractall(tmp_path, filter="data")
-    directory = tmp_path / "mesh" / "nodes" / "1"
+def extract_release(directory, release):
+    """Return the `nodes` directory of the release's mesh."""
+    with tarfile.open(ARCHIVE_PATHS[0].with_name(f"{release}.tar.xz")) as archive:
+        archive.extractall(directory, filter="data")
+    return directory / "mesh" / "nodes"
+
+
+def assert_backup_refused(mesh, backup_directory, expected_cause):
+    mesh.run_drill("kill", "ana")
+    shutil.rmtree(mesh.data_directory / "nodes" / "1")
+    copy_directory(backup_directory, mesh.data_directory / "nodes" / "1")
+    with pytest.raises(UnavailableError, match=expected_cause):
+        mesh.run_drill("start", "ana")
+
+
+@pytest.mark.parametrize("release", ["dd29bf4", "5bce3e4"])
+def test_backup_of_another_node_is_refused_if_an_earlier_release_made_it(tmp_path, release):
+    directory = extract_release(tmp_path, release) / "1"
     shutil.rmtree(directory)
     copy_directory(directory.with_name("2"), directory)
     with (
         LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh,
-        pytest.raises(UnavailableError),
+        pytest.raises(UnavailableError, match="of node 'ben', not of 'ana'"),
     ):
         mesh.run_drill("start", "ana")
+
+
+def test_earlier_backup_of_a_node_without_own_messages_is_refused_by_its_inbox_id(tmp_path):
+    copy_directory(extract_release(tmp_path, "dd29bf4") / "0", tmp_path / "backup")
+    with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
+        assert_backup_refused(mesh, tmp_path / "backup", "of node 'ridge', not of 'ana'")
+
+
+def test_backup_of_a_release_before_the_mesh_is_refused(live_mesh, tmp_path):
+    backup_directory = extract_release(tmp_path / "other", "5bce3e4") / "1"
+    assert_backup_refused(live_mesh, backup_directory, "is from another mesh")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
+)
+def test_earlier_backup_of_the_same_address_is_refused_by_another_earlier_mesh(tmp_path):
+    extract_release(tmp_path, "dd29bf4")
+    backup_directory = extract_release(tmp_path / "other", "5bce3e4") / "1"
+    with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
+        assert_backup_refused(mesh, backup_directory, "is from another mesh")

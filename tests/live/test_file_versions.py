@@ -9,6 +9,7 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.pending_items import PENDING_ITEMS_NAME, PendingItems
 from cellmesh.live.wall_clock import LEAD_NAME, WallClock
 from cellmesh.storage.store import StoreError
 
@@ -54,6 +55,11 @@ def test_lead_of_format_1_is_kept_and_upgraded(tmp_path):
     [
         ("0.inbox-watermark", lambda directory: read_inbox_id(directory / "0"), StoreError),
         (LEAD_NAME, launch_wall_clock, InputError),
+        (
+            PENDING_ITEMS_NAME,
+            lambda directory: PendingItems(DataDirectory(directory), 0),
+            InputError,
+        ),
     ],
 )
 def test_later_format_is_refused_and_unchanged(tmp_path, file_name, open_file, error_type):

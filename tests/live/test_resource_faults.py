@@ -15,6 +15,7 @@ from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.simulation.forking import raise_open_file_limit
 from tests.live.test_machines import get_address, start_host, wait_for_state
 from tests.support.live_mesh import (
+    TIMEOUT_S,
     LiveMesh,
     start_cellmesh,
     stop_process,
@@ -86,6 +87,37 @@ def test_host_joins_among_connections_without_the_token(mesh, tmp_path):
         with start_host(mesh, tmp_path / "share"):
             wait_for_state(mesh, "running")
     assert "cannot accept" not in mesh.read_log()
+
+
+def test_dead_node_is_stopped_although_its_socket_cannot_be_removed(live_mesh):
+    path = DataDirectory(live_mesh.data_directory).get_node_socket_path(1)
+    path.unlink()
+    path.mkdir()  # Unlike a file mode, this makes `unlink` fail for root too.
+    assert live_mesh.run_drill("kill", "ana").nodes[1].state == "stopped"
+    path.rmdir()
+    assert live_mesh.run_drill("start", "ana").nodes[1].state == "running"
+
+
+def test_mesh_runs_while_the_log_is_blocked_and_logs_afterwards(tmp_path):
+    directory = DataDirectory(tmp_path / "mesh")
+    arguments = (write_test_scenario(tmp_path / "scenario"), "--data-directory", directory.path)
+    reader, writer = socket.socketpair()
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            writer.send(b"\n" * 1024, socket.MSG_DONTWAIT)
+    with writer:
+        process = start_cellmesh("up", *arguments, stdout=subprocess.DEVNULL, stderr=writer)
+    try:
+        with reader, reader.makefile() as log:
+            wait_until(directory.control_socket_path.exists)
+            client = MeshClient(directory.path)
+            os.kill(wait_until(lambda: try_request(client.get_status)).nodes[1].pid, signal.SIGKILL)
+            wait_until(lambda: client.get_status().nodes[1].state == "stopped")
+            assert client.run_drill("start", ["ana"]).nodes[1].state == "running"
+            reader.settimeout(TIMEOUT_S)
+            assert any("node 'ana'" in line for line in log)
+    finally:
+        stop_process(process)
 
 
 def test_node_and_channel_restart_while_the_log_is_unwritable(tmp_path, monkeypatch):

@@ -225,9 +225,6 @@ def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
     assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 2)] == [0, 0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
-)
 def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     deliver_text(live_mesh, "ana", "before the restore")
@@ -238,7 +235,22 @@ def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_m
     assert resumed.exit_code == 2 or "after the restore" in resumed.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-after-wipe.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
+)
+def test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file(live_mesh, tmp_path):
+    live_mesh.stop()
+    live_mesh.data_directory.rename(tmp_path / "snapshot")
+    shutil.copytree(tmp_path / "snapshot", live_mesh.data_directory)
+    live_mesh.start()
+    deliver_text(live_mesh, "ana", "before the rollback")
+    run_after_cursor(live_mesh, "inbox", 0)
+    restore_backup(live_mesh, tmp_path / "snapshot")
+    deliver_text(live_mesh, "cho", "after the rollback")
+    resumed = run_after_cursor(live_mesh, "inbox", 1)
+    assert resumed.exit_code == 2 or "after the rollback" in resumed.output
+
+
 def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:

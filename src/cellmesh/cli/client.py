@@ -82,7 +82,11 @@ def open_writer(data_directory: Path, node_name: str, check_command: str) -> Ite
 
 def validate_cursor(client: NodeClient, cursor: int | None, received_at: float | None) -> None:
     """Refuse a `cursor` that may be of a replaced inbox. With `received_at`, the node decides."""
-    if cursor and received_at is None and cursor <= client.get_info().max_reused_cursor:
+    if not cursor or received_at is not None:
+        return
+    info = client.get_info()
+    is_after_restore = info.restored_cursor is not None and cursor > info.restored_cursor
+    if cursor <= info.max_reused_cursor or is_after_restore:
         raise InputError(
             f"--after {cursor} may be a cursor of the node's replaced disk; "
             "add --after-received-at, or read again from 0"

@@ -26,6 +26,7 @@ class Manifest(msgspec.Struct, frozen=True):
     share: int  # The one that this directory holds. The launcher's is 0.
     share_count: int
     node_names: tuple[str, ...]  # By address.
+    first_record_format: int = 1  # No node of this mesh has stored an earlier record format.
 
     def list_share_addresses(self, share: int) -> range:
         return range(share, len(self.node_names), self.share_count)

@@ -73,6 +73,7 @@ class NodeInfo(Struct, frozen=True):
     # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
     frame_lateness_counts: dict[int, int]
     max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
+    restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

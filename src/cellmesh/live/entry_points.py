@@ -13,6 +13,7 @@ from cellmesh.client.model import MeshStatus
 from cellmesh.errors import InputError
 from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.launcher import Launcher
+from cellmesh.live.log_handler import NonBlockingHandler
 from cellmesh.live.mesh_directory import (
     MeshRequest,
     begin_creation,
@@ -75,7 +76,12 @@ def host_share(directory: DataDirectory, share: int, address: Address, token: st
 
 def _configure_process() -> None:
     os.umask(PRIVATE_UMASK)
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S", level=logging.INFO)
+    logging.basicConfig(
+        format="%(asctime)s %(message)s",
+        datefmt="%H:%M:%S",
+        level=logging.INFO,
+        handlers=[NonBlockingHandler()],
+    )
 
 
 def _run_until_signal(

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from cellmesh.errors import InputError
+from cellmesh.live.copy_marker import CopyMarker, create_marker, is_marker_intact, remove_marker
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import Store, StoreError
 from cellmesh.versioned_json import decode_versioned_json
@@ -22,23 +23,45 @@ class _Watermark(msgspec.Struct, frozen=True):
     received_at: float | None  # None if the inbox has no entry at `cursor`.
     max_reused_cursor: int = 0
     keyed_message_id: str | None = None  # Of the newest sent message with an idempotency key.
+    restored_cursor: int | None = None
+    marker: CopyMarker | None = None  # Replaced at each write.
     format_version: int = FORMAT_VERSION
+
+
+def _get_path(store_directory: Path) -> Path:
+    return store_directory.with_name(f"{store_directory.name}.inbox-watermark")
+
+
+def read_watermark_inbox_id(store_directory: Path) -> str | None:
+    """Return None if the node has no readable watermark."""
+    try:
+        return msgspec.json.decode(
+            _get_path(store_directory).read_bytes(), type=_Watermark
+        ).inbox_id
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 class InboxWatermark:
     def __init__(self, store: Store, store_directory: Path) -> None:
         self._store = store
-        self._path = store_directory.with_name(f"{store_directory.name}.inbox-watermark")
+        self._store_directory = store_directory
+        self._path = _get_path(store_directory)
         self._stored: _Watermark | None = None
         self.max_reused_cursor = 0  # The highest that clients were shown of any replaced inbox.
+        # The lowest cursor to which the watermark itself went back. Any higher one may be reused.
+        self.restored_cursor: int | None = None
+        self._is_copy = False  # Of the stored watermark.
 
     def is_inbox_intact(self, inbox_id: str, sent_message_ids: Container[str]) -> bool:
         """Return whether the store has every entry and idempotency key that clients rely on."""
         try:
             contents = self._path.read_bytes()
             self._stored = decode_versioned_json(self._path, contents, _Watermark, FORMAT_VERSION)
+            if marker := self._stored.marker:
+                self._is_copy = not is_marker_intact(self._store_directory, marker)
         except FileNotFoundError:
-            self._stored = self._create_watermark(inbox_id, 0, None)
+            return True
         except (msgspec.DecodeError, UnicodeDecodeError):
             return False
         except InputError as error:
@@ -46,25 +69,43 @@ class InboxWatermark:
         except OSError as error:
             raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
         self.max_reused_cursor = self._stored.max_reused_cursor
-        keyed_message_id = self._stored.keyed_message_id
-        if self._stored == self._create_watermark(inbox_id, self._stored.cursor, keyed_message_id):
-            return keyed_message_id is None or keyed_message_id in sent_message_ids
-        self.max_reused_cursor = max(self.max_reused_cursor, self._stored.cursor)
-        return False
+        self.restored_cursor = self._stored.restored_cursor
+        cursor, keyed_message_id = self._stored.cursor, self._stored.keyed_message_id
+        has_entries = self._stored == self._create_watermark(inbox_id, cursor, keyed_message_id)
+        has_keys = keyed_message_id is None or keyed_message_id in sent_message_ids
+        if not has_entries:
+            self.max_reused_cursor = max(self.max_reused_cursor, cursor)
+        if self._is_copy:
+            cursors = (self._store.get_inbox_size(), self.restored_cursor)
+            self.restored_cursor = min(each for each in cursors if each is not None)
+        return has_entries and has_keys and not self._is_copy
 
     def record_cursor(self, inbox_id: str, cursor: int, keyed_message_id: str | None) -> None:
         """Call before a client learns of `cursor`, and before the message is transmitted."""
         watermark = self._create_watermark(inbox_id, cursor, keyed_message_id)
         if watermark != self._stored:
+            previous_marker = watermark.marker
             try:
+                marker = create_marker(self._store_directory, previous_marker)
+                watermark = msgspec.structs.replace(watermark, marker=marker)
                 write_private_file(self._path, msgspec.json.encode(watermark))
             except OSError as error:
                 raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
             self._stored = watermark
+            if previous_marker:
+                remove_marker(self._store_directory, previous_marker)
 
     def _create_watermark(
         self, inbox_id: str, cursor: int, keyed_message_id: str | None
     ) -> _Watermark:
         entries = self._store.read_inbox(cursor - 1, 1) if cursor else []
         received_at = entries[0].wall_clock_s if entries else None
-        return _Watermark(inbox_id, cursor, received_at, self.max_reused_cursor, keyed_message_id)
+        return _Watermark(
+            inbox_id,
+            cursor,
+            received_at,
+            self.max_reused_cursor,
+            keyed_message_id,
+            self.restored_cursor,
+            self._stored.marker if self._stored else None,
+        )

@@ -1,6 +1,7 @@
 """The launcher: it keeps the channel and the local agents running, and serves drills."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import math
@@ -68,7 +69,9 @@ class Launcher:
         self._router = router = Router(
             len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability, clock
         )
-        self._player = ScenarioPlayer(mesh.scenario, router, clock, directory, start_us)
+        self._player = ScenarioPlayer(
+            mesh.scenario, router, clock, directory, start_us, mesh.manifest.list_share_addresses(0)
+        )
         self._wall_clock = WallClock(directory, clock)
         self._wall_clock.store_lead()
         self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
@@ -95,6 +98,7 @@ class Launcher:
                     nodes = local_nodes[index::agent_count]
                     tasks.create_task(self._supervise_agent(nodes, first_boot))
                 tasks.create_task(self._wall_clock.renew_lease())
+                tasks.create_task(self._player.pending_items.store_removals())
                 if remote_access:
                     tasks.create_task(self._listener.serve_agents(*remote_access))
                 for first_boot in first_boots:
@@ -104,7 +108,9 @@ class Launcher:
                 # Not a task of the group, so that a cancellation ends it before the agents.
                 await self._player.play_scenario()
         finally:
-            self._directory.control_socket_path.unlink(missing_ok=True)
+            self._player.pending_items.store_items()
+            with contextlib.suppress(OSError):  # The disk may have become read-only.
+                self._directory.control_socket_path.unlink()
 
     async def _serve_drills(
         self,

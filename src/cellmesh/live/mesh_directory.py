@@ -16,6 +16,7 @@ from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
+from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
 from cellmesh.scenario.writing import write_scenario
@@ -146,6 +147,7 @@ def create_mesh(request: MeshRequest) -> StoredMesh:
         share=0,
         share_count=request.share_count or 1,
         node_names=tuple(node.name for node in scenario.nodes),
+        first_record_format=RECORD_FORMAT_VERSION,
     )
     if manifest.share_count > len(scenario.nodes):
         raise InputError(

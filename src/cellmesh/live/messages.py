@@ -8,6 +8,8 @@ from cellmesh.live.keys import MeshKeys
 from cellmesh.node.writes import Write
 from cellmesh.scenario.model import Action
 
+WriteId = tuple[int, int]  # The time in the scenario, and the index among that instant's items.
+
 
 class _Message(msgspec.Struct, array_like=True, tag=True):
     pass
@@ -55,10 +57,14 @@ class ScriptedWrite(_Message):
     node: int
     write: Write
     is_of_boot: bool = False  # It belongs before a pause that has overtaken it.
+    write_id: WriteId | None = None  # None for a write that every boot gets.
+    is_repeated: bool = False  # The node may have stored it.
 
 
 class ScriptedWriteHandled(_Message):
-    pass
+    """The write is synced, or was skipped for good."""
+
+    write_id: WriteId | None
 
 
 class SetListening(_Message):

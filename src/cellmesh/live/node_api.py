@@ -28,6 +28,7 @@ from cellmesh.errors import InputError
 from cellmesh.live import views
 from cellmesh.live.api_server import Stream
 from cellmesh.live.cell_states import CellStates
+from cellmesh.live.messages import WriteId
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
 from cellmesh.live.subscriptions import Subscriber
@@ -87,11 +88,11 @@ class NodeApi:
                 )
         self._store.sync()
 
-    def submit_workload_write(self, write: writes.Write) -> None:
+    def submit_workload_write(self, write: writes.Write, write_id: WriteId | None = None) -> None:
         if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
             self._site_write = write
         if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
-            self._submit_write(write, lambda result: None)
+            self._submit_write(write, lambda result: None, write_id)
 
     async def handle_request(self, request: requests.NodeRequest) -> object:
         node, now_us = self._get_node()
@@ -159,6 +160,7 @@ class NodeApi:
             rejected_frame_count=node.rejected_frame_count,
             frame_lateness_counts=self._driver.frame_lateness_counts,
             max_reused_cursor=self._store.get_max_reused_cursor(),
+            restored_cursor=self._store.get_restored_cursor(),
         )
 
     def _resolve_recipient(self, recipient: str) -> str:
@@ -228,13 +230,21 @@ class NodeApi:
         self._store.sync()  # Of the setting, and of the record in `_cell_states`.
         return self._cell_states.describe_write(result)
 
-    def _submit_write(self, write: writes.Write, callback: Callable[[WriteResult], None]) -> None:
+    def _submit_write(
+        self,
+        write: writes.Write,
+        callback: Callable[[WriteResult], None],
+        write_id: WriteId | None = None,
+    ) -> None:
         def handle_result(result: WriteResult) -> None:
             if isinstance(result, MessageId):
                 self._notify_message(result)
             callback(result)
 
-        self._host.write(self._driver.advance_to_now(), write, handle_result)
+        time_us = self._driver.advance_to_now()  # First, since its timers may sync.
+        if write_id:
+            self._store.set_last_write_id(write_id)
+        self._host.write(time_us, write, handle_result)
         self._driver.update_timer()
 
     async def _generate_changes(self, subscriber: Subscriber) -> AsyncGenerator[list[Change], None]:

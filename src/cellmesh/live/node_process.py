@@ -62,8 +62,10 @@ async def run_node(
             case WorkloadWrite() if not driver.is_stale(message.time_us):
                 api.submit_workload_write(message.write)
             case ScriptedWrite():
-                api.submit_workload_write(message.write)
-                link.send_message(ScriptedWriteHandled())
+                write_id = message.write_id
+                if not (message.is_repeated and write_id and write_id <= store.last_write_id):
+                    api.submit_workload_write(message.write, write_id)
+                link.send_message(ScriptedWriteHandled(write_id))
             case BeginShutdown():
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
@@ -75,7 +77,9 @@ async def run_node(
     disable_wakeup_preemption()
     store_directory = directory.get_store_directory(address)
     identity = StoreIdentity(store_directory, assignment.manifest, address)
-    store = NodeStore(store_directory, mesh_clock.speed, measure_lateness_s)
+    store = NodeStore(
+        store_directory, mesh_clock.speed, measure_lateness_s, identity.verify_contents
+    )
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)

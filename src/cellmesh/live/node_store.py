@@ -11,14 +11,16 @@ import msgspec
 
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMessage
 from cellmesh.live.inbox_watermark import InboxWatermark
+from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.storage.sqlite import SqliteStore
-from cellmesh.storage.store import InboxEvent
+from cellmesh.storage.store import InboxEvent, Store
 
 _API_PREFIX = "client-api/"  # The protocol is not given these records.
 _SETTINGS_KEY = f"{_API_PREFIX}settings"
 _SENT_PREFIX = f"{_API_PREFIX}sent/"
 _CELL_PREFIX = f"{_API_PREFIX}cell/"
+_LAST_WRITE_ID_KEY = f"{_API_PREFIX}last-write-id"
 _MESSAGE_STATES = get_args(MessageState)
 
 _logger = logging.getLogger(__name__)
@@ -33,12 +35,14 @@ class NodeStore(SqliteStore):
     """Each change is buffered, and is durable after the next `sync`.
 
     `measure_lateness_s` returns the real time since the node's wall clock had a given reading.
+    `verify_contents` gets the store, its records and its `inbox_id` before any of them changes.
     """
 
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
     cell_records: dict[str, bytes]  # Those of `write_cell_record`, as `open` found them.
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
+    last_write_id: WriteId  # Of the scenario's latest write that the node has handled.
     _sent_indexes: dict[str, int]
     _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
     _has_new_message = False
@@ -49,13 +53,18 @@ class NodeStore(SqliteStore):
         directory: Path,
         speed: float = 1.0,
         measure_lateness_s: Callable[[float], float] = lambda wall_clock_s: 0.0,
+        verify_contents: Callable[[Store, dict[str, bytes], str], None] = lambda *arguments: None,
     ) -> None:
         super().__init__(directory, speed=speed, use_recovery_log=True)
         self._measure_lateness_s = measure_lateness_s
+        self._verify_contents = verify_contents
 
     def open(self) -> dict[str, bytes]:
         records = super().open()
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
+        self._verify_contents(self, records, self.settings.inbox_id)
+        write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
+        self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         if _SETTINGS_KEY not in records:
             self._write_value(_SETTINGS_KEY, self.settings)
         self.sent_messages, self._sent_indexes = {}, {}
@@ -67,10 +76,12 @@ class NodeStore(SqliteStore):
         self._keyed_message_id = self._find_keyed_message_id()
         self._watermark = InboxWatermark(self, self._directory)
         if not self._watermark.is_inbox_intact(self.settings.inbox_id, self.sent_messages):
-            _logger.warning("%s was wiped or replaced; its inbox_id changes", self._directory)
+            _logger.warning(
+                "%s was wiped or replaced, or is a copy; its inbox_id changes", self._directory
+            )
             self.settings = _Settings(manual_cells=self.settings.manual_cells)
             self._write_value(_SETTINGS_KEY, self.settings)
-            self.sync()
+        self.sync()  # The watermark must not name an `inbox_id` that a crash can undo.
         self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
         self.cell_records = {
             key.removeprefix(_CELL_PREFIX): value
@@ -107,6 +118,14 @@ class NodeStore(SqliteStore):
 
     def get_max_reused_cursor(self) -> int:
         return self._watermark.max_reused_cursor
+
+    def get_restored_cursor(self) -> int | None:
+        return self._watermark.restored_cursor
+
+    def set_last_write_id(self, write_id: WriteId) -> None:
+        """Call just before the write, so that one transaction stores both."""
+        self.last_write_id = write_id
+        self.write([StoreRecord(_LAST_WRITE_ID_KEY, msgspec.json.encode(write_id))])
 
     def set_cell_manual(self, cell: str, is_manual: bool) -> None:
         if is_manual != (cell in self.settings.manual_cells):

@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from functools import partial
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.early_starts import EarlyStarts
 from cellmesh.live.mesh_directory import TimeCheckpoint
-from cellmesh.live.messages import ScriptedWrite, WorkloadWrite
+from cellmesh.live.messages import ScriptedWrite, WorkloadWrite, WriteId
+from cellmesh.live.pending_items import PendingItem, PendingItems
 from cellmesh.live.router import Router
 from cellmesh.node.writes import MessageSend, StatusWrite
 from cellmesh.scenario.model import Action, Event, Scenario, to_microseconds
@@ -16,11 +18,13 @@ from cellmesh.simulation.workload import ScheduledWrite, Workload, WorkloadItem
 
 CHECKPOINT_INTERVAL_S = 2  # Real time.
 
+_DISK_ACTIONS = (Action.WIPE, Action.SNAPSHOT, Action.RESTORE)
+
 _logger = logging.getLogger(__name__)
 
 
 class ScenarioPlayer:
-    """`start_us` is the stored checkpoint."""
+    """`start_us` is the stored checkpoint. A write for `local_nodes` waits for their next agent."""
 
     def __init__(
         self,
@@ -29,10 +33,12 @@ class ScenarioPlayer:
         clock: MeshClock,
         directory: DataDirectory,
         start_us: int,
+        local_nodes: Sequence[int] = (),
     ) -> None:
         self._scenario = scenario
         self._workload = Workload(scenario, is_endless=True, start_us=start_us)
         self._router = router
+        self._local_nodes = local_nodes
         self._clock = clock
         self._checkpoint = TimeCheckpoint(directory)
         self._early_starts = EarlyStarts(directory)
@@ -42,7 +48,15 @@ class ScenarioPlayer:
             for row in rows
         }
         self._restore_state(start_us)
+        self._played_until_us = start_us
+        self.pending_items = PendingItems(directory, start_us)
+        for item in list(self.pending_items.items.values()):
+            if item.write is None:  # A second wipe or restore could erase later writes.
+                self._log_unconfirmed_event(item)
+                self.pending_items.remove_item(item.item_id)
         router.handle_node_start = self._write_boot_position
+        router.handle_attachment = self._repeat_writes
+        router.handle_write_confirmation = self.pending_items.remove_item
 
     async def play_scenario(self) -> None:
         """Run until cancelled. What the checkpoint has passed is still played then."""
@@ -52,18 +66,19 @@ class ScenarioPlayer:
             time_us = self._workload.next_time_us
             await asyncio.sleep(clock.to_real_duration_s(time_us - clock.read_us()))
             is_scripted = time_us in self._scripted_times_us  # These are never played twice.
+            items = self._pop_items(time_us)
             if not is_scripted and time_us < next_checkpoint_us:
-                self._play_items(time_us)
+                self._play_items(items, time_us)
                 continue
+            self.pending_items.add_items(_iterate_pending_items(items))
             # In a thread, because this loop also routes frames and a sync can take a second.
-            write = asyncio.create_task(
-                asyncio.to_thread(self._checkpoint.write_time_us, time_us + 1)
-            )
+            write = asyncio.create_task(asyncio.to_thread(self._write_checkpoint, time_us + 1))
             try:
                 await asyncio.wait([write])
             finally:
                 await write
-                self._play_items(clock.read_us() if is_scripted else time_us)
+                self._play_items(items, clock.read_us() if is_scripted else time_us)
+                self._played_until_us = time_us + 1
             next_checkpoint_us = time_us + clock.to_mesh_duration_us(CHECKPOINT_INTERVAL_S)
 
     def record_drill_start(self, nodes: Sequence[int]) -> None:
@@ -106,25 +121,57 @@ class ScenarioPlayer:
             elif event.action in (Action.CLOCK_STEP, Action.CLOCK_UNSET):
                 targets.record_action(event.action, event.nodes, float(event.value or 0))
 
-    def _play_items(self, write_time_us: int) -> None:
-        """Play all items of the next instant."""
-        time_us = self._workload.next_time_us
+    def _pop_items(self, time_us: int) -> dict[WriteId, WorkloadItem]:
+        items: list[WorkloadItem] = []
         while self._workload.next_time_us == time_us:
-            for item in self._workload.pop_items():
-                self._play_item(item, write_time_us)
+            items += self._workload.pop_items()
+        return {(time_us, index): item for index, item in enumerate(items)}
 
-    def _play_item(self, item: WorkloadItem, time_us: int) -> None:
+    def _write_checkpoint(self, time_us: int) -> None:
+        self.pending_items.store_items()
+        self._checkpoint.write_time_us(time_us)
+
+    def _play_items(self, items: dict[WriteId, WorkloadItem], write_time_us: int) -> None:
+        for item_id, item in items.items():
+            self._play_item(item_id, item, write_time_us)
+
+    def _play_item(self, item_id: WriteId, item: WorkloadItem, time_us: int) -> None:
         if not isinstance(item, ScheduledWrite):
             result = self._router.run_action(item.action, item.nodes, item.value)
             result.add_done_callback(log_action_errors)
-            if item.action in (Action.WIPE, Action.SNAPSHOT, Action.RESTORE):
+            if item.action in _DISK_ACTIONS:
+                result.add_done_callback(partial(self._complete_disk_event, item_id))
                 for node in item.nodes:
                     if not self._router.sessions[node]:
                         self._log_skipped_item(item.action, node, item.time_us)
         elif not isinstance(item.write, MessageSend | StatusWrite):
             self._router.send_to_node(WorkloadWrite(item.node, time_us, item.write))
-        elif not self._router.send_scripted_write(ScriptedWrite(item.node, item.write)):
+        elif self._router.sessions[item.node]:
+            self._router.send_scripted_write(ScriptedWrite(item.node, item.write, write_id=item_id))
+        elif item.node not in self._local_nodes:
             self._log_skipped_item("write", item.node, item.time_us)
+            self.pending_items.remove_item(item_id)
+
+    def _repeat_writes(self, nodes: Sequence[int]) -> None:
+        """Send what an earlier connection did not confirm. A node drops what it has stored."""
+        for item_id, item in self.pending_items.items.items():
+            if item.write and item.nodes[0] in nodes and item_id[0] < self._played_until_us:
+                self._router.send_scripted_write(
+                    ScriptedWrite(item.nodes[0], item.write, write_id=item_id, is_repeated=True)
+                )
+
+    def _complete_disk_event(
+        self, item_id: WriteId, result: asyncio.Future[list[list[str]]]
+    ) -> None:
+        if any(result.result()):
+            self._log_unconfirmed_event(self.pending_items.items[item_id])
+        self.pending_items.remove_item(item_id)
+
+    def _log_unconfirmed_event(self, item: PendingItem) -> None:
+        _logger.warning(
+            "the scenario's %s at time_s=%g was not confirmed, and is not repeated",
+            *(item.description, item.item_id[0] / 1e6),
+        )
 
     def _log_skipped_item(self, description: str, node: int, time_us: int) -> None:
         _logger.warning(
@@ -139,6 +186,16 @@ class ScenarioPlayer:
         for item in self._workload.expand_event(time_us, Event(0, Action.START, (node,))):
             if isinstance(item, ScheduledWrite):
                 self._router.send_scripted_write(ScriptedWrite(node, item.write, is_of_boot=True))
+
+
+def _iterate_pending_items(items: dict[WriteId, WorkloadItem]) -> Iterator[PendingItem]:
+    """A resume restores the effect of the other events, and periodic writes recur."""
+    for item_id, item in items.items():
+        if not isinstance(item, ScheduledWrite):
+            if item.action in _DISK_ACTIONS:
+                yield PendingItem(item_id, item.action.value, item.nodes)
+        elif isinstance(item.write, MessageSend | StatusWrite):
+            yield PendingItem(item_id, "write", (item.node,), item.write)
 
 
 def log_action_errors(result: asyncio.Future[list[list[str]]]) -> None:

@@ -20,11 +20,13 @@ from cellmesh.live.messages import (
     NodeStateChanged,
     RunAction,
     ScriptedWrite,
+    ScriptedWriteHandled,
     SenseCarrier,
     SetConditions,
     SetListening,
     Transmit,
     WorkloadWrite,
+    WriteId,
 )
 from cellmesh.live.node_targets import NodeTargets
 from cellmesh.scenario.model import Action
@@ -48,6 +50,8 @@ class Router:
         self.transmission_counts = TransmissionCounts()
         self.targets = NodeTargets()
         self.handle_node_start: Callable[[int], None] = lambda node: None
+        self.handle_attachment: Callable[[Sequence[int]], None] = lambda nodes: None
+        self.handle_write_confirmation: Callable[[WriteId], None] = lambda write_id: None
         self._clock = clock
         self._unsent_starts: set[int] = set()  # Nodes that were started without a session.
         self._channel_link: Link | None = None
@@ -63,12 +67,14 @@ class Router:
         for node in session.nodes:
             self.sessions[node] = session
         self._unsent_starts.difference_update(session.nodes)
-        return asyncio.gather(
+        result = asyncio.gather(
             *(
                 self._send_command(session, *command)
                 for command in self.targets.list_commands(session.nodes)
             )
         )
+        self.handle_attachment(session.nodes)
+        return result
 
     def detach_agent(self, session: AgentSession) -> None:
         nodes = [node for node in session.nodes if self.sessions[node] is session]
@@ -100,11 +106,9 @@ class Router:
         if session := self.sessions[message.node]:
             session.link.send_droppable_message(message)
 
-    def send_scripted_write(self, message: ScriptedWrite) -> bool:
-        """Return whether the node's agent is connected."""
+    def send_scripted_write(self, message: ScriptedWrite) -> None:
         if session := self.sessions[message.node]:
             session.link.send_message(message)
-        return session is not None
 
     def handle_channel_message(self, message: Message) -> None:
         match message:
@@ -129,6 +133,8 @@ class Router:
                     self.handle_node_start(node)
             case NodeFailed(node) if node not in self._unsent_starts:
                 self.targets.record_failure(node)
+            case ScriptedWriteHandled(write_id) if write_id:
+                self.handle_write_confirmation(write_id)
             case ActionCompleted(command_id, errors):
                 future = session.pending_commands.pop(command_id)
                 if not future.done():

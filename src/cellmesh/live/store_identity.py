@@ -4,14 +4,20 @@ A database names nodes by address, channels by rank and positions relative to th
 point. Opened at another address or in another mesh, it would give them all a wrong meaning.
 """
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from cellmesh.client.directory import Manifest
 from cellmesh.errors import InputError
+from cellmesh.live.inbox_watermark import read_watermark_inbox_id
+from cellmesh.node.protocols import DEFAULT_PROTOCOL
+from cellmesh.protocol.cells.owner import SESSION_KEY
+from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.migration import RECORD_FORMAT_KEY
 from cellmesh.storage.files import write_private_file
-from cellmesh.storage.store import StoreError
+from cellmesh.storage.store import Store, StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
@@ -28,6 +34,7 @@ class _Identity(msgspec.Struct, frozen=True):
 class StoreIdentity:
     def __init__(self, store_directory: Path, manifest: Manifest, address: int) -> None:
         self._path = store_directory / IDENTITY_NAME
+        self._manifest = manifest
         self._identity = _Identity(
             FORMAT_VERSION, address, manifest.node_names[address], manifest.mesh_id
         )
@@ -48,6 +55,43 @@ class StoreIdentity:
                 f"{self._path.parent} is from another mesh, whose keys differ: it has "
                 f"mesh_id={stored.mesh_id}, not {expected.mesh_id}"
             )
+
+    def verify_contents(self, store: Store, records: dict[str, bytes], inbox_id: str) -> None:
+        """Raise `StoreError` if a database without `identity.json` shows that it is another's."""
+        if self._read_identity():
+            return
+        directory, name = self._path.parent, self._identity.name
+        if self._manifest.protocol != DEFAULT_PROTOCOL:
+            records = {}
+        version = records.get(RECORD_FORMAT_KEY)
+        if version and msgspec.msgpack.decode(version) < self._manifest.first_record_format:
+            raise StoreError(
+                f"{directory} is from another mesh: its release is older than this mesh"
+            )
+        for owner_name in self._iterate_owner_names(store, records, inbox_id):
+            if owner_name != name:
+                raise StoreError(
+                    f"{directory} is the database of node {owner_name!r}, not of {name!r}"
+                )
+
+    def _iterate_owner_names(
+        self, store: Store, records: dict[str, bytes], inbox_id: str
+    ) -> Iterator[str]:
+        """Yield the owner's name according to each piece of evidence."""
+        names = dict(enumerate(self._manifest.node_names))
+        for address in _iterate_owner_addresses(records):
+            yield names.get(address, f"address-{address}")
+        if SESSION_KEY in records:
+            return
+        for entry in store.read_inbox(0, store.get_inbox_size()):
+            event = entry.event
+            if isinstance(event, MessageDelivered) and not event.recipient.startswith("#"):
+                yield event.recipient
+        directory = self._path.parent
+        if records and read_watermark_inbox_id(directory) not in (None, inbox_id):
+            for address, name in names.items():
+                if read_watermark_inbox_id(directory.with_name(str(address))) == inbox_id:
+                    yield name
 
     def mark_directory(self) -> None:
         """Call after the database is opened, which may have created the directory."""
@@ -70,3 +114,15 @@ class StoreIdentity:
             raise StoreError(
                 f"cannot read {self._path}: {error}; delete it if the database is this node's"
             ) from error
+
+
+def _iterate_owner_addresses(records: dict[str, bytes]) -> Iterator[int]:
+    """Record format 2 has the own session. Format 1 lists the sessions of each sender."""
+    if session := records.get(SESSION_KEY):
+        yield msgspec.msgpack.decode(session)[1]
+    own_session_ids = {int(key.split("/")[1]) for key in records if key.startswith("sent/")}
+    for key, value in records.items():
+        if key.startswith("streams/") and any(
+            session_id in own_session_ids for session_id, *_ in msgspec.msgpack.decode(value)
+        ):
+            yield int(key.removeprefix("streams/"))

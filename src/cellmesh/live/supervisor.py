@@ -21,6 +21,7 @@ from cellmesh.live.messages import (
     NodeStateChanged,
     ScriptedWrite,
     ScriptedWriteHandled,
+    WriteId,
 )
 from cellmesh.live.node_process import run_node
 from cellmesh.live.processes import ChildProcess
@@ -50,6 +51,7 @@ class _Boot:
     is_paused: bool = False
     is_exit_expected: bool = False
     write_handled: asyncio.Event | None = None  # Of the latest scripted write.
+    unhandled_write_ids: set[WriteId] = field(default_factory=set)
 
 
 @dataclass(slots=True)
@@ -75,6 +77,7 @@ class NodeSupervisor:
         self._directory = directory
         self._assignment = assignment
         self._forward_message = forward_message
+        self._is_stopping = False
         self._boot_semaphore = asyncio.Semaphore(MAX_CONCURRENT_BOOT_COUNT)
         self._nodes = {
             address: _Node(keys.member.name, create_node_clock(assignment.seed, keys.member.name))
@@ -98,6 +101,7 @@ class NodeSupervisor:
 
     async def kill_nodes(self) -> None:
         boots = [node.boot for node in self._nodes.values() if node.boot]
+        self._is_stopping = True  # The next agent gets the writes that these boots leave unhandled.
         await asyncio.gather(*map(_kill_process, boots))
 
     async def submit_write(self, message: ScriptedWrite) -> None:
@@ -106,7 +110,13 @@ class NodeSupervisor:
         async with node.lock:
             boot = node.boot
             if boot is None or (boot.is_paused and not message.is_of_boot):
+                if message.write_id and message.is_repeated:
+                    self._skip_write(node, message.write_id)
+                else:
+                    self._forward_message(ScriptedWriteHandled(message.write_id))
                 return
+            if message.write_id:
+                boot.unhandled_write_ids.add(message.write_id)
             boot.process.link.send_message(message)
             if boot.write_handled is None or boot.write_handled.is_set():
                 boot.write_handled = asyncio.Event()
@@ -193,14 +203,23 @@ class NodeSupervisor:
         if isinstance(message, BootFailed) and node.boot:
             node.boot.failure_cause = message.error
             return
-        if isinstance(message, ScriptedWriteHandled):
-            if node.boot and node.boot.write_handled:
+        if isinstance(message, ScriptedWriteHandled) and node.boot:
+            if message.write_id:
+                node.boot.unhandled_write_ids.discard(message.write_id)
+            if node.boot.write_handled:
                 node.boot.write_handled.set()
-            return
         if isinstance(message, NodeStateChanged) and node.boot:
             node.boot.is_ready = True
             node.boot.settled.set()
         self._forward_message(message)
+
+    def _skip_write(self, node: _Node, write_id: WriteId) -> None:
+        _logger.warning(
+            "the scenario's write at time_s=%g may be skipped: node %r is stopped or paused, and "
+            "has not confirmed it",
+            *(write_id[0] / 1e6, node.name),
+        )
+        self._forward_message(ScriptedWriteHandled(write_id))
 
     async def _watch_process(self, address: int, boot: _Boot) -> None:
         node = self._nodes[address]
@@ -210,7 +229,11 @@ class NodeSupervisor:
             _logger.warning("node %r %s", node.name, describe_exit_status(exit_status))
             node.has_failed = True
             self._forward_message(NodeFailed(address))
-        self._directory.get_node_socket_path(address).unlink(missing_ok=True)
+        if not self._is_stopping:
+            for write_id in sorted(boot.unhandled_write_ids):
+                self._skip_write(node, write_id)
+        with contextlib.suppress(OSError):  # The disk may have become read-only.
+            self._directory.get_node_socket_path(address).unlink()
         node.boot = None
         boot.settled.set()
         self._forward_message(NodeStateChanged(address, None))
