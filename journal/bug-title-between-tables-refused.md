@@ -16,3 +16,5 @@ name, so it is still refused.
 
 **A bug of the first fix**, found by an independent tester (a model): rows pasted with another delimiter have one
 cell too, and were skipped as a title. A cell with two equal delimiters is no title.
+That in turn refused "Engines, tenders, dozers", as another tester found. A comma before a space now counts only
+if the parts have enough numbers for a row: `test_title_between_tables_may_have_commas`.

@@ -307,6 +307,7 @@ def test_title_between_two_tables_is_skipped_with_a_warning(tmp_path, caplog):
     [
         [["ben"], [], HEADER],
         [[], ["ben"]],
+        [[], ["ben, handheld, 39.372, -121.02"], [], HEADER],
         [[], ["ben|handheld|39.372|-121.02"], [], HEADER],
         [[], ["ben"], ["cho", *RADIO[1:]], HEADER],
         [[], ["ben", "handheld"], HEADER],
@@ -315,3 +316,32 @@ def test_title_between_two_tables_is_skipped_with_a_warning(tmp_path, caplog):
 def test_incomplete_row_is_no_title(tmp_path, rows):
     with pytest.raises(InputError, match="is empty"):
         load_csv_nodes(tmp_path, [HEADER, RADIO, *rows])
+
+
+@pytest.mark.parametrize("title", ["Vehicles, as of August 1, 2026", "Engines, tenders, dozers"])
+def test_title_between_tables_may_have_commas(load_nodes, title):
+    nodes = load_nodes([HEADER, RADIO, [], [title], HEADER, ["ben", *RADIO[1:]]])
+    assert [node.name for node in nodes] == ["anna", "ben"]
+
+
+def test_header_cell_may_have_a_line_break(load_nodes):
+    (node,) = load_nodes([[*HEADER, "Antenna height\n(ft)"], [*RADIO, 100]])
+    assert node.antenna_height_m == pytest.approx(30.48)
+
+
+def test_title_that_lists_the_columns_is_no_header(tmp_path):
+    rows = [["Please fill in name, kind, latitude, longitude"], HEADER, RADIO]
+    assert [node.name for node in load_csv_nodes(tmp_path, rows, ";")] == ["anna"]
+    with pytest.raises(InputError):
+        load_csv_nodes(tmp_path, [["name,lat,lon"], ["ben,39.3,-121"], HEADER, RADIO], ";")
+
+
+@pytest.mark.parametrize("titles", [("Repeaters", "Portable"), ("Radios", "Repeaters")])
+def test_kind_of_a_kml_folder_precedes_a_synonym_with_a_warning(tmp_path, caplog, titles):
+    start_tags = "".join(f"<Folder><name>{title}</name>" for title in titles)
+    (tmp_path / "a.kml").write_text(
+        f"<kml>{start_tags}<Placemark><name>ridge</name><Point><coordinates>-121,39.3"
+        "</coordinates></Point></Placemark></Folder></Folder></kml>"
+    )
+    assert [node.kind for node in load_scenario(tmp_path / "a.kml").nodes] == ["repeater"]
+    assert "the folders name several kinds" in caplog.text

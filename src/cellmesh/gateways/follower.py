@@ -91,7 +91,6 @@ class NodeFollower(ABC):
         self._start_delay_s = start_delay_s
         self.inbox_position = INBOX_START  # Of the last handled entry.
         self._stop_event = threading.Event()
-        self._is_rewind_requested = False
         self._thread = threading.Thread(target=self._follow_node, daemon=True)
 
     def start(self) -> None:
@@ -100,10 +99,6 @@ class NodeFollower(ABC):
     def stop(self) -> None:
         """Return at once; the thread ends within `TIMER_INTERVAL_S`."""
         self._stop_event.set()
-
-    def rewind_inbox(self) -> None:
-        """Subscribe again within `TIMER_INTERVAL_S`, and handle every inbox entry once more."""
-        self._is_rewind_requested = True
 
     def is_started(self) -> bool:
         return self._thread.ident is not None
@@ -154,8 +149,6 @@ class NodeFollower(ABC):
 
     def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
         """Continue after `inbox_position`, or from the start if the node's disk was replaced."""
-        if self._is_rewind_requested:
-            self._is_rewind_requested, self.inbox_position = False, INBOX_START
         inbox_id, cursor, received_at = self.inbox_position
         # `inbox_id` also changes if only a sent message is lost. `received_at` is exact.
         if inbox_id == info.inbox_id or received_at is not None:
@@ -182,7 +175,7 @@ class NodeFollower(ABC):
     def _handle_changes(self, node: NodeClient, info: NodeInfo, subscription: Subscription) -> None:
         readable_views: dict[int, NodeView] = {}  # The newest in the stream, by address.
         deadline_s = time.monotonic() + TIMER_INTERVAL_S
-        while not self._is_rewind_requested:
+        while True:
             if (change := subscription.read_change(0)) is None:
                 self.handle_idle_stream()
                 change = subscription.read_change(max(0.0, deadline_s - time.monotonic()))

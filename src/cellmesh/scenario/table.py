@@ -170,8 +170,8 @@ class Table:
             row = self.rows[index]
             if sum(bool(cell.strip()) for cell in row.cells) > 1:
                 break
-            if any(cell.count(delimiter) > 1 for cell in row.cells for delimiter in DELIMITERS):
-                break  # A row of data with another delimiter.
+            if is_delimited_data(self.schema, "".join(row.cells)):
+                break
             if row.line_number > self.rows[index - 1].line_number + 1:
                 start_index = index
         locations = [row.location for row in self.rows[start_index:]]
@@ -231,8 +231,18 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
             if each.sheet_title == grid.sheet_title and each.header_location < grid.header_location
         ]
 
+    earlier_grids = list_grids_above(best_grid)
+    # Split at a delimiter that no other row has, a title that lists the columns is no header.
+    delimiters = {
+        each.delimiter
+        for each in earlier_grids
+        if len(each.header) >= len(schema.required_columns) and not is_header(schema, each.header)
+    }
+    delimiters.add(best_grid.delimiter)
     earlier_headers = (
-        each for each in list_grids_above(best_grid) if is_header(schema, each.header)
+        each
+        for each in earlier_grids
+        if each.delimiter in delimiters and is_header(schema, each.header)
     )
     table = Table(next(earlier_headers, best_grid), schema)
     skipped_locations = []
@@ -255,6 +265,15 @@ def has_enough_values(schema: Schema, cells: list[str]) -> bool:
     number_count = sum(bool(NUMERIC_CELL_PATTERN.fullmatch(text)) for text in texts)
     min_number_count = len(set(schema.required_columns).intersection(schema.numeric_columns)) or 1
     return len(texts) >= len(schema.required_columns) and number_count >= min_number_count
+
+
+def is_delimited_data(schema: Schema, text: str) -> bool:
+    """Return whether one cell's `text` may be a whole row. In prose, a space follows each comma."""
+    return any(
+        text.replace(", ", " ").count(delimiter) > 1
+        or has_enough_values(schema, text.split(delimiter))
+        for delimiter in DELIMITERS
+    )
 
 
 def resembles_data_row(table: Table, cells: list[str]) -> bool:

@@ -33,11 +33,7 @@ from cellmesh.gateways.meshtastic.schema import (
     decode_message,
 )
 from cellmesh.gateways.meshtastic.short_names import assign_short_names
-from cellmesh.gateways.meshtastic.translation import (
-    Translator,
-    encode_omission_notice,
-    encode_queue_status,
-)
+from cellmesh.gateways.meshtastic.translation import Translator, encode_queue_status
 from cellmesh.gateways.meshtastic.waiting_clients import (
     UnacknowledgedPacket,
     WaitingClients,
@@ -70,8 +66,7 @@ class Session(NodeFollower):
         self._wait_state_lock = threading.Lock()  # `_lock` may be held during a blocked send.
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
         self._translator = Translator(locator.address, assign_short_names(locator.node_names))
-        self._read_tracker = ReadTracker(connection)
-        self._has_subscribed = False
+        self._read_tracker = ReadTracker()
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         inherited_state = waiting_clients.get_inherited_state()
@@ -101,9 +96,6 @@ class Session(NodeFollower):
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         with self._lock:
-            if not self._has_subscribed and (cursor := self.inbox_position.cursor):
-                self._connection.send_payloads([encode_omission_notice(cursor)])
-            self._has_subscribed = True
             self._translator.set_info(info)
             self._translator.record_request()
             for view in node.list_nodes():
@@ -181,12 +173,7 @@ class Session(NodeFollower):
         self._connection.send_payloads(payloads)
 
     def _handle_config_request(self, config_id: int) -> None:
-        was_phone_app = self._read_tracker.is_phone_app
         self._read_tracker.record_config_request(config_id)
-        if self._read_tracker.is_phone_app and not was_phone_app:
-            # The apps store their texts, and drop those whose packet ID they have.
-            self._expired_message_ids = frozenset()
-            self.rewind_inbox()
         if self._pending_config_id is not None:
             self._pending_config_id = config_id
             return
@@ -252,8 +239,7 @@ class Session(NodeFollower):
     def _report_expiry(self, node: NodeClient, message: SentMessage) -> None:
         if not message.is_expired or message.message_id in self._expired_message_ids:
             return
-        is_read = message.message_id in self._backlog.read_state.expired_message_ids
-        if self._read_tracker.is_phone_app or not is_read:
+        if message.message_id not in self._backlog.read_state.expired_message_ids:
             address = self.locator.node_names.index(message.recipient)
             self._forward_text(
                 node, self._translator.encode_expiry_notice(message, address), address

@@ -53,15 +53,6 @@ def encode_queue_status(packet_id: int | None = None) -> bytes:
     return encode_message("FromRadio", queueStatus=status)
 
 
-def encode_omission_notice(entry_count: int) -> bytes:
-    message = (
-        f"{NOTICE_PREFIX} The inbox entries up to cursor={entry_count} are not sent: they went to "
-        "an earlier client, which may not have shown them, or precede the first gateway. "
-        "`cellmesh inbox` lists them."
-    )
-    return encode_message("FromRadio", clientNotification={"message": message})
-
-
 class Translator:
     """The device that stands for the node at `address`. Only replies may precede `set_info`."""
 

@@ -14,9 +14,9 @@ from cellmesh.scenario.table import DELIMITERS, Grid, Table, select_table
 
 
 def iterate_rows(
-    header_location: Location, text: str, delimiter: str
+    path: Path, header_line_number: int, text: str, delimiter: str
 ) -> Iterator[tuple[int, list[str]]]:
-    header_line_number = header_location.line_number
+    """`header_line_number` is that of the header's last line."""
     reader = csv.reader(
         itertools.islice(io.StringIO(text, newline=None), header_line_number, None),
         delimiter=delimiter,
@@ -29,8 +29,18 @@ def iterate_rows(
             yield line_number, cells
             line_number = header_line_number + reader.line_num + 1
     except csv.Error as error:
-        location = Location(header_location.path, line_number)
+        location = Location(path, line_number)
         raise location.create_error(f"invalid CSV quoting: {error}") from error
+
+
+def parse_header(lines: list[str], delimiter: str) -> tuple[list[str], int]:
+    """Return the first row and its line count. A row with invalid quoting ends with its line."""
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        return next(reader), reader.line_num
+    except csv.Error:
+        line = lines[0][: csv.field_size_limit()]
+        return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True)), 1
 
 
 def parse_csv_table(path: Path, text: str, *schemas: Schema) -> Table:
@@ -38,14 +48,10 @@ def parse_csv_table(path: Path, text: str, *schemas: Schema) -> Table:
         raise InputError(f"{path}: the file is empty; expected {','.join(schemas[0].columns)}")
     if "\0" in text:
         raise InputError(f'{path}: the file contains NUL bytes; save it as "CSV UTF-8"')
-    lines = itertools.islice(io.StringIO(text, newline=None), MAX_TITLE_LINE_COUNT + 1)
+    lines = list(itertools.islice(io.StringIO(text, newline=None), MAX_TITLE_LINE_COUNT + 1))
     grids = []
-    for (line_number, line), delimiter in itertools.product(enumerate(lines, 1), DELIMITERS):
-        location = Location(path, line_number)
-        [header] = csv.reader(
-            [line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True
-        )
-        grids.append(
-            Grid(location, header, partial(iterate_rows, location, text, delimiter), delimiter)
-        )
+    for index, delimiter in itertools.product(range(len(lines)), DELIMITERS):
+        header, line_count = parse_header(lines[index:], delimiter)
+        iterate_data = partial(iterate_rows, path, index + line_count, text, delimiter)
+        grids.append(Grid(Location(path, index + 1), header, iterate_data, delimiter))
     return select_table(path, grids, schemas)

@@ -77,13 +77,21 @@ def iterate_fields(
     yield from zip(("longitude", "latitude"), coordinates, strict=False)
 
 
-def find_container_kind(placemark: etree._Element) -> str:
-    """Return the kind that an enclosing `<Folder>` is named after, as in "Repeaters", or ""."""
-    for container in placemark.iterancestors("{*}Folder"):
-        keyword = normalize_keyword(container.findtext("{*}name", "")).removesuffix("s")
-        if keyword in KINDS:
-            return keyword
-    return ""
+def find_container_kind(placemark: etree._Element, location: Location) -> str:
+    """Return the kind that an enclosing `<Folder>` is named after, as in "Repeaters", or "".
+
+    The innermost applies, but a kind's own name precedes a synonym, as in "Repeaters/Portable".
+    """
+    titles = (each.findtext("{*}name", "") for each in placemark.iterancestors("{*}Folder"))
+    all_keywords = (normalize_keyword(title).removesuffix("s") for title in titles)
+    keywords = [keyword for keyword in all_keywords if keyword in KINDS]
+    keyword = min(keywords, key=lambda each: each != KINDS[each].value, default="")
+    if len({KINDS[each] for each in keywords}) > 1:
+        logger.warning(
+            "warning: %s: the folders name several kinds (%s); using kind=%s",
+            *(location, ", ".join(reversed(keywords)), KINDS[keyword].value),
+        )
+    return keyword
 
 
 def iterate_placemark_records(path: Path) -> Iterator[Record]:
@@ -103,6 +111,6 @@ def iterate_placemark_records(path: Path) -> Iterator[Record]:
             continue
         _, fields = create_record(location, iterate_fields(placemark, points[0]))
         own_kinds = (fields.pop(name) for name in ("kind", *KIND_COLUMN_SYNONYMS) if name in fields)
-        fields["kind"] = next(own_kinds, "") or find_container_kind(placemark)
+        fields["kind"] = next(own_kinds, "") or find_container_kind(placemark, location)
         yield Record(location, fields)
     warn_of_skipped(other_shapes, "placemark", "without exactly one <Point>")
