@@ -14,5 +14,5 @@
   returns. `--no-nodes` consumes texts only at its heartbeats, every 300 s.
 - **Test:** `test_phone_that_is_lost_in_its_first_stage_consumes_nothing`,
   `test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing` and
-  `test_consumed_texts_reach_a_phone_app_and_are_reported_to_other_clients` in
+  `test_consumed_texts_reach_every_later_client_with_a_label` in
   `tests/gateways/test_meshtastic_backlog.py`.

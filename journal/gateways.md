@@ -36,6 +36,8 @@ port's name with its number and never runs.
 | A connection of 5 s consumes it | `--sendtext --ack` often waits longer than that, and prints no texts. |
 | The same, but not while a packet is unacknowledged, nor for 5 s after | Kept, as one condition of three; see the next section. It can repeat a text, under the same packet ID. |
 
+These conditions now [only label a text](bug-slow-command-consumes-texts.md); none withholds it.
+
 The backlog broke `--info`, which the benchmark found on a busy mesh: the CLI serializes its node
 list while its receiving thread adds raw packets to it, and aborts. Forwarding now starts 2 s after
 the handshake: on the live Millbrook mesh, 1 of 10 runs aborted without the delay and 0 of 10 with

@@ -50,12 +50,17 @@ def read_entry(client):
     return text
 
 
-def read_backlog(gateway, stub_node):
+def read_all_texts(gateway, stub_node):
     """Return the texts that a new client gets before a new inbox entry."""
     marker = f"marker {len(stub_node.inbox)}"
     stub_node.deliver_message(1, "#all", marker)
     with open_reader(gateway) as client:
         return list(iter(lambda: read_entry(client), marker))
+
+
+def read_backlog(gateway, stub_node):
+    """Return the texts that no client has consumed."""
+    return [text for text in read_all_texts(gateway, stub_node) if not text.startswith("[earlier]")]
 
 
 def test_texts_reach_next_client_after_official_cli_hangs_and_is_killed(stub_node):
@@ -86,6 +91,7 @@ def test_read_texts_are_consumed_and_others_survive_gateway_restart(stub_node):
     with start_gateway(stub_node) as gateway:
         stub_node.deliver_message(1, "#all", "while no client was connected")
         with open_reader(gateway) as client:
+            assert read_entry(client) == "[earlier] before the first gateway"
             assert read_entry(client) == "while no client was connected"
             time.sleep(MIN_READER_DURATION_S)
         assert read_backlog(gateway, stub_node) == []  # Too short to consume its marker.
@@ -228,6 +234,17 @@ def test_client_consumes_nothing_after_a_setting(stub_node, config_ids):
         assert read_backlog(gateway, stub_node) == ["hello"]
 
 
+def test_client_that_leaves_just_after_a_late_setting_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+            client.send_packet(**create_admin_packet(reboot_seconds=1))
+            client.read_routing()
+        assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
 def test_client_that_reconnects_gets_its_acknowledgement_and_consumes_nothing(stub_node):
     with contextlib.ExitStack() as stack, start_gateway(stub_node) as gateway:
         client = stack.enter_context(open_reader(gateway))
@@ -298,12 +315,11 @@ def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a slow `--nodes` sends the same bytes as a listener")
-def test_node_list_that_stays_connected_consumes_nothing(stub_node):
+def test_node_list_that_stays_connected_withholds_no_text(stub_node):
     with start_gateway(stub_node) as gateway:
         stub_node.deliver_message(1, "base", "not printed")
         run_meshtastic_cli(gateway, "--nodes", "--wait-to-disconnect", "15")
-        assert read_backlog(gateway, stub_node) == ["not printed"]
+        assert read_all_texts(gateway, stub_node) == ["[earlier] not printed"]
 
 
 def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
@@ -317,32 +333,32 @@ def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
 
 
-@pytest.mark.parametrize("is_second_stage_late", [False, True])
-def test_consumed_texts_reach_a_phone_app_and_are_reported_to_other_clients(
-    stub_node, is_second_stage_late
-):
-    def read_notice(client):
-        messages = client.read_until(
-            lambda message: message.HasField("clientNotification") or message.HasField("packet")
-        )
-        return messages[-1].clientNotification.message
-
+@pytest.mark.parametrize("config_ids", [(5,), (69420, 69421)], ids=["cli", "phone_app"])
+def test_consumed_texts_reach_every_later_client_with_a_label(stub_node, config_ids):
     with NodeClient(stub_node.data_directory, stub_node.name) as node:
         node.send_message("ben", "pull back")
     stub_node.set_message_state(0, "acknowledged", is_expired=True)
     with start_gateway(stub_node) as gateway:
         stub_node.deliver_message(1, "base", "not printed")
         with open_reader(gateway) as client:
-            consumed_texts = [read_entry(client), read_entry(client)]
+            expected_texts = [f"[earlier] {read_entry(client)}" for _ in range(2)]
             time.sleep(MIN_READER_DURATION_S)
         stub_node.deliver_message(1, "base", "unread")
+        with open_reader(gateway, config_ids) as client:
+            for text in (*expected_texts, "unread"):
+                assert read_entry(client) == text
+
+
+def test_client_gets_its_acknowledgement_after_a_dropped_connection(stub_node):
+    with start_gateway(stub_node) as gateway:
         with open_reader(gateway) as client:
-            assert "up to cursor=1 are not sent" in read_notice(client)
-        with open_reader(gateway, (69420,)) as phone:
-            if is_second_stage_late:
-                assert read_entry(phone) == "unread"
-            phone.read_handshake(69421)
-            assert [read_entry(phone) for _ in range(3)] == [*consumed_texts, "unread"]
+            client.send_packet(b"call", to=BEN)
+            read_remaining_data(client)
+        stub_node.set_message_state(0, "delivered")
+        stub_node.deliver_message(1, "#all", "after the receipt")
+        with open_reader(gateway) as client:
+            packet = client.read_until(lambda message: message.HasField("packet"))[-1].packet
+        assert (packet.decoded.portnum, packet.decoded.request_id) == (PortNum.ROUTING_APP, 77)
 
 
 def test_client_that_leaves_while_the_gateway_is_paused_consumes_nothing(stub_node):

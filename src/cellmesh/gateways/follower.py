@@ -103,9 +103,8 @@ class NodeFollower(ABC):
     def is_started(self) -> bool:
         return self._thread.ident is not None
 
-    def get_start_position(self) -> InboxPosition:
+    def handle_start(self) -> None:  # noqa: B027
         """Called once, after `start_delay_s`."""
-        return INBOX_START
 
     @abstractmethod
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
@@ -135,7 +134,7 @@ class NodeFollower(ABC):
 
     def _follow_node(self) -> None:
         self._stop_event.wait(self._start_delay_s)
-        self.inbox_position = self.get_start_position()
+        self.handle_start()
         while not self._stop_event.is_set():
             try:
                 with self.locator.connect() as node:

@@ -1,4 +1,7 @@
-"""The inbox entries and expiry notices that no Meshtastic client is known to have read."""
+"""The inbox entries and expiry notices that no Meshtastic client is known to have read.
+
+No client proves a read, so every client gets the others too, with a label.
+"""
 
 import contextlib
 import threading
@@ -7,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from cellmesh.client import RequestRefusedError, UnavailableError
+from cellmesh.client.model import InboxItem
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
@@ -16,6 +20,11 @@ class ReadState(msgspec.Struct, frozen=True):
     position: InboxPosition = INBOX_START  # Of the last entry that was read.
     expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
     format_version: Literal[1] = 1
+
+    def covers_item(self, item: InboxItem) -> bool:
+        """The entries of a replaced inbox reuse the cursors, but were received later."""
+        _, cursor, received_at = self.position
+        return item.cursor <= cursor and received_at is not None and item.received_at <= received_at
 
 
 class Backlog:

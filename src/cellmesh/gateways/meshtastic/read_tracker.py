@@ -48,6 +48,7 @@ class ReadTracker:
             self.read_state = None
 
     def renew_deadline(self) -> None:
+        self.read_state = None  # The packet's own frame may have set it.
         self._deadline_s = time.monotonic() + MIN_READER_DURATION_S
 
     def record_text(self, state: ReadState) -> None:

@@ -12,7 +12,6 @@ from cellmesh.client.model import CellWrite, Change, InboxMessage, NodeInfo, Nod
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import (
     RECONNECT_INTERVAL_S,
-    InboxPosition,
     NodeFollower,
     NodeLocator,
 )
@@ -59,6 +58,7 @@ class Session(NodeFollower):
     ) -> None:
         super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
+        self._initial_read_state = ReadState()
         self._waiting_clients = waiting_clients
         self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
         self._connection = connection
@@ -66,7 +66,7 @@ class Session(NodeFollower):
         self._wait_state_lock = threading.Lock()  # `_lock` may be held during a blocked send.
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
         self._translator = Translator(locator.address, assign_short_names(locator.node_names))
-        self._read_tracker = ReadTracker()
+        self._read_tracker = ReadTracker(connection)
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         inherited_state = waiting_clients.get_inherited_state()
@@ -90,9 +90,9 @@ class Session(NodeFollower):
                 self._connection.send_payloads([encode_queue_status()])
             self._store_wait_state()
 
-    def get_start_position(self) -> InboxPosition:
+    def handle_start(self) -> None:
         with self._backlog.closing_lock:
-            return self._backlog.read_state.position
+            self._initial_read_state = self._backlog.read_state
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         with self._lock:
@@ -124,7 +124,8 @@ class Session(NodeFollower):
                 if isinstance(change, SentMessage):
                     self._report_expiry(node, change)
             else:
-                payload = self._translator.encode_inbox_item(change)
+                is_earlier = self._initial_read_state.covers_item(change)
+                payload = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
                 self._forward_text(node, payload, change.sender_address, sent_at)
 
@@ -133,6 +134,7 @@ class Session(NodeFollower):
         self.stop()
         if not self._unacknowledged_packets:
             self._read_tracker.record_close(self._get_forwarded_state())
+        self._waiting_clients.retain_packets(self._unacknowledged_packets)
         self._is_closed = True
         self._store_wait_state()
 
@@ -239,11 +241,10 @@ class Session(NodeFollower):
     def _report_expiry(self, node: NodeClient, message: SentMessage) -> None:
         if not message.is_expired or message.message_id in self._expired_message_ids:
             return
-        if message.message_id not in self._backlog.read_state.expired_message_ids:
-            address = self.locator.node_names.index(message.recipient)
-            self._forward_text(
-                node, self._translator.encode_expiry_notice(message, address), address
-            )
+        is_earlier = message.message_id in self._initial_read_state.expired_message_ids
+        address = self.locator.node_names.index(message.recipient)
+        payload = self._translator.encode_expiry_notice(message, address, is_earlier)
+        self._forward_text(node, payload, address)
         self._expired_message_ids |= {message.message_id}
 
     def _send_acknowledgements(self, node: NodeClient) -> None:

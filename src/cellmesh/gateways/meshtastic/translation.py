@@ -32,6 +32,7 @@ FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest n
 MAX_NOTIFICATION_SIZE_BYTES = 400
 MAX_TEXT_SIZE_BYTES = 233
 NOTICE_PREFIX = "[cellmesh]"
+EARLIER_PREFIX = "[earlier]"  # Of a text that a listener got, or that precedes the first gateway.
 # The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
 # the last component as a build hash.
 FIRMWARE_VERSION = "2.7.4.cellmesh"
@@ -149,7 +150,7 @@ class Translator:
             self.encode_node_info(view),  # Position packets do not refresh `last_heard`.
         ]
 
-    def encode_inbox_item(self, item: InboxItem) -> bytes:
+    def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> bytes:
         recipient, channel_index = self.node_number, 0
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
@@ -163,21 +164,23 @@ class Translator:
             get_node_number(item.sender_address),
             recipient,
             PortNumber.TEXT_MESSAGE_APP,
-            text.encode(),
+            _encode_text(text, is_earlier),
             channel_index=channel_index,
             # Equal each time that the entry is forwarded, so a client can detect the repetition.
             packet_id=zlib.crc32(get_inbox_key(item).encode()),
             timestamp=item.received_at,
         )
 
-    def encode_expiry_notice(self, message: SentMessage, recipient_address: int) -> bytes:
+    def encode_expiry_notice(
+        self, message: SentMessage, recipient_address: int, is_earlier: bool = False
+    ) -> bytes:
         """The notice comes from the recipient, so that apps show it in that conversation."""
         text = f"{NOTICE_PREFIX} No receipt, and your radio has stopped trying: {message.text}"
         return _encode_packet(
             get_node_number(recipient_address),
             self.node_number,
             PortNumber.TEXT_MESSAGE_APP,
-            truncate_text(text, MAX_TEXT_SIZE_BYTES).encode(),
+            _encode_text(truncate_text(text, MAX_TEXT_SIZE_BYTES), is_earlier),
             packet_id=zlib.crc32(f"expired/{message.message_id}".encode()),
         )
 
@@ -239,6 +242,10 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
         "device_metrics": {"battery_level": max(1, view.telemetry.value.battery_percent)},
         "environment_metrics": {"temperature": view.telemetry.value.temperature_c},
     }
+
+
+def _encode_text(text: str, is_earlier: bool) -> bytes:
+    return (f"{EARLIER_PREFIX} {text}" if is_earlier else text).encode()
 
 
 def _encode_packet(

@@ -1,4 +1,4 @@
-"""What connected clients wait for, kept for those that reconnect after the gateway's restart.
+"""What clients wait for, kept across a dropped connection and the gateway's restart.
 
 The official library reconnects without repeating its packets, and then looks like a listener.
 """
@@ -13,7 +13,7 @@ import msgspec
 from cellmesh.gateways.meshtastic.commands import Write
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 
-# From the gateway's start. Any client that connects sooner may be one of the previous process.
+# From the gateway's start or a connection's end. A client that connects sooner may be the same.
 RECONNECTION_TIMEOUT_S = 30
 
 
@@ -37,10 +37,29 @@ class WaitingClients:
         self._deadline_s = time.monotonic() + RECONNECTION_TIMEOUT_S
         stored_state = read_state_file(path, WaitState, "earlier packets get no reply")
         self._inherited_state = stored_state or WaitState()
+        # The deadline and the packet of ended connections, by packet ID.
+        self._retained_packets: dict[int, tuple[float, UnacknowledgedPacket]] = {}
 
     def get_inherited_state(self) -> WaitState:
         """Return what a client that connects now may be waiting for."""
-        return self._inherited_state if time.monotonic() < self._deadline_s else WaitState()
+        state = self._inherited_state if time.monotonic() < self._deadline_s else WaitState()
+        with self._lock:
+            self._discard_old_packets()
+            packets = [*state.packets, *(packet for _, packet in self._retained_packets.values())]
+        packets_by_id = {packet.packet_id: packet for packet in packets}
+        return WaitState(tuple(packets_by_id.values()), state.has_sent_command)
+
+    def retain_packets(self, packets: list[UnacknowledgedPacket]) -> None:
+        """Call when a connection ends before the replies to `packets`."""
+        deadline_s = time.monotonic() + RECONNECTION_TIMEOUT_S
+        with self._lock:
+            self._discard_old_packets()
+            self._retained_packets |= {each.packet_id: (deadline_s, each) for each in packets}
+
+    def _discard_old_packets(self) -> None:
+        for packet_id, (deadline_s, _) in list(self._retained_packets.items()):
+            if deadline_s <= time.monotonic():
+                del self._retained_packets[packet_id]
 
     def set_state(self, session: object, state: WaitState) -> None:
         """An empty `state` removes `session`."""

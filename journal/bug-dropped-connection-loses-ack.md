@@ -1,0 +1,11 @@
+# A dropped connection during `--ack` lost the ACK
+
+- **Found by:** independent tester (a model), clients.
+- **Symptom:** After a tunnel dropped its connection, the CLI reconnected and timed out, although the
+  message was delivered.
+- **Cause:** Waiting packets were [kept across a restart](bug-reconnected-ack-consumes-texts.md) of
+  the gateway, but discarded at the end of a connection.
+- **Fix:** Each client that connects within 30 s of that end takes them over.
+- **Cost:** A client can get the ACK of another's packet, with an ID that it does not know.
+- **Test:** `test_client_gets_its_acknowledgement_after_a_dropped_connection` in
+  `tests/gateways/test_meshtastic_backlog.py`.
