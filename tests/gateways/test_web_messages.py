@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from cellmesh.client import NodeClient
 from tests.support.browser import open_page
 from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
@@ -457,3 +458,45 @@ def test_wipe_is_noticed_for_a_message_from_before_the_node_was_reached(browser,
         wiped = get_json(gateway, "/api/messages") | {"inbox_id": "second-disk", "entries": []}
         page.route(re.compile("/api/messages"), lambda route: route.fulfill(json=wiped))
         expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
+
+
+def test_restored_messages_precede_those_of_the_replaced_disk(page, stub_node):
+    with NodeClient(stub_node.data_directory, "base") as node:
+        sent = node.send_message("ben", "road closed")
+    stub_node.deliver_message(2, "base", "turning back")
+    expect_texts(page, ["road closed", "turning back"])
+    stub_node.stop()
+    stub_node.sent_messages[:] = [
+        replace(sent, message_id="order", text="road open", sent_at=sent.sent_at - 60)
+    ]
+    fields = {"message_id": "answer", "text": "on our way", "received_at": sent.sent_at - 30}
+    stub_node.inbox, stub_node.inbox_id = [replace(stub_node.inbox[0], **fields)], "backup"
+    stub_node.start()
+    expect_texts(page, ["road open", "on our way", "road closed", "turning back"])
+
+
+def test_message_gets_its_date_once_the_day_is_over(page, stub_node):
+    stub_node.deliver_message(1, "base", "evacuate")
+    expect_texts(page, ["evacuate"])
+    page.clock.set_system_time(time.time() + 24 * 3600)
+    expect(page.locator("#message-list time")).to_contain_text(re.compile(r"\d{4}"))
+
+
+def test_history_loads_in_bounded_responses_and_a_failure_is_shown(page, stub_node):
+    def limit_response(route):
+        response = route.fetch()
+        if len(response.body()) > max_size_bytes:
+            route.abort()
+        else:
+            route.fulfill(response=response)
+
+    max_size_bytes = 0
+    page.route(re.compile(r"/api/messages\?"), limit_response)
+    expect(page.get_by_text("newer ones may be missing")).to_be_in_viewport()
+    for index in range(400):
+        stub_node.deliver_message(2, "#all", f"report {index}")
+    stub_node.deliver_message(1, "base", "mayday")
+    max_size_bytes = 50_000
+    expect(page.get_by_text("mayday")).to_be_visible()
+    expect(page.get_by_text("newer ones may be missing")).to_be_hidden()
+    page.unroute_all(behavior="ignoreErrors")

@@ -407,18 +407,7 @@ def simulate_reboot(monkeypatch, tmp_path):
     monkeypatch.setattr(sightings, "BOOT_ID_PATH", tmp_path / "boot_id")
 
 
-@pytest.mark.parametrize(
-    "has_rebooted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-page-ages-understated.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_rebooted", [False, True])
 def test_clock_step_between_two_gateways_makes_no_fix_fresher(tmp_path, monkeypatch, has_rebooted):
     path, read_time = tmp_path / "page.sqlite", time.time
     SightingLog(path).record_views([create_view(0, "ana", fix_age_s=900)], speed=1)
@@ -427,6 +416,23 @@ def test_clock_step_between_two_gateways_makes_no_fix_fresher(tmp_path, monkeypa
         simulate_reboot(monkeypatch, tmp_path)
     fix_at = SightingLog(path).sightings[0].fix_at
     assert time.time() - fix_at >= 900
+
+
+def test_ages_from_the_node_replace_those_from_before_a_reboot(tmp_path, monkeypatch):
+    path = tmp_path / "page.sqlite"
+    SightingLog(path).record_views([create_view(0, "ana", fix_age_s=10, last_heard_s=10)], speed=1)
+    simulate_reboot(monkeypatch, tmp_path)
+    SightingLog(path).record_views([], speed=1)
+    log = SightingLog(path)
+    assert (log.sightings[0].is_fix_age_minimum, log.sightings[0].is_heard_age_minimum) == (
+        True,
+        True,
+    )
+    log.record_views([create_view(0, "ana", fix_age_s=800, last_heard_s=700)], speed=1)
+    sighting = log.sightings[0]
+    assert not (sighting.is_fix_age_minimum or sighting.is_heard_age_minimum)
+    assert time.time() - sighting.fix_at >= 800
+    assert time.time() - sighting.heard_at >= 700
 
 
 def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
@@ -438,7 +444,9 @@ def test_ages_continue_when_the_clock_is_set_back(tmp_path, monkeypatch):
     assert 300 <= time.time() - SightingLog(path).sightings[0].fix_at < 600
     with monkeypatch.context() as patch:
         simulate_reboot(patch, tmp_path)
-        assert SightingLog(path).sightings[0].fix_at is None  # It cannot measure the step.
+        sighting = SightingLog(path).sightings[0]
+        assert sighting.is_fix_age_minimum  # It cannot measure the whole step.
+        assert 300 <= time.time() - sighting.fix_at < 600
     assert 300 <= time.time() - log.sightings[0].fix_at < 600
     log.record_views([remove_cells(view, "gone", None)], speed=1)
     for sighting in (log.sightings[0], SightingLog(path).sightings[0]):

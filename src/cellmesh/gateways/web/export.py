@@ -18,7 +18,7 @@ def list_exported_sightings(snapshot: RadioSnapshot, overdue_threshold_s: float)
     """Give each radio the state that static/radios.js derives from the same snapshot."""
 
     def get_state(sighting: Sighting) -> str:
-        age_s = (snapshot.now - (sighting.heard_at or snapshot.now)) * snapshot.speed
+        age_s = sighting.compute_heard_age_s(snapshot.now, snapshot.speed)
         if sighting.state != "gone" and age_s > overdue_threshold_s:
             return "overdue"
         is_beyond_outage = snapshot.partial_outage and age_s > snapshot.partial_outage.max_silence_s

@@ -79,9 +79,10 @@ class StoredEntries(Struct):
 class MessagePage(Struct):
     mirror_id: str  # Indexes are valid for one `mirror_id`.
     next_index: int
-    is_complete: bool  # The node is connected, and the mirror has read all its messages.
+    is_complete: bool  # The node is connected, and no message follows these entries.
     inbox_id: str  # Changes when the node's disk is wiped. Empty until the node is reached.
     entries: list[MessageEntry]
+    has_more: bool
 
 
 class NodeMirror(NodeFollower):
@@ -97,19 +98,19 @@ class NodeMirror(NodeFollower):
         self._mirror_id = secrets.token_hex(8)
         self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
         self._entries_by_key: dict[str, MessageEntry] = {}
-        self._inbox_sort_key = self._sent_sort_key = 0.0  # The highest of each kind of entry.
+        self._newest_sort_key = 0.0
+        self._inbox_sort_key = 0.0  # The highest in the present inbox.
         self._entries_path = locator.get_state_path("page-messages", "json")
         stored = read_state_file(self._entries_path, StoredEntries, "lost messages are not listed")
         self._stored_entries = stored.entries if stored else ()
 
     def get_radio_snapshot(self) -> RadioSnapshot:
-        now, sightings = time.time(), list(self._sighting_log.sightings.values())
         speed = self._sighting_log.speed
-        others = [s for s in sightings if s.address != self.locator.address]
-        boot_timestamp = now - (time.monotonic() - self._boot_monotonic_s)
-        last_heard_at = max((s.heard_at for s in others if s.heard_at), default=boot_timestamp)
-        silence_s = (now - last_heard_at) * speed
-        ages_s = [(now - s.heard_at) * speed for s in others if s.heard_at and s.state == "alive"]
+        now, sightings = time.time(), list(self._sighting_log.sightings.values())
+        others = [s for s in sightings if s.address != self.locator.address and s.heard_at]
+        uptime_s = (time.monotonic() - self._boot_monotonic_s) * speed
+        silence_s = min((s.compute_heard_age_s(now, speed) for s in others), default=uptime_s)
+        ages_s = [s.compute_heard_age_s(now, speed) for s in others if s.state == "alive"]
         heard_count = sum(age_s <= MAX_SILENCE_S for age_s in ages_s)
         is_partial_outage = heard_count < MIN_HEARD_RATIO * len(ages_s)
         return RadioSnapshot(
@@ -124,17 +125,25 @@ class NodeMirror(NodeFollower):
             sightings,
         )
 
-    def get_message_page(self, mirror_id: str, start_index: int) -> MessagePage:
-        """Return the entries from `start_index`, or all of them if `mirror_id` is another's."""
+    def get_message_page(
+        self, mirror_id: str, start_index: int, max_entry_count: int
+    ) -> MessagePage:
+        """Return the entries from `start_index`, or from the first if `mirror_id` is another's."""
         if mirror_id != self._mirror_id:
             start_index = 0
         is_complete = (
             self._connection_error is None and self.inbox_position.cursor >= self._initial_cursor
         )
-        end_index = len(self._entries)
-        entries = self._entries[start_index:end_index]
+        entry_count = len(self._entries)
+        end_index = min(entry_count, start_index + max_entry_count)
+        entries, has_more = self._entries[start_index:end_index], end_index < entry_count
         return MessagePage(
-            self._mirror_id, end_index, is_complete, self.inbox_position.inbox_id, entries
+            self._mirror_id,
+            end_index,
+            is_complete and not has_more,
+            self.inbox_position.inbox_id,
+            entries,
+            has_more,
         )
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
@@ -169,12 +178,14 @@ class NodeMirror(NodeFollower):
         self.first_attempt_event.set()
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
-        newest_sort_key = max(self._inbox_sort_key, self._sent_sort_key)
+        newest_sort_key = self._newest_sort_key
         if isinstance(change, SentMessage):
             entry = self._create_sent_entry(change, newest_sort_key)
             self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it is shown.
             self._add_entry(entry)
         elif isinstance(change, InboxMessage | InboxGap):
+            if change.cursor == 1:  # A restored inbox may start before the entries that are shown.
+                self._inbox_sort_key = 0
             is_new = change.cursor > self._initial_cursor
             self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
 
@@ -186,7 +197,9 @@ class NodeMirror(NodeFollower):
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         entry = create_entry(item, self.locator.node_name)
-        if entry.key not in self._entries_by_key:  # A replaced disk gets some entries again.
+        if previous := self._entries_by_key.get(entry.key):  # A replaced disk got it again.
+            self._inbox_sort_key = max(self._inbox_sort_key, previous.sort_key)
+        else:
             self._inbox_sort_key = max(entry.timestamp, min_sort_key)
             self._add_entry(replace(entry, sort_key=self._inbox_sort_key))
 
@@ -195,7 +208,7 @@ class NodeMirror(NodeFollower):
         if previous := self._entries_by_key.get(entry.key):
             sort_key = previous.sort_key
         else:
-            sort_key = self._sent_sort_key = max(entry.timestamp, min_sort_key)
+            sort_key = max(entry.timestamp, min_sort_key)
         return replace(entry, sort_key=sort_key)
 
     def _reconcile_sent_messages(self, messages: list[SentMessage]) -> None:
@@ -213,8 +226,11 @@ class NodeMirror(NodeFollower):
                 self._add_entry(replace(entry, state="lost"))
             elif entry.state in ("acknowledged", "delivered"):
                 self._add_entry(replace(entry, is_unlisted=True))
+        sort_key = 0.0  # A restored message may precede those that are shown.
         for message in messages:
-            self._add_entry(self._create_sent_entry(message, self._sent_sort_key))
+            entry = self._create_sent_entry(message, sort_key)
+            self._add_entry(entry)
+            sort_key = max(sort_key, entry.sort_key)
         self._store_entries(self._entries_by_key)
 
     def _store_entries(self, entries_by_key: dict[str, MessageEntry]) -> None:
@@ -232,6 +248,7 @@ class NodeMirror(NodeFollower):
         if entry != self._entries_by_key.get(entry.key):
             self._entries_by_key[entry.key] = entry
             self._entries.append(entry)
+            self._newest_sort_key = max(self._newest_sort_key, entry.sort_key)
 
 
 def create_entry(item: SentMessage | InboxMessage | InboxGap, node_name: str) -> MessageEntry:

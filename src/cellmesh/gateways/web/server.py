@@ -1,6 +1,7 @@
 """The HTTP routes of the coordinator's page."""
 
 import asyncio
+import sys
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,6 +15,7 @@ from cellmesh.client import UnavailableError
 from cellmesh.client.model import SentMessage
 from cellmesh.client.requests import IdempotencyKey
 from cellmesh.errors import InputError
+from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.web.access import (
     AccessPolicy,
     add_security_headers,
@@ -34,6 +36,7 @@ EXPORT_FORMATS = {
     "gpx": ("application/gpx+xml", encode_gpx),
 }
 MIRROR_KEY = web.AppKey("mirror", NodeMirror)
+SEND_LOCK_KEY = web.AppKey("send_lock", asyncio.Lock)
 NODE_ID_HEADER = "Cellmesh-Node-Id"
 
 
@@ -73,6 +76,7 @@ def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Applicat
         client_max_size=MAX_REQUEST_SIZE_BYTES,
     )
     application[MIRROR_KEY] = mirror
+    application[SEND_LOCK_KEY] = asyncio.Lock()
     application.on_response_prepare.append(add_security_headers)
     application.add_routes(
         [
@@ -112,7 +116,9 @@ async def get_radios(request: web.Request) -> web.Response:
 async def get_messages(request: web.Request) -> web.Response:
     start_index = _get_integer(request, "start_index", 0)
     mirror_id = request.query.get("mirror_id", "")
-    return _create_json_response(request.app[MIRROR_KEY].get_message_page(mirror_id, start_index))
+    max_entry_count = max(1, _get_integer(request, "max_entry_count", sys.maxsize))
+    page = request.app[MIRROR_KEY].get_message_page(mirror_id, start_index, max_entry_count)
+    return _create_json_response(page)
 
 
 async def get_inbox_id(request: web.Request) -> web.Response:
@@ -139,7 +145,10 @@ async def send_message(request: web.Request) -> web.Response:
 
     try:
         body = msgspec.json.decode(await request.read(), type=SendRequest)
-        return _create_json_response(await asyncio.to_thread(write_message, body))
+        async with request.app[SEND_LOCK_KEY]:
+            if _is_request_aborted(request):  # Its page may have sent a later message since.
+                raise UnavailableError("the request's connection has ended")
+            return _create_json_response(await asyncio.to_thread(write_message, body))
     except UnavailableError as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
     except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -158,6 +167,14 @@ async def export_positions(request: web.Request) -> web.Response:
         content_type=content_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name}"'},
     )
+
+
+def _is_request_aborted(request: web.Request) -> bool:
+    """Ask the socket, since the event loop may not have read the end of the stream yet."""
+    if request.transport is None or request.transport.is_closing():
+        return True
+    with request.transport.get_extra_info("socket").dup() as client_socket:
+        return ClientConnection(client_socket).has_ended()
 
 
 def _get_integer(request: web.Request, name: str, default: int) -> int:

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -40,21 +40,31 @@ class Sighting(Struct):
     battery_percent: int | None = None
     temperature_c: int | None = None
     status: str | None = None
+    # Mesh seconds to add to an age, for the time that passed at a higher speed than the present.
+    heard_offset_s: float = 0
+    fix_offset_s: float = 0
+    # The timestamp precedes a reboot, in which the clock may have gone back by an unknown step.
+    is_heard_age_minimum: bool = False
+    is_fix_age_minimum: bool = False
+
+    def compute_heard_age_s(self, now: float, speed: float) -> float:
+        """Return mesh seconds, or 0 if `heard_at` is unknown."""
+        return (now - self.heard_at) * speed + self.heard_offset_s if self.heard_at else 0
 
 
 def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s: float) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
-
-    def merge_age(timestamp: float | None, age_s: float) -> float:
-        return _merge_timestamps(timestamp, convert_age_to_timestamp(age_s, speed, request_time_s))
-
     sighting = msgspec.structs.replace(
         previous, kind=view.kind, channels=view.channels, state=view.state
     )
+    has_new_evidence = False
     if view.last_heard_s is not None:
-        sighting.heard_at = merge_age(previous.heard_at, view.last_heard_s)
-    is_recent = view.last_heard_s is not None and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
-    has_new_evidence = is_recent and sighting.heard_at != previous.heard_at
+        heard_at = convert_age_to_timestamp(view.last_heard_s, speed, request_time_s)
+        is_later = _is_later(heard_at, previous.heard_at)
+        has_new_evidence = is_later and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
+        if is_later or previous.is_heard_age_minimum:
+            sighting.heard_at = heard_at
+            sighting.heard_offset_s, sighting.is_heard_age_minimum = 0, False
     if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
     # After its boot, a node shows an owner as alive before it can vouch for every cell.
@@ -67,23 +77,48 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
             sighting.fix_at = None
         if view.position.age_s is not None:
-            sighting.fix_at = merge_age(sighting.fix_at, view.position.age_s)
+            fix_at = convert_age_to_timestamp(view.position.age_s, speed, request_time_s)
+            if _is_later(fix_at, sighting.fix_at) or previous.is_fix_age_minimum:
+                sighting.fix_at = fix_at
+                sighting.fix_offset_s, sighting.is_fix_age_minimum = 0, False
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
     return sighting
 
 
-def _merge_timestamps(previous: float | None, timestamp: float) -> float:
-    """Return the later timestamp: an age is an upper bound, and is looser after a restart."""
-    if previous is None:
-        return timestamp
-    return timestamp if timestamp > previous + MAX_REQUEST_LATENCY_S else previous
+def _is_later(timestamp: float, previous: float | None) -> bool:
+    """The later timestamp is kept: an age is an upper bound, and is looser after a restart."""
+    return previous is None or timestamp > previous + MAX_REQUEST_LATENCY_S
 
 
-def _convert_timestamps(sighting: Sighting, convert: Callable[[float], float | None]) -> Sighting:
-    heard_at, fix_at = (each and convert(each) for each in (sighting.heard_at, sighting.fix_at))
+def _shift_timestamps(sighting: Sighting, step_s: float) -> Sighting:
+    heard_at, fix_at = (each and each + step_s for each in (sighting.heard_at, sighting.fix_at))
     return msgspec.structs.replace(sighting, heard_at=heard_at, fix_at=fix_at)
+
+
+def _add_age_offsets(sighting: Sighting, speed_decrease: float) -> Sighting:
+    now = time.time()
+    heard_s, fix_s = (now - (each or now) for each in (sighting.heard_at, sighting.fix_at))
+    return msgspec.structs.replace(
+        sighting,
+        heard_offset_s=sighting.heard_offset_s + heard_s * speed_decrease,
+        fix_offset_s=sighting.fix_offset_s + fix_s * speed_decrease,
+    )
+
+
+def _adjust_for_reboot(sightings: dict[int, Sighting], stored_at: float) -> dict[int, Sighting]:
+    """The clock has gone back by at least as much as the log is ahead of it."""
+    timestamps = (
+        value or 0 for each in sightings.values() for value in (each.heard_at, each.fix_at)
+    )
+    step_s = min(0, time.time() - max([stored_at, *timestamps]))
+    return {
+        address: msgspec.structs.replace(
+            _shift_timestamps(sighting, step_s), is_heard_age_minimum=True, is_fix_age_minimum=True
+        )
+        for address, sighting in sightings.items()
+    }
 
 
 def _read_clock_offset_s() -> float:
@@ -120,13 +155,8 @@ class SightingLog:
         clock_offset_s = _read_clock_offset_s()
         if self._boot_id and settings.get("boot_id") == self._boot_id:
             clock_offset_s = settings.get("clock_offset_s", clock_offset_s)
-        else:  # A timestamp in the future is from before the clock was set back by an unknown step.
-            sightings = {
-                address: _convert_timestamps(
-                    sighting, lambda timestamp: timestamp if timestamp <= time.time() else None
-                )
-                for address, sighting in sightings.items()
-            }
+        else:
+            sightings = _adjust_for_reboot(sightings, settings.get("stored_at", 0))
         self._state = sightings, clock_offset_s
 
     @property
@@ -137,8 +167,7 @@ class SightingLog:
         if step_s > -MIN_CLOCK_STEP_S:
             return sightings
         return {
-            address: _convert_timestamps(sighting, lambda timestamp: timestamp + step_s)
-            for address, sighting in sightings.items()
+            address: _shift_timestamps(sighting, step_s) for address, sighting in sightings.items()
         }
 
     def record_views(
@@ -152,6 +181,12 @@ class SightingLog:
             else msgspec.structs.replace(sighting, state="catching_up")
             for address, sighting in self.sightings.items()
         }
+        if speed < self.speed:  # After an increase, the ages are still upper bounds.
+            sightings = {
+                address: _add_age_offsets(sighting, self.speed - speed)
+                for address, sighting in sightings.items()
+            }
+            self._state = sightings.copy(), _read_clock_offset_s()  # Before readers see `speed`.
         self.speed = speed
         self._merge_views(sightings, views, request_time_s or time.monotonic())
         self.store_changes()
@@ -210,6 +245,8 @@ class SightingLog:
             settings = {"speed": self.speed, "boot_id": self._boot_id}
             if abs(clock_offset_s - stored_settings.get("clock_offset_s", 0)) >= MIN_CLOCK_STEP_S:
                 settings["clock_offset_s"] = clock_offset_s
+            if changed_rows:
+                settings["stored_at"] = time.time()
             changed_settings = settings.items() - stored_settings.items()
             database.executemany("REPLACE INTO settings VALUES (?, ?)", changed_settings)
 

@@ -14,7 +14,11 @@ export function formatDuration(durationS) {
   return `${Math.floor(minutes / (24 * 60))} days`;
 }
 
-export const formatAge = (ageS) => (ageS === null ? "unknown" : `${formatDuration(ageS)} ago`);
+const formatAge = (ageS, isMinimum) =>
+  ageS === null ? "unknown" : `${isMinimum ? "at least " : ""}${formatDuration(ageS)} ago`;
+
+export const formatHeardAge = (radio) => formatAge(radio.heardAgeS, radio.is_heard_age_minimum);
+export const formatFixAge = (radio) => formatAge(radio.fixAgeS, radio.is_fix_age_minimum);
 
 export function formatTimestamp(timestamp) {
   const date = new Date(timestamp * 1000);

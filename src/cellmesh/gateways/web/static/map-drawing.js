@@ -82,7 +82,7 @@ export function drawMarkers(context, markers, { colourField, selectedName, metre
   for (const { radio, x, y, isMatch } of markers) {
     // A repeater writes its position once per boot, so the age of its fix says nothing.
     const isFixed = radio.kind === "repeater" && colourField === "fixAgeS";
-    const colour = isFixed ? REPEATER_COLOUR : getAgeColour(radio[colourField]);
+    const colour = isFixed ? REPEATER_COLOUR : getAgeColour(radio, colourField);
     const alertColour = CONDITION_COLOURS[radio.condition];
     context.globalAlpha = isMatch ? 1 : 0.15;
     traceShape(context, radio.kind, x, y, radius);

@@ -1,7 +1,7 @@
 // The map: which markers it shows, and how it reacts to the pointer and the keyboard.
 
 import { createElement, getElement } from "./dom.js";
-import { formatAge } from "./format.js";
+import { formatFixAge, formatHeardAge } from "./format.js";
 import { PRIORITIES, drawGraticule, drawLabels, drawMarkers, drawScaleBar } from "./map-drawing.js";
 import { AGE_CLASSES } from "./radios.js";
 import { Viewport } from "./viewport.js";
@@ -160,8 +160,9 @@ export class RadioMap {
     tooltip.hidden = !marker;
     this.#canvas.style.cursor = marker ? "pointer" : "";
     if (!marker) return;
-    const { label, fixAgeS, heardAgeS } = marker.radio;
-    tooltip.textContent = `${label}\nFix ${formatAge(fixAgeS)} · heard ${formatAge(heardAgeS)}`;
+    const { radio } = marker;
+    const ages = `Fix ${formatFixAge(radio)} · heard ${formatHeardAge(radio)}`;
+    tooltip.textContent = `${radio.label}\n${ages}`;
     Object.assign(tooltip.style, { left: `${marker.x}px`, top: `${marker.y}px` });
   }
 

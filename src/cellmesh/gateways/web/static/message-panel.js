@@ -18,6 +18,7 @@ import { createMatcher } from "./search.js";
 import { StoredValue } from "./stored-value.js";
 
 const PAGE_SIZE = 100;
+const MAX_FETCHED_ENTRY_COUNT = 100; // So that a response beats its timeout on a slow link.
 const END_TOLERANCE_PX = 40;
 const MAX_KEY_SCROLL_DURATION_MS = 1000;
 
@@ -33,6 +34,7 @@ export class MessagePanel {
   #nextIndex = 0;
   #isComplete = false; // Whether the gateway has all the node's messages.
   #unverifiedKeys = new Set(); // Of entries that only an earlier gateway process has reported.
+  #renderedDate = ""; // A row omits the date of a time on this day.
   #nodeName;
   #conversationId;
   #readMarks;
@@ -75,10 +77,21 @@ export class MessagePanel {
   }
 
   async fetchMessages() {
-    const query = new URLSearchParams({ mirror_id: this.#mirrorId, start_index: this.#nextIndex });
-    // The request for the radios reports an unreachable gateway.
-    const page = await requestJson(`/api/messages?${query}`).catch(() => null);
-    if (!page) return;
+    let page;
+    do {
+      const query = new URLSearchParams({
+        mirror_id: this.#mirrorId,
+        start_index: this.#nextIndex,
+        max_entry_count: MAX_FETCHED_ENTRY_COUNT,
+      });
+      page = await requestJson(`/api/messages?${query}`).catch(() => null);
+      const isBehind = !page || page.has_more;
+      renderText("message-warning", isBehind && "Loading messages: newer ones may be missing.");
+      if (page) this.#mergePage(page);
+    } while (page?.has_more);
+  }
+
+  #mergePage(page) {
     this.#composer.setInboxId(page.inbox_id);
     if (page.mirror_id !== this.#mirrorId) this.#unverifiedKeys = new Set(this.#entries.keys());
     else if (!page.entries.length && page.is_complete === this.#isComplete) return;
@@ -105,7 +118,7 @@ export class MessagePanel {
   renderRadios(radios) {
     const hasNewRadios = radios.length !== this.#radios.length; // Channels never change.
     this.#radios = radios;
-    if (!hasNewRadios) return;
+    if (!hasNewRadios && this.#renderedDate === new Date().toDateString()) return;
     this.#composer.renderRecipients(radios);
     this.#renderMessages();
   }
@@ -251,9 +264,10 @@ export class MessagePanel {
 
     this.#listedEntries = entries.filter(this.#createListFilter());
     const listedUnreadEntries = new Set(this.#readMarks.filterUnread(this.#listedEntries));
+    const today = (this.#renderedDate = new Date().toDateString());
     const models = this.#listedEntries
       .slice(-this.#rowCount)
-      .map((entry) => ({ ...entry, isUnread: listedUnreadEntries.has(entry) }));
+      .map((entry) => ({ ...entry, today, isUnread: listedUnreadEntries.has(entry) }));
     renderList(this.#list, models, createMessageRow);
     renderText("mark-read", listedUnreadEntries.size && `Mark ${listedUnreadEntries.size} read`);
     getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;

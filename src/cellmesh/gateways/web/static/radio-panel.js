@@ -1,7 +1,7 @@
 // The summary, the three lists of radios, and the details of the selected radio.
 
 import { createBadge, createElement, getElement, renderList } from "./dom.js";
-import { formatAge, formatCoordinates, formatTimestamp } from "./format.js";
+import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from "./format.js";
 import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
 
 const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown"];
@@ -10,9 +10,9 @@ const collator = new Intl.Collator(undefined, { numeric: true });
 const compareNames = (a, b) => collator.compare(a.name, b.name);
 const isRepeater = (radio) => radio.kind === "repeater";
 const describeHeard = (radio) =>
-  radio.heardAgeS === null ? "Not heard yet" : `Heard ${formatAge(radio.heardAgeS)}`;
+  radio.heardAgeS === null ? "Not heard yet" : `Heard ${formatHeardAge(radio)}`;
 const describeFix = (radio) =>
-  radio.latitude === null ? "no position" : `fix ${formatAge(radio.fixAgeS)}`;
+  radio.latitude === null ? "no position" : `fix ${formatFixAge(radio)}`;
 const describeRadio = (radio) =>
   [describeHeard(radio), describeFix(radio), radio.status].filter(Boolean).join(" · ");
 
@@ -121,17 +121,17 @@ export function renderSummary(radios) {
 export function renderDetails(radio) {
   getElement("details").hidden = !radio;
   if (!radio) return;
-  const describeTime = (ageS, timestamp) =>
-    formatAge(ageS) + (timestamp === null ? "" : ` (${formatTimestamp(timestamp)})`);
+  const describeTime = (ageText, timestamp) =>
+    ageText + (timestamp === null ? "" : ` (${formatTimestamp(timestamp)})`);
   const hasPosition = radio.latitude !== null;
   const fields = {
     State: CONDITIONS[radio.condition].label,
     Status: radio.status,
-    "Last heard": describeTime(radio.heardAgeS, radio.heard_at),
+    "Last heard": describeTime(formatHeardAge(radio), radio.heard_at),
     [radio.isCurrent ? "Position" : "Last seen at"]: hasPosition
       ? formatCoordinates(radio)
       : "unknown",
-    Fix: hasPosition && describeTime(radio.fixAgeS, radio.fix_at),
+    Fix: hasPosition && describeTime(formatFixAge(radio), radio.fix_at),
     Battery:
       radio.battery_percent !== null && `${radio.battery_percent}% · ${radio.temperature_c} °C`,
     Kind: radio.kind,

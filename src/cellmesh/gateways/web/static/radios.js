@@ -20,8 +20,12 @@ export const AGE_CLASSES = [
   { maxAgeS: Infinity, colour: "#5b4a86", label: "older or unknown" },
 ];
 
-export const getAgeColour = (ageS) =>
-  AGE_CLASSES.find(({ maxAgeS }) => (ageS ?? Infinity) <= maxAgeS).colour;
+/** `field` is "fixAgeS" or "heardAgeS". */
+export function getAgeColour(radio, field) {
+  const isMinimum = field === "fixAgeS" ? radio.is_fix_age_minimum : radio.is_heard_age_minimum;
+  const ageS = isMinimum ? Infinity : (radio[field] ?? Infinity);
+  return AGE_CLASSES.find(({ maxAgeS }) => ageS <= maxAgeS).colour;
+}
 
 const isLive = (snapshot) => snapshot.connection_error === null && snapshot.silence_s === null;
 
@@ -34,10 +38,10 @@ function getCondition(state, isCurrent, heardAgeS, overdueThresholdS) {
 }
 
 export function deriveRadios(snapshot, overdueThresholdS) {
-  const getAge = (timestamp) =>
-    timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed;
+  const getAge = (timestamp, offsetS) =>
+    timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed + offsetS;
   return snapshot.radios.map((radio) => {
-    const heardAgeS = getAge(radio.heard_at);
+    const heardAgeS = getAge(radio.heard_at, radio.heard_offset_s);
     const isBeyondOutage = heardAgeS > (snapshot.partial_outage?.max_silence_s ?? Infinity);
     const isCurrent = radio.state === "alive" && isLive(snapshot) && !isBeyondOutage;
     const isRenamed = radio.display_name && radio.display_name !== radio.name;
@@ -46,7 +50,7 @@ export function deriveRadios(snapshot, overdueThresholdS) {
       // Any radio can choose any display name, so the provisioned name is always shown.
       label: isRenamed ? `${radio.name} · ${radio.display_name}` : radio.name,
       heardAgeS,
-      fixAgeS: getAge(radio.fix_at),
+      fixAgeS: getAge(radio.fix_at, radio.fix_offset_s),
       condition: getCondition(radio.state, isCurrent, heardAgeS, overdueThresholdS),
       isLocal: radio.name === snapshot.node_name,
       isCurrent,
