@@ -157,6 +157,18 @@ def test_states_of_writes_survive_restarts(live_mesh):
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
 
 
+def test_write_that_a_periodic_fix_replaced_is_superseded_after_a_crash(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    for _ in range(3):  # Any other sync before the crash stores the record of the fix.
+        with live_mesh.connect("ana") as ana:
+            write = ana.set_position(39.38, -121.03)
+            ana.release_cell("position")
+            wait_until(lambda: ana.get_node("ana").position.value.latitude < 39.375)
+        restart_node(live_mesh, "ana")
+        with live_mesh.connect("ana") as ana:
+            assert ana.get_cell_state(write) == "superseded"
+
+
 def test_writes_topic_reports_a_superseded_write(live_mesh):
     live_mesh.run_drill("partition", "ana")
     with live_mesh.connect("ana") as ana, ana.subscribe(["writes"]) as changes:

@@ -285,7 +285,7 @@ class NodeApi:
         for event in effects.events:
             match event:
                 case events.CellStored(copy):
-                    self._cell_states.record_store(event)
+                    self._cell_states.record_store(event, copy.kind not in self._own_copies)
                     if previous := self._own_copies.get(copy.kind):
                         write = self._cell_states.describe_write(previous)
                         if write.state == "superseded":
