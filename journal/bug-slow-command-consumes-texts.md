@@ -1,15 +1,18 @@
-# A held-up `meshtastic --nodes` consumes unread texts (open)
+# Clients that showed no text consumed the unread ones
 
-- **Found by:** independent tester (a model), clients.
-- **Symptom:** `meshtastic --nodes | less`, left for 10 s, consumes texts that it never prints. They
-  remain in `cellmesh inbox`.
-- **Cause:** The library's receiving thread reads the texts while the main thread blocks on its
-  output. It then closes in order.
-- **Fix:** None. That client sends the same bytes at the same times as a library program that
-  listens for 10 s: the handshake request, one heartbeat and a half-close. The protocol has no read
-  receipt.
-- **Options:** Only `--listen` ends without a half-close, but ignoring clients that half-close would
-  give every library listener the whole inbox at every start. A longer minimum than 5 s only moves
-  the limit.
-- **Test:** `test_node_list_that_stays_connected_consumes_nothing` in
-  `tests/gateways/test_meshtastic_backlog.py`. It is an expected failure, under the `slow` mark.
+- **Found by:** two independent testers (models), clients.
+- **Symptom:** No later client got the texts that had gone to `meshtastic --nodes | less`, to an
+  `--info` whose version check waited 5 s for the internet, or to a hung `--listen` behind a tunnel.
+- **Cause:** The gateway withheld the texts of a client that stayed 5 s and closed in order. No rule
+  of that kind can be right. Take two programs that open a `TCPInterface`, wait and close it. One
+  subscribes to the texts, which is a call within its own process. Both send the same bytes at the
+  same times, whatever the gateway sends.
+- **Fix:** Every connection gets the whole inbox. The rule only decides which texts start with
+  `[earlier]`. In the other journal files, to consume a text now means to give it that label.
+- **Options:** A longer minimum only moves the limit. `--listen` ends without a half-close, but so
+  does a `--nodes` that is killed. A notification of the withheld range was built and dropped: the
+  reader still lacked the texts, after as little as an `--info` at a camp without an uplink.
+- **Cost:** New texts wait behind the inbox at each connection. The library drops no repeats, so a
+  program that acts on texts must keep their packet IDs, or skip the labelled ones.
+- **Test:** `test_consumed_texts_reach_every_later_client_with_a_label` and, under the `slow` mark,
+  `test_node_list_that_stays_connected_withholds_no_text` in `tests/gateways/test_meshtastic_backlog.py`.

@@ -36,6 +36,8 @@ port's name with its number and never runs.
 | A connection of 5 s consumes it | `--sendtext --ack` often waits longer than that, and prints no texts. |
 | The same, but not while a packet is unacknowledged, nor for 5 s after | Kept, as one condition of three; see the next section. It can repeat a text, under the same packet ID. |
 
+These conditions now [only label a text](bug-slow-command-consumes-texts.md); none withholds it.
+
 The backlog broke `--info`, which the benchmark found on a busy mesh: the CLI serializes its node
 list while its receiving thread adds raw packets to it, and aborts. Forwarding now starts 2 s after
 the handshake: on the live Millbrook mesh, 1 of 10 runs aborted without the delay and 0 of 10 with
@@ -50,7 +52,7 @@ socket buffer. The protocol has no receipts.
 |---|---|
 | Advance at the client's next frame | Not enough. The library's heartbeat has its own thread, so it continues when the reader hangs. It also comes only every 300 s, so each `--listen` would repeat up to 5 minutes. |
 | Advance at an orderly close | Chosen. A socket that closes with unread data sends a reset. The library shuts down its sending side first, so the gateway waits 1 s for a reset after the end of the stream. |
-| Both | Chosen for phone apps, which are recognized by their two-stage handshake. A port forwarder reads and closes in order for a phone that hangs. |
+| Both | Chosen for a client in the first of a phone app's two handshake stages. A port forwarder reads and closes in order for a phone that hangs. After the second stage, [nothing is consumed](bug-phone-consumes-unread-texts.md). |
 
 The cost is that a reset repeats the whole connection's texts. A client that reads a text from its
 socket and hangs before showing it is not detected.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from cellmesh.client import NodeClient
 from tests.support.browser import open_page
 from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
@@ -229,6 +230,24 @@ def test_direct_message_keeps_a_recipient_that_was_just_typed(page, stub_node):
     assert page.locator("#recipient").input_value() == "#all"
 
 
+def test_question_clears_a_recipient_that_has_the_focus_since_the_last_send(page, stub_node):
+    page.locator("#text").fill("hold")
+    page.locator("#recipient").fill("ben")
+    page.keyboard.press("Enter")
+    expect_draft(page, "ben", "")
+    stub_node.deliver_message(1, "base", "where to?")
+    expect_draft(page, "", "")
+
+
+def test_new_tab_takes_its_conversation_and_draft_from_one_tab(page):
+    open_conversation(page, "#command")
+    open_conversation(open_second_tab(page), "#all")
+    page.locator("#text").fill("first tab")
+    new_tab = open_second_tab(page)
+    expect_draft(new_tab, "#command", "first tab")
+    expect(new_tab.get_by_label("Show messages")).to_have_value("#command")
+
+
 def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
     page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
     page.route("**/api/messages", lambda route: route.abort(), times=1)
@@ -322,16 +341,23 @@ def test_open_page_marks_a_message_that_was_lost_while_no_gateway_ran(browser, s
 
 
 @pytest.mark.parametrize("is_gateway_restarted", [False, True])
-def test_delivered_message_that_the_node_lacks_is_marked(browser, stub_node, is_gateway_restarted):
+@pytest.mark.parametrize(
+    ("recipient", "state", "label"),
+    [("ben", "delivered", "✓ Delivered"), ("#all", "acknowledged", "another radio has it")],
+    ids=["direct", "channel"],
+)
+def test_delivered_message_that_the_node_lacks_is_marked(
+    browser, stub_node, is_gateway_restarted, recipient, state, label
+):
     with contextlib.ExitStack() as gateways:
         gateway = gateways.enter_context(run_gateway("web", stub_node.data_directory, "base"))
         with open_page(browser, gateway.address) as page:
             row = page.locator("#message-list li")
             expect(page.locator("#node-name")).to_have_text("base")
-            send_page_message(page, "ben", "pull back")
+            send_page_message(page, recipient, "pull back")
             expect(row).to_contain_text("Pending")
-            stub_node.set_message_state(0, "delivered")
-            expect(row).to_contain_text("✓ Delivered")
+            stub_node.set_message_state(0, state)
+            expect(row).to_contain_text(label)
             if is_gateway_restarted:
                 gateways.close()
             stub_node.stop()
@@ -432,3 +458,45 @@ def test_wipe_is_noticed_for_a_message_from_before_the_node_was_reached(browser,
         wiped = get_json(gateway, "/api/messages") | {"inbox_id": "second-disk", "entries": []}
         page.route(re.compile("/api/messages"), lambda route: route.fulfill(json=wiped))
         expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
+
+
+def test_restored_messages_precede_those_of_the_replaced_disk(page, stub_node):
+    with NodeClient(stub_node.data_directory, "base") as node:
+        sent = node.send_message("ben", "road closed")
+    stub_node.deliver_message(2, "base", "turning back")
+    expect_texts(page, ["road closed", "turning back"])
+    stub_node.stop()
+    stub_node.sent_messages[:] = [
+        replace(sent, message_id="order", text="road open", sent_at=sent.sent_at - 60)
+    ]
+    fields = {"message_id": "answer", "text": "on our way", "received_at": sent.sent_at - 30}
+    stub_node.inbox, stub_node.inbox_id = [replace(stub_node.inbox[0], **fields)], "backup"
+    stub_node.start()
+    expect_texts(page, ["road open", "on our way", "road closed", "turning back"])
+
+
+def test_message_gets_its_date_once_the_day_is_over(page, stub_node):
+    stub_node.deliver_message(1, "base", "evacuate")
+    expect_texts(page, ["evacuate"])
+    page.clock.set_system_time(time.time() + 24 * 3600)
+    expect(page.locator("#message-list time")).to_contain_text(re.compile(r"\d{4}"))
+
+
+def test_history_loads_in_bounded_responses_and_a_failure_is_shown(page, stub_node):
+    def limit_response(route):
+        response = route.fetch()
+        if len(response.body()) > max_size_bytes:
+            route.abort()
+        else:
+            route.fulfill(response=response)
+
+    max_size_bytes = 0
+    page.route(re.compile(r"/api/messages\?"), limit_response)
+    expect(page.get_by_text("newer ones may be missing")).to_be_in_viewport()
+    for index in range(400):
+        stub_node.deliver_message(2, "#all", f"report {index}")
+    stub_node.deliver_message(1, "base", "mayday")
+    max_size_bytes = 50_000
+    expect(page.get_by_text("mayday")).to_be_visible()
+    expect(page.get_by_text("newer ones may be missing")).to_be_hidden()
+    page.unroute_all(behavior="ignoreErrors")
