@@ -9,11 +9,12 @@ import subprocess
 import time
 
 import gpxpy
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cellmesh.client import NodeClient
-from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT
+from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, LateCells
 from cellmesh.errors import InputError
 from cellmesh.gateways.web import sightings
 from cellmesh.gateways.web.access import AccessPolicy
@@ -235,6 +236,16 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
     radio = read_page_radios(gateway)["ana"]
     assert (radio["state"], radio["latitude"], radio["status"]) == ("gone", 39.5, "leaving")
     assert radio["fix_at"] <= time.time() - 20
+
+
+def test_log_has_a_status_that_arrives_after_the_gone_report(gateway, stub_node):
+    view = create_view(1, "ana", sequence=2, status="need help")
+    stub_node.views[1] = gone_view = remove_cells(view, "gone", 1)
+    late_cells = LateCells(msgspec.structs.replace(gone_view, status=view.status))
+    for change in (gone_view, late_cells, gone_view):
+        stub_node.publish_change("nodes", change)
+    wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == "need help")
+    assert read_page_radios(gateway)["ana"]["state"] == "gone"
 
 
 def test_position_that_no_poll_has_shown_keeps_its_fix_time(stub_node):

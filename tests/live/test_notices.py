@@ -115,6 +115,18 @@ def test_subscriber_sees_last_status_that_arrives_with_the_gone_report(mesh, tex
     assert (final_view.state, final_view.status.value) == ("alive", "leaving")
 
 
+def test_subscriber_gets_a_late_status_without_a_return_of_its_owner(mesh):
+    with mesh.connect("ana") as ana:
+        ana.send_message("ben", "emit last status and gone")
+        with ana.subscribe(["nodes"]) as subscription:
+            ana.send_message("ben", "emit late status")
+            change = next(
+                each for each in subscription if getattr(each, "node", each).name == "ben"
+            )
+        assert ana.get_node("ben").status is None
+    assert (change.node.state, change.node.status.value) == ("gone", "need help")
+
+
 def test_large_epoch_passes_through_api(mesh):
     with mesh.connect("ana") as ana:
         write = ana.set_status("on scene")

@@ -9,6 +9,7 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
+    LateCells,
     MeshStatus,
     NodeView,
     SentMessage,
@@ -63,6 +64,8 @@ def format_change(change: Change) -> str:
     match change:
         case NodeView():
             line = "  ".join(format_node_row(change)).rstrip()
+        case LateCells(node):
+            line = "  ".join(format_node_row(node)).rstrip() + "  (arrived after the gone report)"
         case InboxMessage():
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  "

@@ -56,6 +56,12 @@ class NodeView(Struct, frozen=True, tag="node"):
     status: Cell[str] | None
 
 
+class LateCells(Struct, frozen=True, tag="late_cells"):
+    """Cells that arrived after their owner's gone report. No read returns them."""
+
+    node: NodeView  # It is gone, and has only those cells, without ages.
+
+
 class NodeInfo(Struct, frozen=True):
     """The connected node itself."""
 
@@ -131,7 +137,7 @@ class InboxGap(Struct, frozen=True, tag="gap"):
 
 
 InboxItem = InboxMessage | InboxGap
-Change = NodeView | InboxMessage | InboxGap | SentMessage | CellWrite
+Change = NodeView | LateCells | InboxMessage | InboxGap | SentMessage | CellWrite
 
 
 class NodeProcess(Struct, frozen=True):

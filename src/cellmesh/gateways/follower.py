@@ -18,6 +18,7 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
+    LateCells,
     NodeInfo,
     NodeView,
     Topic,
@@ -183,7 +184,10 @@ class NodeFollower(ABC):
             if isinstance(change, NodeView):
                 self.handle_streamed_view(change)
                 self._track_view(node, change, readable_views)
-            if change is not None:
+            if isinstance(change, LateCells):  # The owner's gone view follows.
+                earlier_view = readable_views.get(change.node.address, change.node)
+                readable_views[change.node.address] = _copy_cells(change.node, earlier_view)
+            elif change is not None:
                 self.handle_change(node, change)
                 if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
                     return

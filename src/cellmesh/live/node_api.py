@@ -270,12 +270,15 @@ class NodeApi:
 
     def _take_views(
         self, subscriber: Subscriber, changed_views: list[NodeView]
-    ) -> Iterator[NodeView]:
+    ) -> Iterator[Change]:
         """Coalescing must not hide an owner's last writes behind its gone report."""
         for view in changed_views:
             copies = subscriber.final_copies.pop(view.address, None)
             if copies and view.state == OwnerState.GONE:
                 yield views.create_final_view(view, copies)
+            late_copies = subscriber.late_copies.pop(view.address, None)
+            if late_copies and view.state == OwnerState.GONE:
+                yield views.create_late_cells(view, late_copies.values())
             yield view
 
     def _observe_effects(self, time_us: int, effects: events.Effects) -> None:
@@ -307,6 +310,10 @@ class NodeApi:
                 case events.MessageExpired(message_id):
                     if self._store.expire_message(views.format_message_id(message_id)):
                         self._notify_message(message_id)
+                case events.OwnerGone(owner, is_restored=True):
+                    late_copies = self._shown_copies.pop(owner, {}).values()
+                    for subscriber in self._subscribers:
+                        subscriber.notify_late_copies(late_copies)
                 case events.OwnerGone(owner):
                     final_copies = self._shown_copies.pop(owner, {}).values()
                     for subscriber in self._subscribers:

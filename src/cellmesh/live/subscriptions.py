@@ -16,6 +16,7 @@ class Subscriber:
         self.replaced_cells: dict[tuple[str, str], CellWrite] = {}  # By cell and state.
         self.changed_messages: dict[str, SentMessage] = {}
         self.final_copies: dict[int, Collection[CellCopy]] = {}  # Unsent, of gone owners.
+        self.late_copies: dict[int, dict[int, CellCopy]] = {}  # By gone owner and kind.
         self.has_changes = asyncio.Event()
 
     def notify_owners(self, addresses: Collection[int]) -> None:
@@ -27,6 +28,11 @@ class Subscriber:
         if final_copies and address in self.changed_owners:
             self.final_copies[address] = final_copies
         self.notify_owners([address])
+
+    def notify_late_copies(self, copies: Collection[CellCopy]) -> None:
+        for copy in copies if "nodes" in self.topics else ():
+            self.late_copies.setdefault(copy.owner, {})[copy.kind] = copy
+            self.notify_owners([copy.owner])
 
     def notify_inbox(self) -> None:
         if "inbox" in self.topics:

@@ -13,6 +13,7 @@ from cellmesh.client.model import (
     InboxGap,
     InboxItem,
     InboxMessage,
+    LateCells,
     NodeView,
     Position,
     Telemetry,
@@ -70,6 +71,10 @@ def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
     """Return `view` as it was just before its owner was gone. The cells' ages are unknown."""
     cells = {CELL_NAMES[copy.kind]: _convert_cell(CellView(copy, None)) for copy in copies}
     return msgspec.structs.replace(view, state=OwnerState.ALIVE, **cells)
+
+
+def create_late_cells(view: NodeView, copies: Iterable[CellCopy]) -> LateCells:
+    return LateCells(msgspec.structs.replace(create_final_view(view, copies), state=view.state))
 
 
 def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:

@@ -8,7 +8,15 @@ from typing import Any
 import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError
-from cellmesh.client.model import CellWrite, Change, InboxMessage, NodeInfo, NodeView, SentMessage
+from cellmesh.client.model import (
+    CellWrite,
+    Change,
+    InboxItem,
+    InboxMessage,
+    NodeInfo,
+    NodeView,
+    SentMessage,
+)
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import (
     RECONNECT_INTERVAL_S,
@@ -123,7 +131,7 @@ class Session(NodeFollower):
                 self._send_acknowledgements(node)
                 if isinstance(change, SentMessage):
                     self._report_expiry(node, change)
-            else:
+            elif isinstance(change, InboxItem):
                 is_earlier = self._initial_read_state.covers_item(change)
                 payload = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
