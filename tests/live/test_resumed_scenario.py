@@ -8,7 +8,13 @@ import pytest
 from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live import entry_points
-from cellmesh.live.mesh_directory import MeshRequest, create_mesh, load_mesh, write_mesh
+from cellmesh.live.mesh_directory import (
+    MeshRequest,
+    TimeCheckpoint,
+    create_mesh,
+    load_mesh,
+    write_mesh,
+)
 from tests.live.test_launcher import run_refused_launcher, wait_for_mesh_time
 from tests.support.live_mesh import LiveMesh, wait_until, write_test_scenario
 
@@ -145,6 +151,12 @@ def test_path_is_refused_only_beyond_the_limit_of_sqlite(tmp_path):
     mesh.data_directory = create_long_path(tmp_path, 479)
     with mesh:
         assert "4 of 4 nodes running" in mesh.banner
+
+
+def test_truncated_mesh_time_is_refused(tmp_path):
+    (tmp_path / "mesh-time").write_bytes(TimeCheckpoint.encode_time(60_000_000)[:10])
+    with pytest.raises(InputError, match="mesh-time: it is truncated"):
+        TimeCheckpoint(DataDirectory(tmp_path)).read_time_us()
 
 
 def test_launch_fails_if_no_node_boots(tmp_path):

@@ -170,3 +170,19 @@ def test_database_with_the_longest_path_is_rebuilt(tmp_path):
     directory.mkdir()
     directory /= "b" * (MAX_DATABASE_PATH_SIZE_BYTES - size_bytes - 1)
     assert restore_files(directory, history[10] | {DATABASE_NAME: b""}) == 10
+
+
+def test_truncated_commit_count_does_not_hide_a_truncated_log(tmp_path):
+    store = SqliteStore(tmp_path / "original", use_recovery_log=True)
+    store.open()
+    store.close()
+    store.open()
+    store.write([StoreRecord("key", b"confirmed")])
+    store.sync()
+    files = read_files(tmp_path / "original")
+    store.close()
+    truncated_files = {"commit-count": files["commit-count"][:10], "store.sqlite3-wal": b""}
+    write_files(tmp_path / "copy", files | truncated_files)
+    store = SqliteStore(tmp_path / "copy", use_recovery_log=True)
+    assert store.open() == {"key": b"confirmed"}
+    store.close()

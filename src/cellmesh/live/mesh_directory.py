@@ -25,6 +25,7 @@ from cellmesh.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     create_private_directory,
     overwrite_file,
+    read_integer_line,
     sync_directory,
     write_private_file,
 )
@@ -70,7 +71,7 @@ class TimeCheckpoint:
 
     def read_time_us(self) -> int:
         try:
-            return int(self._path.read_bytes())
+            return read_integer_line(self._path)
         except (OSError, ValueError) as error:
             raise InputError(f"cannot read {self._path}: {error}") from error
 

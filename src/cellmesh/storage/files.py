@@ -45,6 +45,14 @@ def overwrite_file(path: Path, contents: bytes, use_fsync: bool = True) -> None:
             os.fsync(file.fileno())
 
 
+def read_integer_line(path: Path) -> int:
+    """Raise `ValueError` for a truncated file too, whose digits would give a lower value."""
+    contents = path.read_bytes()
+    if not contents.endswith(b"\n"):
+        raise ValueError(f"it is truncated at size_bytes={len(contents)}")
+    return int(contents)
+
+
 def sync_directory(directory: Path) -> None:
     """Sync `directory` and the files in it."""
     for path in (*directory.iterdir(), directory):

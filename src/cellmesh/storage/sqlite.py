@@ -27,6 +27,7 @@ from cellmesh.storage.files import (
     PRIVATE_FILE_MODE,
     create_private_directory,
     overwrite_file,
+    read_integer_line,
     sync_directory,
     sync_path,
     write_private_file,
@@ -269,7 +270,7 @@ class SqliteStore(Store):
     def _read_commit_count(self) -> int | None:
         """Return None if the file is missing or damaged."""
         try:
-            return int(self._commit_count_path.read_bytes())
+            return read_integer_line(self._commit_count_path)
         except (FileNotFoundError, ValueError):
             return None
 
