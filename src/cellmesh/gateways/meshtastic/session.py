@@ -79,6 +79,7 @@ class Session(NodeFollower):
         self._reported_views: dict[int, NodeView] = {}
         inherited_state = waiting_clients.get_inherited_state()
         self._unacknowledged_packets = list(inherited_state.packets)
+        self._unchecked_packets = inherited_state.packets  # Their writes may have ended long ago.
         self._read_tracker.has_sent_command = inherited_state.has_sent_command
 
     def handle_payload(self, payload: bytes) -> None:
@@ -142,7 +143,9 @@ class Session(NodeFollower):
         self.stop()
         if not self._unacknowledged_packets:
             self._read_tracker.record_close(self._get_forwarded_state())
-        self._waiting_clients.retain_packets(self._unacknowledged_packets)
+        self._waiting_clients.retain_packets(
+            [each for each in self._unacknowledged_packets if each not in self._unchecked_packets]
+        )
         self._is_closed = True
         self._store_wait_state()
 
@@ -261,6 +264,7 @@ class Session(NodeFollower):
                 self._read_tracker.renew_deadline()
                 self._unacknowledged_packets.remove(packet)
                 self._connection.send_payloads(payloads)
+        self._unchecked_packets = ()
         self._store_wait_state()
 
     def _encode_reply(self, packet: UnacknowledgedPacket, write: Write | None) -> list[bytes]:
