@@ -27,3 +27,7 @@ crash and the resume can repeat a write whose confirmation the launcher had not 
 **Test:** `tests/live/test_resumed_scenario.py`, `test_every_message_is_sent_once_across_stops`,
 `test_message_at_the_time_of_its_senders_start_is_sent` and
 `test_message_is_sent_after_its_sender_was_delayed`; `tests/live/test_launcher_crash.py`.
+
+**A bug of that fix**, found by another tester (a model): a repeated "all clear" replaced the "MAYDAY" that a
+client had set while the link was cut. The node stores the time of a client's status, and drops an older
+repeat: `test_repeated_status_replaces_only_an_earlier_status_of_a_client`.

@@ -12,6 +12,10 @@
 - **Options:** A longer minimum only moves the limit. `--listen` ends without a half-close, but so
   does a `--nodes` that is killed. A notification of the withheld range was built and dropped: the
   reader still lacked the texts, after as little as an `--info` at a camp without an uplink.
+- **Bugs of the first fix**, found by another tester (a model): A client that left during the repeats
+  moved the read position back, and a restored inbox's older texts got the label unread. The position
+  now only advances, and counts only while the node has its entry:
+  `test_client_that_has_read_less_removes_no_label`, `test_unread_text_of_a_restored_inbox_has_no_label`.
 - **Cost:** New texts wait behind the inbox at each connection. The library drops no repeats, so a
   program that acts on texts must keep their packet IDs, or skip the labelled ones.
 - **Test:** `test_consumed_texts_reach_every_later_client_with_a_label` and, under the `slow` mark,

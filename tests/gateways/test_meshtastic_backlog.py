@@ -372,3 +372,35 @@ def test_client_that_leaves_while_the_gateway_is_paused_consumes_nothing(stub_no
         time.sleep(READER_DURATION_S)
         gateway.process.send_signal(signal.SIGCONT)
         assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
+def test_client_that_has_read_less_removes_no_label(stub_node):
+    stub_node.deliver_message(1, "base", "before the first gateway")
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420,)) as client:
+            read_entry(client)
+            time.sleep(MIN_READER_DURATION_S - 1)  # Too soon after the text to prove its read.
+            client.send_message(heartbeat={})
+            read_remaining_data(client)
+        assert read_backlog(gateway, stub_node) == []
+
+
+def test_unread_text_of_a_restored_inbox_has_no_label(stub_node):
+    stub_node.deliver_message(1, "base", "only in the backup")
+    backup, stub_node.inbox = stub_node.inbox, []
+    stub_node.deliver_message(1, "base", "before the first gateway")
+    with start_gateway(stub_node) as gateway:
+        stub_node.inbox = backup
+        assert read_backlog(gateway, stub_node) == ["only in the backup"]
+
+
+def test_unanswered_packet_of_an_earlier_command_prevents_no_label(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(b"call", to=BEN)
+            read_remaining_data(client)
+        stub_node.deliver_message(1, "base", "send one engine")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "send one engine"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == []

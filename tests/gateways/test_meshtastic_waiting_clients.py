@@ -3,6 +3,7 @@
 import socket
 from types import SimpleNamespace
 
+import pytest
 from meshtastic.protobuf import mesh_pb2
 
 from cellmesh.gateways.follower import locate_node
@@ -13,7 +14,8 @@ from cellmesh.gateways.meshtastic.session import Session
 from tests.support.meshtastic_client import BEN
 
 
-def test_short_commands_do_not_accumulate_packets(stub_node, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_subscribed", [False, True])
+def test_short_commands_do_not_accumulate_packets(stub_node, tmp_path, monkeypatch, is_subscribed):
     now_s = 0
     monkeypatch.setattr(waiting_clients, "time", SimpleNamespace(monotonic=lambda: now_s))
     locator = locate_node(stub_node.data_directory, stub_node.name)
@@ -26,5 +28,8 @@ def test_short_commands_do_not_accumulate_packets(stub_node, tmp_path, monkeypat
             session = Session(locator, Backlog(locator), clients, ClientConnection(gateway_socket))
             message = mesh_pb2.ToRadio(packet={"to": BEN, "id": packet_id, "decoded": decoded})
             session.handle_payload(message.SerializeToString())
+            if is_subscribed:
+                with locator.connect() as node:
+                    session.handle_connection(node, node.get_info())
             session.close()
-    assert [packet.packet_id for packet in clients.get_inherited_state().packets] == [4, 5]
+    assert [packet.packet_id for packet in clients.list_retained_packets()] == [4, 5]

@@ -10,7 +10,7 @@ from cellmesh.client import NodeClient
 from tests.live.test_launcher import wait_for_mesh_time
 from tests.live.test_machines import start_host, wait_for_state
 from tests.live.test_reconnection import TOKEN, read_process_field
-from tests.live.test_resumed_scenario import assert_sent_times, write_scenario
+from tests.live.test_resumed_scenario import assert_sent_times, set_mesh_time, write_scenario
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, is_process_running, wait_until
 
 
@@ -98,3 +98,19 @@ def test_messages_that_a_host_never_read_are_sent_or_logged(tmp_path, monkeypatc
             times_s, log = list_sent_times_s(), mesh.read_log()
     due_times_s = range(0, times_s[-1] + 1, 10)
     assert times_s == [each for each in due_times_s if f"time_s={each} is skipped" not in log]
+
+
+@pytest.mark.parametrize("is_client_later", [True, False])
+def test_repeated_status_replaces_only_an_earlier_status_of_a_client(live_mesh, is_client_later):
+    wait_for_mesh_time(live_mesh, 1)
+    with live_mesh.connect("ana") as ana:
+        ana.set_status("mayday")
+    live_mesh.stop()
+    status = create_pending_message(0 if is_client_later else 5000)
+    status["write"] = ["StatusWrite", "all clear"]
+    write_pending_items(live_mesh, status, create_pending_message(5001))
+    set_mesh_time(live_mesh, 5002)
+    live_mesh.start()
+    assert_sent_times(live_mesh, [5001])
+    with live_mesh.connect("ana") as ana:
+        assert ana.get_node("ana").status.value == ("mayday" if is_client_later else "all clear")

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
+import cellmesh
 from cellmesh.client import NodeClient
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live import remote_agent, supervisor
@@ -217,3 +220,16 @@ def test_host_keeps_the_lead_that_it_gained_without_a_launcher(create_mesh, tmp_
         monkeypatch.setattr(supervisor, "run_node", record_boot_lead)
         with fork_host(mesh, directory):
             assert float(wait_until(lambda: boot_path.exists() and boot_path.read_text())) >= lead_s
+
+
+def test_host_with_other_code_of_the_same_version_is_refused(create_mesh, tmp_path, monkeypatch):
+    package_directory = tmp_path / "other" / "cellmesh"
+    shutil.copytree(Path(cellmesh.__file__).parent, package_directory)
+    with (package_directory / "live" / "messages.py").open("a") as file:
+        file.write("# Another release.\n")
+    with create_mesh() as mesh:
+        monkeypatch.setenv("PYTHONPATH", str(package_directory.parent))
+        with start_host(mesh, tmp_path / "share") as process:
+            wait_until(lambda: process.poll() is not None or mesh.get_process("ana").pid)
+            assert process.poll() == 2
+            assert "the launcher runs cellmesh" in process.stderr.read()

@@ -85,8 +85,12 @@ def validate_cursor(client: NodeClient, cursor: int | None, received_at: float |
     if not cursor or received_at is not None:
         return
     info = client.get_info()
-    is_after_restore = info.restored_cursor is not None and cursor > info.restored_cursor
-    if cursor <= info.max_reused_cursor or is_after_restore:
+    if info.restored_cursor is not None and cursor > info.restored_cursor:
+        raise InputError(
+            f"the data directory was restored or copied, or had a recursive chmod or chown, at "
+            f"cursor={info.restored_cursor}; every later cursor needs --after-received-at"
+        )
+    if cursor <= info.max_reused_cursor:
         raise InputError(
             f"--after {cursor} may be a cursor of the node's replaced disk; "
             "add --after-received-at, or read again from 0"

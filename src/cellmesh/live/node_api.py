@@ -88,6 +88,12 @@ class NodeApi:
                 )
         self._store.sync()
 
+    def is_write_obsolete(self, write: writes.Write, write_id: WriteId) -> bool:
+        """Return whether a repeated write is stored, or would replace a client's later status."""
+        is_status = isinstance(write, writes.StatusWrite)
+        is_replaced = is_status and write_id[0] < self._store.client_status_time_us
+        return is_replaced or write_id <= self._store.last_write_id
+
     def submit_workload_write(self, write: writes.Write, write_id: WriteId | None = None) -> None:
         if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
             self._site_write = write
@@ -227,6 +233,8 @@ class NodeApi:
             return self._store.sent_messages[views.format_message_id(result)]
         if cell := _PERIODIC_CELLS.get(type(write)):
             self._store.set_cell_manual(cell, True)
+        if isinstance(write, writes.StatusWrite):
+            self._store.set_client_status_time(self._driver.clock.read_us())
         self._store.sync()  # Of the setting, and of the record in `_cell_states`.
         return self._cell_states.describe_write(result)
 

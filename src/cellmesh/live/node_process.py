@@ -62,9 +62,11 @@ async def run_node(
             case WorkloadWrite() if not driver.is_stale(message.time_us):
                 api.submit_workload_write(message.write)
             case ScriptedWrite():
-                write_id = message.write_id
-                if not (message.is_repeated and write_id and write_id <= store.last_write_id):
-                    api.submit_workload_write(message.write, write_id)
+                write, write_id = message.write, message.write_id
+                if not (
+                    message.is_repeated and write_id and api.is_write_obsolete(write, write_id)
+                ):
+                    api.submit_workload_write(write, write_id)
                 link.send_message(ScriptedWriteHandled(write_id))
             case BeginShutdown():
                 driver.host.begin_shutdown(driver.advance_to_now())

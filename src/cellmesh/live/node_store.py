@@ -21,6 +21,7 @@ _SETTINGS_KEY = f"{_API_PREFIX}settings"
 _SENT_PREFIX = f"{_API_PREFIX}sent/"
 _CELL_PREFIX = f"{_API_PREFIX}cell/"
 _LAST_WRITE_ID_KEY = f"{_API_PREFIX}last-write-id"
+_CLIENT_STATUS_TIME_KEY = f"{_API_PREFIX}client-status-time"
 _MESSAGE_STATES = get_args(MessageState)
 
 _logger = logging.getLogger(__name__)
@@ -43,6 +44,7 @@ class NodeStore(SqliteStore):
     cell_records: dict[str, bytes]  # Those of `write_cell_record`, as `open` found them.
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     last_write_id: WriteId  # Of the scenario's latest write that the node has handled.
+    client_status_time_us: int  # The mesh time of the latest status that a client has set.
     _sent_indexes: dict[str, int]
     _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
     _has_new_message = False
@@ -65,6 +67,7 @@ class NodeStore(SqliteStore):
         self._verify_contents(self, records, self.settings.inbox_id)
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
+        self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
         if _SETTINGS_KEY not in records:
             self._write_value(_SETTINGS_KEY, self.settings)
         self.sent_messages, self._sent_indexes = {}, {}
@@ -126,6 +129,10 @@ class NodeStore(SqliteStore):
         """Call just before the write, so that one transaction stores both."""
         self.last_write_id = write_id
         self.write([StoreRecord(_LAST_WRITE_ID_KEY, msgspec.json.encode(write_id))])
+
+    def set_client_status_time(self, time_us: int) -> None:
+        self.client_status_time_us = time_us
+        self.write([StoreRecord(_CLIENT_STATUS_TIME_KEY, b"%d" % time_us)])
 
     def set_cell_manual(self, cell: str, is_manual: bool) -> None:
         if is_manual != (cell in self.settings.manual_cells):

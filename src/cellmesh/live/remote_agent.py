@@ -6,7 +6,6 @@ import secrets
 import socket
 import time
 from collections import deque
-from importlib.metadata import version
 
 import msgspec
 
@@ -17,6 +16,7 @@ from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
+from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.wall_clock import RENEWAL_INTERVAL_S, WallClock
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.simulation.forking import raise_open_file_limit
@@ -41,6 +41,7 @@ class RemoteAgent:
     def __init__(self, directory: DataDirectory, share: int) -> None:
         self._directory = directory
         self._share = share
+        self._program_version = compute_program_version()  # Before an upgrade changes the files.
         self._agent_id = f"{socket.gethostname()}:{directory.path}"
         self._run_id = secrets.token_hex(8)
         self._agent: Agent | None = None
@@ -91,7 +92,7 @@ class RemoteAgent:
         self._link = link = await self._connect_with_retries(address, token)
         mesh_id = self._manifest.mesh_id if self._manifest else None
         link.send_message(
-            Join(version("cellmesh"), self._share, self._agent_id, self._run_id, mesh_id)
+            Join(self._program_version, self._share, self._agent_id, self._run_id, mesh_id)
         )
         silence = asyncio.create_task(link.wait_for_silence())
         try:

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import socket
 from collections.abc import Callable, Sequence
-from importlib.metadata import version
 from typing import NamedTuple
 
 from cellmesh.client.directory import Manifest
@@ -15,6 +14,7 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
+from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.remote_agent import RECONNECT_DELAY_S
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.simulation.transport import start_live_connection
@@ -44,6 +44,7 @@ class RemoteListener:
         self.is_stop_requested = False
         self._manifest = manifest
         self._router = router
+        self._program_version = compute_program_version()
         self._clock = clock
         self._create_assignment = create_assignment
         self._claims: dict[int, _Claim] = {}  # By share.
@@ -151,8 +152,8 @@ class RemoteListener:
         session.link.send_message(assignment)
 
     def _find_join_error(self, join: Join) -> str | None:
-        if join.program_version != version("cellmesh"):
-            return f"the launcher runs cellmesh {version('cellmesh')}, not {join.program_version}"
+        if join.program_version != self._program_version:
+            return f"the launcher runs cellmesh {self._program_version}, not {join.program_version}"
         if not 1 <= join.share < self._manifest.share_count:
             return f"--share {join.share} is outside 1 to {self._manifest.share_count - 1}"
         if join.mesh_id not in (None, self._manifest.mesh_id):

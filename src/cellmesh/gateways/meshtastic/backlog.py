@@ -9,8 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from cellmesh.client import RequestRefusedError, UnavailableError
-from cellmesh.client.model import InboxItem
+from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
@@ -21,10 +20,14 @@ class ReadState(msgspec.Struct, frozen=True):
     expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
     format_version: Literal[1] = 1
 
-    def covers_item(self, item: InboxItem) -> bool:
-        """The entries of a replaced inbox reuse the cursors, but were received later."""
+    def verify_cursor(self, node: NodeClient) -> int:
+        """Return the position's cursor, or 0 if the node's present inbox lacks that entry."""
         _, cursor, received_at = self.position
-        return item.cursor <= cursor and received_at is not None and item.received_at <= received_at
+        with contextlib.suppress(RequestRefusedError):
+            items = node.read_inbox(cursor - 1) if cursor else []
+            if items and items[0].received_at == received_at:
+                return cursor
+        return 0
 
 
 class Backlog:
@@ -48,6 +51,13 @@ class Backlog:
         with self._lock:
             self.read_state = state
             write_state_file(self._path, state)
+
+    def merge_state(self, state: ReadState) -> None:
+        """Call with `closing_lock` held. A client may have read less than an earlier one."""
+        stored, position = self.read_state, state.position
+        if position.cursor == 0 or position.inbox_id == stored.position.inbox_id:
+            position = max(position, stored.position, key=lambda each: each.cursor)
+        self.set_state(ReadState(position, stored.expired_message_ids | state.expired_message_ids))
 
     def replace_missing_file(self) -> None:
         """After a restore of the data directory, the next gateway must not act as the first."""

@@ -67,6 +67,7 @@ class Session(NodeFollower):
         super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
         self._initial_read_state = ReadState()
+        self._max_earlier_cursor = 0
         self._waiting_clients = waiting_clients
         self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
         self._connection = connection
@@ -78,15 +79,20 @@ class Session(NodeFollower):
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         inherited_state = waiting_clients.get_inherited_state()
-        self._unacknowledged_packets = list(inherited_state.packets)
-        self._unchecked_packets = inherited_state.packets  # Their writes may have ended long ago.
+        # Mostly those of commands that have exited. They keep their first deadline.
+        self._retained_packets = [
+            each
+            for each in waiting_clients.list_retained_packets()
+            if each not in inherited_state.packets
+        ]
+        self._unacknowledged_packets = [*inherited_state.packets, *self._retained_packets]
         self._read_tracker.has_sent_command = inherited_state.has_sent_command
 
     def handle_payload(self, payload: bytes) -> None:
         """Handle one `ToRadio` message. A disconnection notice needs no action."""
         message = decode_message("ToRadio", payload)
         with self._lock:
-            if not self._unacknowledged_packets:
+            if not self._list_own_packets():
                 self._read_tracker.record_frame(self._get_forwarded_state())
             if message.HasField("want_config_id"):
                 self._handle_config_request(message.want_config_id)
@@ -104,6 +110,7 @@ class Session(NodeFollower):
             self._initial_read_state = self._backlog.read_state
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
+        self._max_earlier_cursor = self._initial_read_state.verify_cursor(node)
         with self._lock:
             self._translator.set_info(info)
             self._translator.record_request()
@@ -133,7 +140,7 @@ class Session(NodeFollower):
                 if isinstance(change, SentMessage):
                     self._report_expiry(node, change)
             elif isinstance(change, InboxItem):
-                is_earlier = self._initial_read_state.covers_item(change)
+                is_earlier = change.cursor <= self._max_earlier_cursor
                 payload = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
                 self._forward_text(node, payload, change.sender_address, sent_at)
@@ -141,11 +148,9 @@ class Session(NodeFollower):
     def close(self) -> None:
         """Call when the client's stream has ended."""
         self.stop()
-        if not self._unacknowledged_packets:
+        if not self._list_own_packets():
             self._read_tracker.record_close(self._get_forwarded_state())
-        self._waiting_clients.retain_packets(
-            [each for each in self._unacknowledged_packets if each not in self._unchecked_packets]
-        )
+        self._waiting_clients.retain_packets(self._list_own_packets())
         self._is_closed = True
         self._store_wait_state()
 
@@ -154,10 +159,13 @@ class Session(NodeFollower):
         if (read_state := self._read_tracker.read_state) is not None:
             with self._backlog.closing_lock:
                 if not self._connection.wait_for_reset():
-                    self._backlog.set_state(read_state)
+                    self._backlog.merge_state(read_state)
+
+    def _list_own_packets(self) -> list[UnacknowledgedPacket]:
+        return [each for each in self._unacknowledged_packets if each not in self._retained_packets]
 
     def _store_wait_state(self) -> None:
-        packets = tuple(self._unacknowledged_packets)
+        packets = tuple(self._list_own_packets())
         state = WaitState(packets, self._read_tracker.may_wait_for_command)
         with self._wait_state_lock:
             self._waiting_clients.set_state(self, WaitState() if self._is_closed else state)
@@ -264,7 +272,6 @@ class Session(NodeFollower):
                 self._read_tracker.renew_deadline()
                 self._unacknowledged_packets.remove(packet)
                 self._connection.send_payloads(payloads)
-        self._unchecked_packets = ()
         self._store_wait_state()
 
     def _encode_reply(self, packet: UnacknowledgedPacket, write: Write | None) -> list[bytes]:

@@ -42,12 +42,12 @@ class WaitingClients:
 
     def get_inherited_state(self) -> WaitState:
         """Return what a client that connects now may be waiting for."""
-        state = self._inherited_state if time.monotonic() < self._deadline_s else WaitState()
+        return self._inherited_state if time.monotonic() < self._deadline_s else WaitState()
+
+    def list_retained_packets(self) -> list[UnacknowledgedPacket]:
         with self._lock:
             self._discard_old_packets()
-            packets = [*state.packets, *(packet for _, packet in self._retained_packets.values())]
-        packets_by_id = {packet.packet_id: packet for packet in packets}
-        return WaitState(tuple(packets_by_id.values()), state.has_sent_command)
+            return [packet for _, packet in self._retained_packets.values()]
 
     def retain_packets(self, packets: list[UnacknowledgedPacket]) -> None:
         """Call when a connection ends before the replies to `packets`."""
