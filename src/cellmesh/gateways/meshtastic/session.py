@@ -8,7 +8,15 @@ from typing import Any
 import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError
-from cellmesh.client.model import CellWrite, Change, InboxMessage, NodeInfo, NodeView, SentMessage
+from cellmesh.client.model import (
+    CellWrite,
+    Change,
+    InboxItem,
+    InboxMessage,
+    NodeInfo,
+    NodeView,
+    SentMessage,
+)
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import (
     RECONNECT_INTERVAL_S,
@@ -59,6 +67,7 @@ class Session(NodeFollower):
         super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
         self._initial_read_state = ReadState()
+        self._max_earlier_cursor = 0
         self._waiting_clients = waiting_clients
         self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
         self._connection = connection
@@ -70,14 +79,20 @@ class Session(NodeFollower):
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         inherited_state = waiting_clients.get_inherited_state()
-        self._unacknowledged_packets = list(inherited_state.packets)
+        # Mostly those of commands that have exited. They keep their first deadline.
+        self._retained_packets = [
+            each
+            for each in waiting_clients.list_retained_packets()
+            if each not in inherited_state.packets
+        ]
+        self._unacknowledged_packets = [*inherited_state.packets, *self._retained_packets]
         self._read_tracker.has_sent_command = inherited_state.has_sent_command
 
     def handle_payload(self, payload: bytes) -> None:
         """Handle one `ToRadio` message. A disconnection notice needs no action."""
         message = decode_message("ToRadio", payload)
         with self._lock:
-            if not self._unacknowledged_packets:
+            if not self._list_own_packets():
                 self._read_tracker.record_frame(self._get_forwarded_state())
             if message.HasField("want_config_id"):
                 self._handle_config_request(message.want_config_id)
@@ -95,6 +110,7 @@ class Session(NodeFollower):
             self._initial_read_state = self._backlog.read_state
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
+        self._max_earlier_cursor = self._initial_read_state.verify_cursor(node)
         with self._lock:
             self._translator.set_info(info)
             self._translator.record_request()
@@ -123,8 +139,8 @@ class Session(NodeFollower):
                 self._send_acknowledgements(node)
                 if isinstance(change, SentMessage):
                     self._report_expiry(node, change)
-            else:
-                is_earlier = self._initial_read_state.covers_item(change)
+            elif isinstance(change, InboxItem):
+                is_earlier = change.cursor <= self._max_earlier_cursor
                 payload = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
                 self._forward_text(node, payload, change.sender_address, sent_at)
@@ -132,9 +148,9 @@ class Session(NodeFollower):
     def close(self) -> None:
         """Call when the client's stream has ended."""
         self.stop()
-        if not self._unacknowledged_packets:
+        if not self._list_own_packets():
             self._read_tracker.record_close(self._get_forwarded_state())
-        self._waiting_clients.retain_packets(self._unacknowledged_packets)
+        self._waiting_clients.retain_packets(self._list_own_packets())
         self._is_closed = True
         self._store_wait_state()
 
@@ -143,10 +159,13 @@ class Session(NodeFollower):
         if (read_state := self._read_tracker.read_state) is not None:
             with self._backlog.closing_lock:
                 if not self._connection.wait_for_reset():
-                    self._backlog.set_state(read_state)
+                    self._backlog.merge_state(read_state)
+
+    def _list_own_packets(self) -> list[UnacknowledgedPacket]:
+        return [each for each in self._unacknowledged_packets if each not in self._retained_packets]
 
     def _store_wait_state(self) -> None:
-        packets = tuple(self._unacknowledged_packets)
+        packets = tuple(self._list_own_packets())
         state = WaitState(packets, self._read_tracker.may_wait_for_command)
         with self._wait_state_lock:
             self._waiting_clients.set_state(self, WaitState() if self._is_closed else state)
