@@ -14,6 +14,12 @@ for a text cell, so that it stays below every later write. The low stamps that `
 **Cost.** A migrated row cell takes about 5 more bytes on the air until it is written again. The cut can still make two
 row writes equal: after 8 hours of running, those of one tick in epoch 1, and of 32 ticks in epoch 100.
 
-**Test.** `test_migrated_stamps_keep_the_order_of_the_writes` in tests/protocol/test_migration.py.
+**Equal stamps** cannot be avoided: the old versions have more bits than the stamps. So a reader treats another position or
+telemetry with the shown one's stamp as a lost write. It keeps the shown one and returns it, and the owner adopts it.
 
-**Open.** With equal stamps, the restored write can still win. tests/protocol/test_migrated_stamps.py is an expected failure.
+**Tests.** `test_migrated_stamps_keep_the_order_of_the_writes` in tests/protocol/test_migration.py, and
+tests/protocol/test_migrated_stamps.py.
+
+**Open.** Two statuses or names of one 30 s tick, with the backup between them, can get one stamp. Every store then keeps the
+one of the higher epoch, which is the restored one. `test_restored_status_yields_to_a_later_one_of_the_same_tick` is an
+expected failure.

@@ -34,7 +34,14 @@ so a restored ancestor took itself for the later write. The list now stays, at 4
 epoch that its owner had already superseded. After a second wipe, nothing corrected that. They now start with the epoch. A
 lost write that had a wall clock still ranks higher, until the owner hears of it.
 
-**Impossible.** A status written after a wipe, with the clock set back, loses to the older one after a restart. Disks and
+**A fourth cause** (seed 3101064). A wiped owner had rejoined, and then set a status with its clock set back. After a restart, a
+returning node brought the older status, and the stamps made the owner adopt it. But a session that the owner had heard of ended
+before that write. The owner now stores which lost histories it knew in the boot of each write, and its epoch
+(`cells/lost_histories.py`). Their lower epochs lose, whatever the clocks say. That is wrong only after two further restores, of
+different backups, with a write between them that no reader showed.
+
+**Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
+it hears of the lost session. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.
 Showing neither would hide a correct status for good, since nothing writes it again.
 

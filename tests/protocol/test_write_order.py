@@ -1,9 +1,12 @@
 """A write made after a disk loss survives a restart, and a write on an old disk never returns."""
 
+import msgspec
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.cells.rows import STATUS
+from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
+from cellmesh.protocol.entries import CellWrite
 from cellmesh.protocol.values import CellKind
 
 POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
@@ -168,6 +171,28 @@ def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
     ana.state.owner.write_cell(ana.now_us, STATUS, "third")
     ben.merge_entries(ana.state.store.get_entry(key), lost_write)
     assert ben.state.store.get_entry(key).value == "third"
+
+
+@pytest.mark.parametrize("is_heard_before_write", [False, True])
+def test_write_follows_a_known_lost_session_whatever_the_clocks_say(ana, is_heard_before_write):
+    lost_write = CellWrite(ana.session, STATUS, 1, "all clear", MIN_SET_WALL_CLOCK_S + 3600)
+    ana = ana.boot_successor({})
+    if is_heard_before_write:
+        ana.merge_entries(lost_write.session)
+        ana = ana.boot_successor()
+    ana.context.boot_wall_clock_s = MIN_SET_WALL_CLOCK_S
+    ana.state.owner.write_cell(0, STATUS, "need help")
+    if not is_heard_before_write:
+        ana.merge_entries(lost_write.session)
+    ana = ana.boot_successor()
+    ana.merge_entries(lost_write)
+    assert ana.state.store.get_entry(lost_write.key).value == "need help"
+    # The lost disk was restored in the meantime, and joined the mesh.
+    session = msgspec.structs.replace(
+        ana.session, inherited_history_id=lost_write.session.history_id
+    )
+    ana.merge_entries(CellWrite(session, STATUS, 1, "rescued", lost_write.stamp + 60))
+    assert ana.state.owner.cells[STATUS].value == "rescued"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")

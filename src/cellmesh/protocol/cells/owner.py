@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from cellmesh.protocol.cells.grid import GridPoint, is_within_tolerance, quantize_position
+from cellmesh.protocol.cells.lost_histories import LostHistories
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     POSITION,
@@ -24,6 +25,7 @@ from cellmesh.protocol.cells.write_order import (
     compare_row_writes,
     compare_text_writes,
     extend_lineage,
+    is_contested,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -67,6 +69,7 @@ class Owner:
         self._origins: dict[int, RowOrigin | None] = {
             int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
+        self._lost_histories = LostHistories(context)
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
         self.is_ended = False
@@ -104,6 +107,7 @@ class Owner:
         if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
+        self._lost_histories.note_writes([kind], self.session)
         clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
@@ -135,6 +139,9 @@ class Owner:
             self._record_lost_disk()
         if other != self.session and other.epoch >= self.session.epoch:
             self._supersede_lost_session(other, now_us)
+        if other.history_id != self.session.history_id:
+            self._lost_histories.add_history(other.history_id)
+            self._lost_histories.note_writes(self.written_us, self.session)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
@@ -148,12 +155,16 @@ class Owner:
         If their order is unknown, neither replaces the other until a client writes again.
         """
         own = self._writes.get(other.kind)
-        if self.is_ended or (own is not None and own.order >= other.order):
+        if self.is_ended or (own is not None and not is_contested(own, other)):
             return
         if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
-            self._republish_write(other, now_us, earlier_sessions=(), clock_pause_s=0)
+            self._lost_histories.note_adoption(other.kind)
+            # A row cell's stamp is its sequence, which this session must not use for two values.
+            is_tied = other.kind in ROW_KINDS and own is not None and own.stamp == other.stamp
+            stamp = other.stamp + is_tied
+            self._republish_write(other, now_us, stamp=stamp, earlier_sessions=(), clock_pause_s=0)
         elif order is WriteOrder.OWN_IS_LATER:
             self._set_conflict(own.kind, False)
             self._republish_write(own, now_us, stamp=other.stamp + 1)
@@ -188,7 +199,9 @@ class Owner:
             self.end_session(now_us)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
-        if own.kind in self.written_us:
+        if own.kind in self.written_us or self._lost_histories.precedes_write(
+            other.session, own.kind
+        ):
             return WriteOrder.OWN_IS_LATER
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)

@@ -25,6 +25,10 @@ class ShownCell(NamedTuple):
     written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
     wall_offset_s: int | None = None  # `MeshClock.get_wall_offset_s` when it was first shown.
 
+    def outranks_cell(self, cell: Cell) -> bool:
+        """Two disks can give one stamp to different values. Only the owner can order those."""
+        return cell.sequence <= self.cell.sequence and cell != self.cell
+
 
 def _get_cell_index(owner: int, kind: int) -> int:
     return owner * len(CELL_KINDS) + kind

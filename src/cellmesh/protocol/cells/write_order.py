@@ -1,4 +1,4 @@
-"""Orders an owner's stored write against one of a lost disk, which has a higher stamp.
+"""Orders an owner's stored write against one of a lost disk, whose stamp is at least as high.
 
 The stamps alone prove nothing: the stored write may have been made on a clock that was behind.
 """
@@ -6,7 +6,7 @@ The stamps alone prove nothing: the stored write may have been made on a clock t
 from enum import Enum, auto
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US
+from cellmesh.protocol.cells.rows import ROW_KINDS, SUBTICK_BITS, TICK_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.entries import CellWrite, Session, get_short_id
 
@@ -38,6 +38,13 @@ def get_short_session(session: Session) -> ShortSession:
 
 def extend_lineage(lineage: tuple[ShortSession, ...], session: Session) -> tuple[ShortSession, ...]:
     return (*lineage, get_short_session(session))[-MAX_LINEAGE_LENGTH:]
+
+
+def is_contested(own: CellWrite, other: CellWrite) -> bool:
+    """Return whether the stamps fail to put `own` after `other`."""
+    if own.kind in ROW_KINDS and own.stamp == other.stamp:
+        return own.value != other.value
+    return own.order < other.order
 
 
 def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
