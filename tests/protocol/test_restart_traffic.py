@@ -53,3 +53,14 @@ def test_restarted_radio_takes_a_window_for_a_lost_position(start_mesh, is_echoe
         owner.acknowledge_cell(POSITION, owner.cells[POSITION])
     gossip.uplink.note_turn(FrameOrigin(route.parent, 0, 0, True), has_parity, now_us)
     assert (gossip.uplink.find_window(100, now_us) is None) == (is_echoed or has_parity)
+
+
+@pytest.mark.parametrize(("created_us", "expected"), [(-SECOND_US, False), (0, True)])
+def test_stored_session_enters_parity_only_with_evidence_since_the_boot(
+    ana, ben, created_us, expected
+):
+    ben.merge_entries(ana.session)
+    ben.context.flush_deferred_records()
+    ben = ben.boot_successor()
+    ben.merge_entries(ana.session, created_us=created_us)
+    assert ben.state.is_session_fresh(ana.session.owner) == expected

@@ -130,10 +130,15 @@ class ReplicatedState:
             # It is a ring behind. Its holder repeats it until the newest message evicts it there.
             self.new_entries.append(self.store.get_newest_message(entry))
         if isinstance(entry, Session):
-            if self.sessions.get_session(entry.owner) == entry:
-                self._fresh_addresses.add(entry.owner)
+            if is_new or created_us >= 0:  # Otherwise the sender may have it from its disk, too.
+                self._note_fresh_session(entry)
             self.replica.note_session_evidence(entry, created_us, now_us)
         return is_new
+
+    def merge_fresh_session(self, session: Session, now_us: int) -> None:
+        """Take a session that another node has learned or confirmed since its own boot."""
+        self.merge_entry(session, DISTANT_PAST_US, now_us)
+        self._note_fresh_session(session)
 
     def take_custody(self, entry: Entry) -> None:
         """Treat a stored entry like an own one until another relay is heard with it."""
@@ -227,6 +232,10 @@ class ReplicatedState:
             if cell is not None and not owner.has_conflict(kind)
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
+
+    def _note_fresh_session(self, session: Session) -> None:
+        if self.sessions.get_session(session.owner) == session:
+            self._fresh_addresses.add(session.owner)
 
     def _is_identity_pending(self) -> bool:
         return ("member", self._context.address) in self.unacknowledged_entries

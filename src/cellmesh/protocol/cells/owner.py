@@ -199,9 +199,9 @@ class Owner:
             self.end_session(now_us)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
-        if own.kind in self.written_us or self._lost_histories.precedes_write(
-            other.session, own.kind
-        ):
+        if own.kind in self.written_us:
+            return WriteOrder.OWN_IS_LATER
+        if self._lost_histories.precedes_write(other.session, own.kind):
             return WriteOrder.OWN_IS_LATER
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)

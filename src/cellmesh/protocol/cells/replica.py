@@ -295,7 +295,7 @@ class Replica:
             shown, cell = self._shown_rows.get_cell(record.session.owner, kind), record.cells[kind]
             if shown is None or shown.session == record.session:
                 continue
-            if cell is None or shown.outranks_cell(cell):
+            if cell is None or cell.sequence < shown.get_min_stamp(cell):
                 self.lost_writes.append(self._shown_rows.create_write(record.session.owner, kind))
 
     @staticmethod
@@ -318,7 +318,7 @@ class Replica:
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
             shown = self._shown_rows.get_cell(record.session.owner, kind)
-            if cell.sequence < lost_stamp or (shown is not None and shown.outranks_cell(cell)):
+            if cell.sequence < max(lost_stamp, 0 if shown is None else shown.get_min_stamp(cell)):
                 return False
         return record.written_us[kind] >= record.required_cell_us or (
             record.full_row_us >= record.required_cell_us and self._has_text_cells(record, (kind,))

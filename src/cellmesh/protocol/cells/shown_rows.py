@@ -25,9 +25,9 @@ class ShownCell(NamedTuple):
     written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
     wall_offset_s: int | None = None  # `MeshClock.get_wall_offset_s` when it was first shown.
 
-    def outranks_cell(self, cell: Cell) -> bool:
+    def get_min_stamp(self, successor: Cell) -> int:
         """Two disks can give one stamp to different values. Only the owner can order those."""
-        return cell.sequence <= self.cell.sequence and cell != self.cell
+        return self.cell.sequence + bool(successor.value != self.cell.value)
 
 
 def _get_cell_index(owner: int, kind: int) -> int:

@@ -17,7 +17,6 @@ from operator import xor
 import msgspec
 
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.entries import SESSION_ID_BITS, SHORT_ID_BITS, Session
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
@@ -177,9 +176,7 @@ class SessionCoder:
             if address == state.owner.session.owner:
                 state.acknowledge_entry(_unpack_session(address, values[address]))
             elif not state.is_session_fresh(address):
-                state.merge_entry(
-                    _unpack_session(address, values[address]), DISTANT_PAST_US, now_us
-                )
+                state.merge_fresh_session(_unpack_session(address, values[address]), now_us)
         return True
 
     def _get_values(self, addresses: Iterable[int]) -> dict[int, int]:
