@@ -26,9 +26,12 @@ mail first, and over half of those were lost.
 
 **Cost.** A status that is set just before a stop is sent about six times, not twice.
 
-**Open.** A gone owner's cells are unreadable, and the report is due in 120 s. So a status that arrives later is never
-shown. Nor does a reader show it if it booted after the stop. Waiting longer would show a stopped radio as alive. A
-message has no such limit.
+**A status that arrives after the report** was dropped, because a gone owner's cells are unreadable. The reader now passes such
+cells to its subscribers, and so to the gateways' last known values. The owner stays gone. Waiting longer was rejected: it would
+show a stopped radio as alive.
 
-**Tests.** tests/protocol/test_last_status.py. `test_status_that_arrives_after_the_gone_report_is_shown` is an expected
+**Impossible.** A reader that booted after the stop shows none. Its disk may be a restored one, and it may have shown a later
+session's status on the lost one. Nothing that it hears excludes that.
+
+**Tests.** tests/protocol/test_last_status.py. `test_reader_that_boots_after_the_stop_shows_the_last_status` is an expected
 failure.

@@ -8,13 +8,23 @@ the older position of its lost disk. After a wipe, no node showed any position.
 **Cause.** The owner converted the returned write's stamp to wall time with the present offset of the mesh clock. That
 clock stands still while all nodes are off, so the write seemed later by the length of the outage.
 
-**Fix.** A reader stores that offset with each shown cell, and returns the write with the amount by which it has grown.
-The offset itself was rejected: it would add the difference between two nodes' wall clocks.
+**Fix.** A reader stores that offset with each shown cell. It returns the write with the offset, and with the amount by which it
+has grown. That gives the owner two estimates, and the clocks decide only if both agree:
 
-**Cost.** 5 bytes on disk for each shown cell, and at least one bit in a returned write.
+| Estimate | Wrong if |
+|---|---|
+| The owner's present offset, less the growth | The mesh clock has jumped, or stood still, since the write was returned |
+| The reader's stored offset | The two nodes' wall clocks differ |
 
-**Limit.** A reader without a wall clock, or one that first showed the cell after the outage, reports no pause. If its
-copy reaches the owner first, the old result remains. A reader whose wall clock was set forward reports too long a one.
+A reader without a wall clock gives no offset, and the clocks then never make the owner adopt its write.
 
-**Tests.** `test_outage_of_all_nodes_does_not_favour_the_earlier_position` in tests/protocol/test_write_order.py. Its
-cases with clockless readers are expected failures.
+**Wrong guess:** that the growth alone would do. A returned write is stored, and can wait through another outage.
+
+**Cost.** 5 bytes on disk for each shown cell, and as many in a returned write. A reader's wrong clock can leave a cell undecided
+until its next write.
+
+**Open.** If the readers have no wall clock, a wiped owner's position stays undecided in the same way: no node shows one. "Write,
+snapshot, wipe, write, restore" without an outage gives the owner the same disk and frames, and there the returned write is the later.
+
+**Tests.** In tests/protocol/test_write_order.py, `test_clock_change_after_a_write_was_returned_does_not_decide_its_order` and
+`test_outage_of_all_nodes_does_not_favour_the_earlier_position`. Its case of a wipe with clockless readers is an expected failure.

@@ -22,10 +22,10 @@ apply.
 
 **Cost.** Up to one more sync for each received frame.
 
-**Open.** A tick from `5bce3e4` has no value. If the owner is restored across the upgrade, no node has the later position,
-and readers show none until it is written again: the only other answer is the older one. The same hides the position of an
-owner that is wiped then and writes on a new mesh clock. An independent tester (a model), operations, found it.
-`test_position_below_a_tick_of_an_earlier_release_is_shown` is an expected failure.
+**A tick from `5bce3e4` has no value**, so it still hid the position of an owner that was wiped across the upgrade. An independent
+tester (a model), operations, found that. The reader now returns the bare stamp. The owner raises its own above it if a client made
+that write after the upgrade. A restored position from before the upgrade stays hidden until the next write: it is older than one
+that the reader has shown, and no node has that one.
 
 **Tests.** `tests/protocol/test_shown_rows.py`, `test_restarted_readers_show_the_position_of_a_wiped_owner`.
 `test_restarted_reader_shows_no_telemetry_from_an_older_disk` expected no value, which was the bug. It now expects the

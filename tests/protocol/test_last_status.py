@@ -1,9 +1,11 @@
-"""A reader shows a cleanly stopped owner's last status before it reports the owner gone."""
+"""A reader shows the last status of an owner that has stopped or died."""
 
 import pytest
 
 from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.effects import OwnerGone
+from cellmesh.protocol.cells.rows import STATUS, Form
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.effects import CellAcknowledged, OwnerGone
 from cellmesh.protocol.entries import CellWrite
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.interface import OwnerState
@@ -95,9 +97,6 @@ def test_owners_that_stop_soon_after_a_wipe_are_gone_once(start_mesh, restart_co
         assert events.count(OwnerGone(mesh.get_index(owner))) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-last-status-not-shown.md"
-)
 def test_status_that_arrives_after_the_gone_report_is_shown(start_mesh, monkeypatch):
     mesh = start_mesh()
     values = record_shown_values(mesh, "ben")
@@ -107,4 +106,64 @@ def test_status_that_arrives_after_the_gone_report_is_shown(start_mesh, monkeypa
         stop_after_status(mesh)
         wait_until_gone(mesh, 960)
     mesh.advance(120)
+    assert LAST_STATUS in values
+    assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
+    assert mesh.finish().violations == []
+
+
+def test_reader_that_returns_after_the_timeout_shows_the_last_status(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    values = record_shown_values(mesh, "ben")
+    mesh.apply_action("partition", ["ben"])
+    mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.advance(60)
+    mesh.apply_action("crash", ["ana"])
+    mesh.advance(1000)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: LAST_STATUS in values, 300)
+    assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
+    assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("restart_count", [0, 1])
+@pytest.mark.parametrize("has_earlier_status", [False, True])
+def test_status_is_shown_if_a_later_session_never_republishes_it(
+    ana, ben, has_earlier_status, restart_count
+):
+    address = ana.session.owner
+    key = ("cell", address, STATUS)
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    if has_earlier_status:
+        ana.state.owner.write_cell(0, STATUS, "all clear")
+        ben.merge_entries(ana.state.store.get_entry(key))
+    for _ in range(restart_count):
+        ana = ana.boot_successor()
+    expected = ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    ben.now_us = 300 * SECOND_US
+    ben.merge_entries(ana.boot_successor().session, created_us=120 * SECOND_US)
+    ben.merge_entries(ana.state.store.get_entry(key), created_us=60 * SECOND_US)
+    assert ben.state.replica.get_cells(address, ben.now_us)[STATUS].copy == expected
+
+
+def test_status_is_acknowledged_only_once_its_session_is_held(ana):
+    """A node with a higher epoch of this owner stores the status, but cannot show it."""
+    expected = CellAcknowledged(ana.state.owner.write_cell(0, STATUS, LAST_STATUS))
+    ana.state.acknowledge_entry(ana.state.store.get_entry(("cell", ana.session.owner, STATUS)))
+    assert expected not in ana.take_events()
+    ana.state.acknowledge_entry(ana.session)
+    assert expected in ana.take_events()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-last-status-not-shown.md"
+)
+def test_reader_that_boots_after_the_stop_shows_the_last_status(start_mesh):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    mesh.apply_action("crash", ["ben"])
+    stop_after_status(mesh)
+    mesh.advance(60)
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(400)
     assert LAST_STATUS in values

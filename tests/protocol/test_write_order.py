@@ -4,9 +4,10 @@ import msgspec
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import STATUS
+from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS
+from cellmesh.protocol.cells.write_order import RowOrigin, WriteOrder, compare_row_writes
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
-from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.entries import CellWrite, Session
 from cellmesh.protocol.values import CellKind
 
 POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
@@ -89,13 +90,15 @@ def test_positions_of_unknown_order_wait_for_the_next_write(start_mesh, is_store
     assert mesh.finish().violations == []
 
 
-@pytest.mark.parametrize("disk_action", ["restore", "wipe"])
 @pytest.mark.parametrize(
-    "are_reader_clocks_set",
+    ("are_reader_clocks_set", "disk_action"),
     [
-        True,
+        (True, "restore"),
+        (True, "wipe"),
+        (False, "restore"),
         pytest.param(
             False,
+            "wipe",
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
@@ -127,6 +130,24 @@ def test_outage_of_all_nodes_does_not_favour_the_earlier_position(
     mesh.apply_action("start", ["ana", *READERS])
     mesh.advance(300)
     assert read_values(mesh, later.kind) == {later.value if disk_action == "wipe" else None}
+
+
+@pytest.mark.parametrize(
+    ("history_id", "own_offset_s", "present_offset_s"),
+    [(7, 900, 3600), (8, 0, -3600)],
+    ids=["outage", "jump"],
+)
+def test_clock_change_after_a_write_was_returned_does_not_decide_its_order(
+    history_id, own_offset_s, present_offset_s
+):
+    """The returned write is of second 600; the stored one of second `own_offset_s`."""
+    base_s, stamp = MIN_SET_WALL_CLOCK_S, 20 << SUBTICK_BITS
+    origin = RowOrigin(Session(0, 2, 1, 7), base_s + own_offset_s)
+    own = CellWrite(origin.session, POSITION, 0, (1, 1), 0)
+    other = CellWrite(
+        Session(0, 3, 2, history_id), POSITION, stamp, (2, 2), stamp, shown_offset_s=base_s
+    )
+    assert compare_row_writes(own, origin, other, base_s + present_offset_s) is WriteOrder.UNKNOWN
 
 
 def test_restored_position_yields_to_its_successor_after_an_outage_of_all_nodes(start_mesh):

@@ -133,8 +133,10 @@ class ItemGenerator:
             lineage = self._draw_tuple(
                 lambda: (self._draw_integer(), self._rng.getrandbits(SHORT_ID_BITS))
             )
+            value, pause_s = self._rng.choice((value, None)), self._draw_integer()
+            offset_s = self._rng.choice((self._draw_integer(1 << 40), None))
             return CellWrite(
-                session, kind, sequence, value, sequence, (), lineage, self._draw_integer()
+                session, kind, sequence, value, sequence, (), lineage, pause_s, offset_s
             )
         sequence, stamp = 1 + self._draw_integer(), self._draw_integer(1 << 40)
         short_ids = self._draw_tuple(lambda: self._rng.getrandbits(SHORT_ID_BITS))

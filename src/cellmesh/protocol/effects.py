@@ -132,7 +132,8 @@ class OwnerGone:
     """
 
     owner: int
-    is_restored: bool = False  # Emitted at boot: this node's disk says that the owner is gone.
+    # The owner was gone already. Emitted at boot, and after copies that arrived since the report.
+    is_restored: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -79,7 +79,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
 
     kind: int
     sequence: int
-    value: int | str | GridPoint
+    value: int | str | GridPoint | None  # None: a row cell of which record format 2 has the tick.
     # Orders writes across sessions, and stays with a republished value. For a row cell it is the
     # sequence. For a text cell it is the wall clock in seconds, raised above all earlier stamps.
     stamp: int
@@ -87,8 +87,9 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
     earlier_sessions: tuple[tuple[int, int], ...] = ()
-    # Row cells: for how long the mesh clock has stood still since that reader showed the cell.
+    # Row cells: by how much that reader's wall clock offset had grown since it showed the cell.
     clock_pause_s: int = 0
+    shown_offset_s: int | None = None  # That offset at the time; None without a wall clock.
 
     @cached_property
     def key(self) -> Key:

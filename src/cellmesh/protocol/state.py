@@ -148,7 +148,12 @@ class ReplicatedState:
     def acknowledge_entry(self, entry: Entry) -> None:
         """Take proof that another node has stored `entry`."""
         if isinstance(entry, SessionEntry):
-            self.acknowledge_entry(entry.session)
+            self._note_copy(entry.session)
+        elif entry == self.owner.session:
+            self.owner.confirm_session()
+        self._note_copy(entry)
+
+    def _note_copy(self, entry: Entry) -> None:
         own = self.unacknowledged_entries.get(entry.key)
         if own is None or own.order != entry.order:
             return

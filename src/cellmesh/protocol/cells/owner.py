@@ -15,6 +15,7 @@ from cellmesh.protocol.cells.rows import (
     TELEMETRY,
     TEXT_KINDS,
     TICK_US,
+    UNDATED_FLAG,
     Cell,
 )
 from cellmesh.protocol.cells.write_order import (
@@ -50,6 +51,11 @@ CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch a
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
 
+def _compute_next_stamp(write: CellWrite, is_dated: bool) -> int:
+    stamp = write.stamp + 1
+    return stamp + (write.kind in ROW_KINDS and bool(stamp & UNDATED_FLAG) == is_dated)
+
+
 class Owner:
     def __init__(
         self,
@@ -75,6 +81,8 @@ class Owner:
         self.is_ended = False
         self.has_lost_disk: bool = context.load_record(LOST_DISK_KEY, False)  # As far as it knows.
         self._acknowledged_sequences: dict[int, int] = {}
+        self._is_session_confirmed = False
+        self._copied_cells: dict[int, Cell | None] = {}  # By kind; held elsewhere, not reported.
 
     @property
     def text_sequences(self) -> tuple[int, ...]:
@@ -120,7 +128,7 @@ class Owner:
             short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
-            stamp = max(stamp, previous.stamp + 1)
+            stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
         write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
         return self._store_write(write, None, now_us)
 
@@ -157,17 +165,21 @@ class Owner:
         own = self._writes.get(other.kind)
         if self.is_ended or (own is not None and not is_contested(own, other)):
             return
-        if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
+        if other.value is None:  # It precedes the upgrade, and so any write that has an origin.
+            if own is not None and self._origins.get(own.kind) and not self.has_conflict(own.kind):
+                self._outrank_write(own, other, now_us)
+        elif (
+            own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER
+        ):
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
             self._lost_histories.note_adoption(other.kind)
-            # A row cell's stamp is its sequence, which this session must not use for two values.
-            is_tied = other.kind in ROW_KINDS and own is not None and own.stamp == other.stamp
-            stamp = other.stamp + is_tied
-            self._republish_write(other, now_us, stamp=stamp, earlier_sessions=(), clock_pause_s=0)
+            stamp = other.stamp
+            if other.kind in ROW_KINDS:  # Its stamp is its sequence, which must be a new one.
+                stamp = max(stamp | UNDATED_FLAG, _compute_next_stamp(own, False) if own else 0)
+            self._republish_write(other, now_us, stamp=stamp, earlier_sessions=())
         elif order is WriteOrder.OWN_IS_LATER:
-            self._set_conflict(own.kind, False)
-            self._republish_write(own, now_us, stamp=other.stamp + 1)
+            self._outrank_write(own, other, now_us)
         else:
             self._set_conflict(own.kind, True)
 
@@ -180,9 +192,17 @@ class Owner:
         """Return whether this session has a position, and no other node is known to hold any."""
         return self.cells[POSITION] is not None and POSITION not in self._acknowledged_sequences
 
+    def confirm_session(self) -> None:
+        """Take proof that another node holds no higher epoch, and so can show this one's cells."""
+        self._is_session_confirmed = True
+        while self._copied_cells:
+            self.acknowledge_cell(*self._copied_cells.popitem())
+
     def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
         """Take proof that another node holds `cell`, of the current session."""
-        if cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):
+        if not self._is_session_confirmed:
+            self._copied_cells[kind] = cell
+        elif cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):
             self._acknowledged_sequences[kind] = cell.sequence
             copy = create_copy(self._context.network, self.session, kind, cell)
             self._context.emit_event(CellAcknowledged(copy))
@@ -197,6 +217,11 @@ class Owner:
         self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
         if self.is_ended:  # A store keeps only the notice of the highest epoch.
             self.end_session(now_us)
+
+    def _outrank_write(self, own: CellWrite, other: CellWrite, now_us: int) -> None:
+        self._set_conflict(own.kind, False)
+        stamp = _compute_next_stamp(other, is_dated=own.kind in self.written_us)
+        self._republish_write(own, now_us, stamp=stamp)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
         if own.kind in self.written_us:
@@ -226,6 +251,7 @@ class Owner:
         session_id = context.rng.randrange(SESSION_ID_MODULUS)
         self.session = Session(context.address, epoch, session_id, inherited_history_id)
         self._acknowledged_sequences.clear()
+        self._is_session_confirmed, self._copied_cells = False, {}
         self.cells = [None] * len(CELL_KINDS)
         context.store_record(SESSION_KEY, self.session)
         context.emit_event(SessionStarted(epoch, session_id))

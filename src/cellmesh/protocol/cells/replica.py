@@ -22,6 +22,7 @@ from cellmesh.protocol.cells.rows import (
     TELEMETRY,
     TEXT_KINDS,
     TICK_US,
+    UNDATED_FLAG,
     Cell,
     Form,
     Row,
@@ -86,6 +87,7 @@ class Replica:
         self._member_addresses = set(context.network.roster) - {context.address}
         self._alive_addresses: set[int] = set()
         self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
+        self._late_addresses: set[int] = set()  # Gone, with entries since the last scan.
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
@@ -95,6 +97,7 @@ class Replica:
         for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(row_floors)):
             owner, kind_index = divmod(index, len(ROW_KINDS))
             self._lost_stamps[owner, ROW_KINDS[kind_index]] = tick << SUBTICK_BITS
+        self._row_floors = dict(self._lost_stamps)
         for address in sorted(self._gone_addresses):
             context.emit_event(OwnerGone(address, is_restored=True))
 
@@ -168,7 +171,10 @@ class Replica:
     def merge_write(self, write: CellWrite, created_us: int, now_us: int) -> None:
         """Take the write with the highest stamp that this node knows for its cell."""
         record, cell = self.records[write.owner], Cell(write.sequence, write.value)
-        if record is not None and (write.kind in ROW_KINDS or record.session != write.session):
+        is_held = record is not None and (
+            write.kind in ROW_KINDS or record.session != write.session
+        )
+        if is_held and write.value is not None:
             copy = create_copy(self._context.network, write.session, write.kind, cell)
             self._context.effects.held_copies.append(copy)
         if write.kind in ROW_KINDS:
@@ -176,9 +182,14 @@ class Replica:
             self._lost_stamps[key] = max(write.stamp, self._lost_stamps.get(key, 0))
         elif record is not None and record.session != write.session:
             record.cells[write.kind] = None
+            if self._may_show_earlier_write(record, write, created_us):
+                self._store_shown_cell(record, write.kind, write.session, cell, created_us)
+                record.hidden_kinds -= {write.kind}
+                self._report_cells(record, [write.kind])
         elif record is not None:
             self._merge_cell(record, write.kind, cell, created_us)
             self._update_view(write.owner, now_us)
+            self._schedule_late_cells(write.owner, now_us)
 
     def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
         record = self.records[end.owner]
@@ -193,6 +204,7 @@ class Replica:
         record.expects_successor |= record.session != end.session
         record.ended_us, record.end_learned_us = created_us, now_us
         self._ended_addresses.add(end.owner)
+        self._schedule_late_cells(end.owner, now_us)
         self._update_view(end.owner, now_us)
 
     def list_awaited_owners(self) -> list[int]:
@@ -207,6 +219,10 @@ class Replica:
         return sorted(self._ended_addresses)
 
     def expire_owners(self, now_us: int) -> None:
+        for address in sorted(self._late_addresses & self._gone_addresses):
+            if (record := self.records[address]) is not None:
+                self._report_late_cells(record)
+        self._late_addresses.clear()
         next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
@@ -293,6 +309,10 @@ class Replica:
     def _find_lost_writes(self, record: OwnerRecord) -> None:
         for kind in ROW_KINDS:
             shown, cell = self._shown_rows.get_cell(record.session.owner, kind), record.cells[kind]
+            if shown is None and cell is not None:
+                stamp = self._row_floors.get((record.session.owner, kind), 0) - 1
+                if cell.sequence <= stamp:
+                    self.lost_writes.append(CellWrite(record.session, kind, stamp, None, stamp))
             if shown is None or shown.session == record.session:
                 continue
             if cell is None or cell.sequence < shown.get_min_stamp(cell):
@@ -306,7 +326,7 @@ class Replica:
                 return False
         return True
 
-    def _may_show(self, record: OwnerRecord, kind: int) -> bool:
+    def _may_show(self, record: OwnerRecord, kind: int, is_late: bool = False) -> bool:
         cell, shown = record.cells[kind], record.shown_cells.get(kind)
         if cell is None or record.evidence_us < record.required_evidence_us:
             return False
@@ -320,8 +340,28 @@ class Replica:
             shown = self._shown_rows.get_cell(record.session.owner, kind)
             if cell.sequence < max(lost_stamp, 0 if shown is None else shown.get_min_stamp(cell)):
                 return False
-        return record.written_us[kind] >= record.required_cell_us or (
-            record.full_row_us >= record.required_cell_us and self._has_text_cells(record, (kind,))
+        since_us = 0 if is_late else record.required_cell_us
+        return record.written_us[kind] >= since_us or (
+            record.full_row_us >= since_us and self._has_text_cells(record, (kind,))
+        )
+
+    def _may_show_earlier_write(
+        self, record: OwnerRecord, write: CellWrite, created_us: int
+    ) -> bool:
+        """Return whether `write` is between the shown cell and the held session.
+
+        The owner may have died before that session republished it.
+        """
+        shown, session = record.shown_cells.get(write.kind), write.session
+        if write.owner not in self._alive_addresses or session.epoch >= record.session.epoch:
+            return False
+        if shown is not None and shown.session == session:
+            return write.sequence > shown.cell.sequence and write.kind not in record.hidden_kinds
+        since_us = max(record.required_evidence_us, record.required_cell_us)
+        return (
+            session.history_id == record.session.history_id
+            and (shown is None or shown.session.epoch < session.epoch)
+            and since_us <= created_us <= min(record.evidence_us, record.learned_us)
         )
 
     def _get_last_evidence_us(self, address: int) -> int:
@@ -347,6 +387,10 @@ class Replica:
         record = self.records[address]
         if record is None:
             return
+        if address in self._gone_addresses and (
+            record.ended_us is not None or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
+        ):
+            return
         changed_kinds = []
         for kind in kinds:
             cell, shown = record.cells[kind], record.shown_cells.get(kind)
@@ -358,14 +402,12 @@ class Replica:
                 if kind in record.hidden_kinds:
                     record.hidden_kinds -= {kind}
                 if not is_shown:
-                    self._store_shown_cell(record, kind, cell)
+                    written_us = record.written_us[kind]
+                    self._store_shown_cell(record, kind, record.session, cell, written_us)
         if address not in self._alive_addresses:
             is_alive = self._report_alive(record, now_us)
             changed_kinds = record.list_current_kinds() if is_alive else []
-        context = self._context
-        for kind in changed_kinds:
-            session, cell, _, _ = record.shown_cells[kind]
-            context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
+        self._report_cells(record, changed_kinds)
         is_member = address in self._member_addresses
         if record.ended_us is not None and is_member and address not in self._gone_addresses:
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
@@ -373,18 +415,47 @@ class Replica:
             else:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
 
-    def _store_shown_cell(self, record: OwnerRecord, kind: int, cell: Cell) -> None:
+    def _store_shown_cell(
+        self, record: OwnerRecord, kind: int, session: Session, cell: Cell, written_us: int
+    ) -> None:
         if not record.is_synced:
             record.is_synced = True
             self._context.store_record(get_record_key(record.session), record.session)
         # A later session's first version may be a republished value of any age.
-        shown, session = record.shown_cells.get(kind), record.session
-        is_dated = session.epoch == 1 or (shown is not None and shown.session is session)
-        written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
+        shown = record.shown_cells.get(kind)
+        is_dated = session.epoch == 1 or (shown is not None and shown.session == session)
+        if not is_dated or (kind in ROW_KINDS and cell.sequence & UNDATED_FLAG):
+            written_us = DISTANT_PAST_US
         offset_s = self._clock.get_wall_offset_s()
         record.shown_cells[kind] = ShownCell(session, cell, written_us, offset_s)
         if kind in ROW_KINDS:
             self._shown_rows.store_cell(kind, record.shown_cells[kind])
+
+    def _report_cells(self, record: OwnerRecord, kinds: list[int]) -> None:
+        context = self._context
+        for kind in kinds:
+            session, cell, _, _ = record.shown_cells[kind]
+            context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
+
+    def _schedule_late_cells(self, address: int, now_us: int) -> None:
+        """The rest of the frame may yet withdraw the gone report."""
+        if address in self._gone_addresses:
+            self._late_addresses.add(address)
+            self.next_expiry_us = min(self.next_expiry_us, now_us)
+
+    def _report_late_cells(self, record: OwnerRecord) -> None:
+        """Pass on the cells that arrived after a gone report. Their owner stays gone."""
+        session, late_kinds = record.session, []
+        for kind, cell in enumerate(record.cells):
+            shown = record.shown_cells.get(kind)
+            is_new = shown is None or shown[:2] != (session, cell)
+            if cell is not None and is_new and self._may_show(record, kind, is_late=True):
+                self._store_shown_cell(record, kind, session, cell, record.written_us[kind])
+                record.hidden_kinds |= {kind}
+                late_kinds.append(kind)
+        if late_kinds:
+            self._report_cells(record, late_kinds)
+            self._context.emit_event(OwnerGone(session.owner, is_restored=True))
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
@@ -395,7 +466,7 @@ class Replica:
             or not (record.list_current_kinds() or record.full_row_us >= record.required_cell_us)
             or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
             or address not in self._member_addresses
-            or (record.ended_us is not None and (is_gone or self._is_heard_after_notice(record)))
+            or (record.ended_us is not None and self._is_heard_after_notice(record))
         ):
             return False
         self._alive_addresses.add(address)

@@ -13,6 +13,8 @@ from cellmesh.protocol.values import CellKind
 TICK_US = 30 * SECOND_US  # The usual period of fixes, so that the counter is usually 0.
 SUBTICK_BITS = 20
 SUBTICK_MASK = (1 << SUBTICK_BITS) - 1
+# Set in a sequence whose value is from an earlier boot: the clock may have stood still since then.
+UNDATED_FLAG = 1
 
 IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)
 ROW_KINDS = (POSITION, TELEMETRY)

@@ -60,10 +60,11 @@ class ShownRowLog:
         index = _get_cell_index(owner, kind)
         session, cell, _, shown_offset_s = self._cells[index]
         lineage = self._earlier_sessions.get(index, ())
-        offset_s, pause_s = self._clock.get_wall_offset_s(), 0
-        if offset_s is not None and shown_offset_s is not None:
-            pause_s = min(max(0, offset_s - shown_offset_s), MAX_UNSIGNED)
-        return CellWrite(session, kind, *cell, cell.sequence, (), lineage, pause_s)
+        if (offset_s := self._clock.get_wall_offset_s()) is None or shown_offset_s is None:
+            return CellWrite(session, kind, *cell, cell.sequence, (), lineage)
+        pause_s = min(max(0, offset_s - shown_offset_s), MAX_UNSIGNED)
+        shown_offset_s = max(0, shown_offset_s)
+        return CellWrite(session, kind, *cell, cell.sequence, (), lineage, pause_s, shown_offset_s)
 
     def store_cell(self, kind: int, shown: ShownCell) -> None:
         context = self._context

@@ -69,18 +69,33 @@ def compare_row_writes(
     other_lineage = {*other.earlier_sessions, get_short_session(other.session)}
     if own_lineage & other_lineage:
         return WriteOrder.OTHER_IS_LATER
-    lead_ticks = None  # By how much `own` is later on the wall clock.
-    if origin.clock_offset_s is not None and clock_offset_s is not None:
-        other_offset_s = clock_offset_s - other.clock_pause_s
-        lead_ticks = round((origin.clock_offset_s - other_offset_s) * SECOND_US / TICK_US)
-        lead_ticks += (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
+    leads = _estimate_lead_ticks(own, origin, other, clock_offset_s)
     is_concurrent = (
         other.session.history_id != origin.session.history_id
         or other.session.epoch < origin.session.epoch
         or any(epoch == origin.session.epoch for epoch, _ in other_lineage)
     )
-    if is_concurrent and (lead_ticks is None or lead_ticks >= 0):
+    if is_concurrent and min(leads, default=0) >= 0:
         return WriteOrder.OWN_IS_LATER
-    if not (is_concurrent or origin.has_conflict) and lead_ticks is not None and lead_ticks <= 0:
+    # A reader without a wall clock cannot tell for how long the mesh clock has stood still.
+    is_earlier = other.shown_offset_s is not None and bool(leads) and max(leads) <= 0
+    if is_earlier and not (is_concurrent or origin.has_conflict):
         return WriteOrder.OTHER_IS_LATER
     return WriteOrder.UNKNOWN
+
+
+def _estimate_lead_ticks(
+    own: CellWrite, origin: RowOrigin, other: CellWrite, clock_offset_s: int | None
+) -> list[int]:
+    """Return by how much `own` is later, on the owner's wall clock and on that of the reader.
+
+    The first omits an outage since the reader returned `other`; the second has the clocks' skew.
+    """
+    if origin.clock_offset_s is None or clock_offset_s is None:
+        return []
+    lead_ticks = (own.stamp >> SUBTICK_BITS) - (other.stamp >> SUBTICK_BITS)
+    return [
+        lead_ticks + round((origin.clock_offset_s - offset_s) * SECOND_US / TICK_US)
+        for offset_s in (clock_offset_s - other.clock_pause_s, other.shown_offset_s)
+        if offset_s is not None
+    ]

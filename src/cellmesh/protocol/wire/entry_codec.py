@@ -142,7 +142,8 @@ def _read_message(reader: BitReader, session: Session) -> Message:
 
 def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
     writer.write_bits(write.kind, 2)
-    write_value(writer, write.kind, write.value)
+    if write.kind in TEXT_KINDS or writer.write_flag(write.value is not None):
+        write_value(writer, write.kind, write.value)
     if write.kind in ROW_KINDS:
         write_row_sequence(writer, write.sequence)
         writer.write_unsigned(len(write.earlier_sessions))
@@ -150,6 +151,8 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
             writer.write_unsigned(epoch, 2)
             writer.write_bits(short_id, SHORT_ID_BITS)
         writer.write_unsigned(write.clock_pause_s)
+        if writer.write_flag(write.shown_offset_s is not None):
+            writer.write_unsigned(write.shown_offset_s or 0, STAMP_ORDER)
         return
     writer.write_unsigned(write.sequence - 1)
     writer.write_unsigned(write.stamp, STAMP_ORDER)
@@ -160,7 +163,7 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
 
 def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
     kind = reader.read_bits(2)
-    value = read_value(reader, kind)
+    value = read_value(reader, kind) if kind in TEXT_KINDS or reader.read_flag() else None
     if kind in ROW_KINDS:
         sequence = read_row_sequence(reader)
         earlier_sessions = tuple(
@@ -168,7 +171,10 @@ def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
             for _ in range(reader.read_unsigned())
         )
         pause_s = reader.read_unsigned()
-        return CellWrite(session, kind, sequence, value, sequence, (), earlier_sessions, pause_s)
+        offset_s = reader.read_unsigned(STAMP_ORDER, MAX_STAMP) if reader.read_flag() else None
+        return CellWrite(
+            session, kind, sequence, value, sequence, (), earlier_sessions, pause_s, offset_s
+        )
     sequence, stamp = reader.read_unsigned() + 1, reader.read_unsigned(STAMP_ORDER, MAX_STAMP)
     short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
     return CellWrite(session, kind, sequence, value, stamp, short_ids)
