@@ -24,7 +24,7 @@ apply.
 
 **A tick from `5bce3e4` has no value**, so it still hid the position of an owner that was wiped across the upgrade. An independent
 tester (a model), operations, found that. The reader now returns the bare stamp. The owner raises its own above it if a client made
-that write after the upgrade. A restored position from before the upgrade stays hidden until the next write: it is older than one
+that write under record format 4 or later. A restored position from before the upgrade stays hidden until the next write: it is older than one
 that the reader has shown, and no node has that one.
 
 **Tests.** `tests/protocol/test_shown_rows.py`, `test_restarted_readers_show_the_position_of_a_wiped_owner`.

@@ -52,7 +52,7 @@ def test_position_below_a_tick_of_an_earlier_release_is_shown_if_it_is_later(ana
     expected = ana.state.owner.cells[POSITION].value
     ana.take_events()
     if write_time == "earlier release":
-        del ana.records[f"{ORIGIN_KEY_PREFIX}{POSITION}"]
+        ana.records[f"{ORIGIN_KEY_PREFIX}{POSITION}"] = msgspec.msgpack.encode((ana.session, None))
         expected = None
     if write_time != "this boot":
         ana = ana.boot_successor()

@@ -119,7 +119,7 @@ class Owner:
         clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
-            self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
+            self._set_origin(kind, self._create_origin())
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
@@ -137,7 +137,7 @@ class Owner:
         for kind in ROW_KINDS:
             if kind in self.written_us and not self.is_ended:
                 write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
-                self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
+                self._set_origin(kind, self._create_origin())
                 if stamp > write.stamp:
                     self._republish_write(write, now_us, stamp=stamp)
 
@@ -165,8 +165,9 @@ class Owner:
         own = self._writes.get(other.kind)
         if self.is_ended or (own is not None and not is_contested(own, other)):
             return
-        if other.value is None:  # It precedes the upgrade, and so any write that has an origin.
-            if own is not None and self._origins.get(own.kind) and not self.has_conflict(own.kind):
+        if other.value is None:
+            origin = self._origins.get(other.kind)
+            if own and origin and origin.follows_row_floors and not origin.has_conflict:
                 self._outrank_write(own, other, now_us)
         elif (
             own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER
@@ -233,6 +234,9 @@ class Owner:
         if origin := self._origins.get(own.kind):
             return compare_row_writes(own, origin, other, self._clock.get_wall_offset_s())
         return WriteOrder.OTHER_IS_LATER  # `own` was adopted or migrated.
+
+    def _create_origin(self) -> RowOrigin:
+        return RowOrigin(self.session, self._clock.get_wall_offset_s(), follows_row_floors=True)
 
     def _set_origin(self, kind: int, origin: RowOrigin | None) -> None:
         if origin != self._origins.get(kind):

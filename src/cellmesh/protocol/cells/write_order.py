@@ -30,6 +30,7 @@ class RowOrigin(NamedTuple):
     clock_offset_s: int | None  # Its wall clock, if that was set, minus its mesh clock.
     later_sessions: tuple[ShortSession, ...] = ()  # The last ones that republished the write.
     has_conflict: bool = False  # Its order against a write of a lost disk was `UNKNOWN`.
+    follows_row_floors: bool = False  # It is known to be later than any write of record format 2.
 
 
 def get_short_session(session: Session) -> ShortSession:
