@@ -21,4 +21,7 @@ It was not kept:
 | `district` | 61 s | 249 s |
 | `millbrook` | 149 s | 11 of 640 nodes still showed nothing after 600 s |
 
+That cost cannot be avoided. A wiped node that only receives has the same inputs from a recording as it would have had from the
+mesh at the time of that recording, except for a wall clock that it may lack. So it shows either the replay or nothing.
+
 **Test.** `test_wiped_readers_show_no_replayed_status` in tests/protocol/test_cell_trust.py, an expected failure.

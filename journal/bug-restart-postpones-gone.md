@@ -24,6 +24,10 @@ independent tester (a model), client record, found it.
 time, nor anything after a wipe. A node cannot tell "I was off for ten minutes" from "my disk is ten minutes old, and
 I heard the owner just now". It answers `catching_up`, with no cells, for at most 15 minutes.
 
+No fix is possible. Let a reader boot at minute 10 among nodes that last heard the owner at minute 0. In one run, both were
+switched off at minute 0, and `gone` is due at minute 15. In another, they shared a partition until minute 10, and the reader's
+disk of minute 0 was then restored: `gone` is false until minute 25. The reader's disk, clocks and frames are the same in both.
+
 **Cost.** One sync in 30 s while an owner is overdue.
 
 **Tests.** `test_restart_does_not_renew_the_timeout_of_a_dead_radio`,

@@ -8,6 +8,16 @@ one. A reader that has lost the later write with its own disk shows the old one 
 **Cause.** A restored node has exactly the disk and the inputs of one that was switched off at the snapshot. That node
 must show its stored cells: a confirmed write survives a crash, and a cell stays readable while its owner restarts.
 
+**No fix is possible.** Take two runs with a snapshot at time t, whose status is X.
+
+| | Until the boot | After the boot | Promised |
+|---|---|---|---|
+| A | The owner and a reader are switched off at t | They hear only each other | Both show X: it was acknowledged, and copies converge |
+| B | The owner writes Y, the reader shows it, and both are restored | The same | Neither shows X |
+
+Disks, clocks and frames are equal after the boot, so any protocol answers alike, and breaks a promise in one run. cellmesh keeps the one
+of A, which needs only a power loss. It gives such a value no age, and the [later one returns first](bug-lost-write-waits-behind-mail.md).
+
 **Tried.** After every boot, the owner withheld each stored cell until another node had acknowledged it, and called itself
 `catching_up`. An owner that was restored out of range then showed nothing, and after the heal the later value. It was
 undone for two reasons:
