@@ -245,3 +245,30 @@ def test_two_superseded_sessions_of_one_epoch_give_a_reset_notice(ana, ben):
     ben.merge_entries(ana.boot_successor().session, ana.session)
     message = ana.boot_successor(snapshot).send_message("#all", "a")
     assert deliver_messages(ben, message)[0] == "reset"
+
+
+@pytest.mark.parametrize("is_loss_known", [False, True])
+def test_earlier_gap_does_not_make_a_restored_senders_newest_message_late(ana, ben, is_loss_known):
+    first, second, third = (ana.send_message("#all", text) for text in "abc")
+    ana.take_events()
+    snapshot = dict(ana.records)
+    ben.merge_entries(second if is_loss_known else first, third)
+    ben.state.skip_gap(ana.session.owner, ben.now_us)
+    lost = ana.boot_successor()
+    overtaking = lost.boot_successor().send_message("#all", "d")
+    ana = ana.boot_successor(snapshot)
+    ben.merge_entries(*[lost.session, ana.session] * is_loss_known, overtaking)
+    assert deliver_messages(ben, ana.send_message("#all", "e")) == ["reset", "e (order unknown)"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-looks-like-restart.md"
+)
+def test_restore_is_noticed_after_two_sessions_in_another_partition(ana, ben):
+    ana = restore_after_one_session(ana, ben)
+    for _ in range(2):
+        ana.state.acknowledge_entry(ana.session)  # By a relay that lacks the lost session.
+        ana.context.flush_deferred_records()
+        ana = ana.boot_successor()
+    message = ana.send_message("#all", "a")
+    assert deliver_messages(ben, message, created_us=ben.now_us) == ["reset", "a"]

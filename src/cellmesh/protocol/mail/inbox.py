@@ -38,6 +38,10 @@ class SenderState(msgspec.Struct, array_like=True):
         last_number = self.last_gap_numbers.get(session_id, 0)
         return self.gap_ranges.get(session_id, [(1, last_number)] if last_number else [])
 
+    def has_gap_at_session_start(self) -> bool:
+        gap_ranges = map(self.list_gap_ranges, self.last_gap_numbers)
+        return any(first_number <= 1 for each in gap_ranges for first_number, _ in each)
+
 
 class ReceivedMessage(NamedTuple):
     message: Message
@@ -310,7 +314,7 @@ class Inbox:
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk passed it.
             self.receipts.append(Receipt(message.id))
-        may_lack_link = any(state.last_gap_numbers.values()) or not message.session.epoch
+        may_lack_link = state.has_gap_at_session_start() or not message.session.epoch
         if not is_late and may_lack_link and self._is_overtaken(state, message):
             state.cursors[session_id], is_late = number, True
         if not is_late:
@@ -356,6 +360,8 @@ class Inbox:
         session, last = message.session, state.last_session
         if last is None or state.is_reset_due or session.history_id != last.history_id:
             return False
+        if session.session_id in state.unordered_ids:
+            return False  # A restored disk reuses epochs.
         if session.epoch or last.epoch or session == last or state.is_cursor_migrated:
             return session.epoch < last.epoch
         absent_count = sum(link.recipient == message.owner for link in message.links)
