@@ -6,7 +6,7 @@ The node holds the session with the highest epoch, but shows a cell of it only i
 - the session has evidence from after this node learned of the session that it showed before.
   Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs;
 - the cell was current at some time since this node's boot, so it is not older than what the node
-  showed before; and
+  showed before, and since the owner last timed out; and
 - the node knows of no later write, which the owner's disk may have lost.
 """
 
@@ -22,6 +22,7 @@ from cellmesh.protocol.cells.rows import (
     TELEMETRY,
     TEXT_KINDS,
     TICK_US,
+    UNDATED_FLAG,
     Cell,
     Form,
     Row,
@@ -39,8 +40,9 @@ from cellmesh.protocol.values import CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
 MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a report may be late.
-# How long after a shutdown a reader waits for the last text cells; it must report within 120 s.
-LAST_WRITES_TIMEOUT_US = 100 * SECOND_US
+# How long a reader waits for the last text cells after a notice. With the scan interval, and the
+# 30 s by which a notice in a report can follow the shutdown, it then reports within 120 s.
+LAST_WRITES_TIMEOUT_US = 80 * SECOND_US
 MAX_SHUTDOWN_US = 35 * SECOND_US  # An owner stops 30 s after its notice, whose time is rounded.
 MIN_CATCH_UP_US = 120 * SECOND_US  # The time in which a mesh must converge.
 GONE_KEY_PREFIX = "gone/"
@@ -60,12 +62,17 @@ class OwnerRecord:
     written_us: list[int] = field(default_factory=lambda: [DISTANT_PAST_US] * len(CELL_KINDS))
     # What a client last saw, perhaps of an earlier session. It stays while the owner is gone.
     shown_cells: dict[int, ShownCell] = field(default_factory=dict)
+    hidden_kinds: frozenset[int] = frozenset()  # Of `shown_cells`: unproven since a gone report.
+    required_cell_us: int = 0  # A cell is shown once it is known to have been current since then.
     ended_us: int | None = None  # The evidence of the session's `SessionEnd`.
     end_learned_us: int = DISTANT_PAST_US  # When this node first held that notice.
     # Another session has its epoch, or a later one a lower epoch. The owner then opens a new one.
     expects_successor: bool = False
     report_deadline_us: int = NEVER_US  # Set by a predecessor's notice that waited for `session`.
     is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
+
+    def list_current_kinds(self) -> list[int]:
+        return sorted(self.shown_cells.keys() - self.hidden_kinds)
 
 
 class Replica:
@@ -80,6 +87,7 @@ class Replica:
         self._member_addresses = set(context.network.roster) - {context.address}
         self._alive_addresses: set[int] = set()
         self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
+        self._late_addresses: set[int] = set()  # Gone, with entries since the last scan.
         self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
@@ -89,6 +97,7 @@ class Replica:
         for index, (tick,) in enumerate(ROW_FLOOR_FORMAT.iter_unpack(row_floors)):
             owner, kind_index = divmod(index, len(ROW_KINDS))
             self._lost_stamps[owner, ROW_KINDS[kind_index]] = tick << SUBTICK_BITS
+        self._row_floors = dict(self._lost_stamps)
         for address in sorted(self._gone_addresses):
             context.emit_event(OwnerGone(address, is_restored=True))
 
@@ -101,7 +110,10 @@ class Replica:
         previous = self.records[session.owner]
         record = self.records[session.owner] = OwnerRecord(session, now_us)
         if previous is not None:
-            record.shown_cells = previous.shown_cells
+            record.shown_cells, record.hidden_kinds = previous.shown_cells, previous.hidden_kinds
+            record.required_cell_us = previous.required_cell_us
+            if session.owner not in self._alive_addresses:
+                record.hidden_kinds = frozenset(record.shown_cells)
             record.expects_successor = previous.session.epoch == session.epoch
             if previous.expects_successor and previous.ended_us is not None:
                 deadline_us = previous.ended_us + LAST_WRITES_TIMEOUT_US
@@ -159,7 +171,10 @@ class Replica:
     def merge_write(self, write: CellWrite, created_us: int, now_us: int) -> None:
         """Take the write with the highest stamp that this node knows for its cell."""
         record, cell = self.records[write.owner], Cell(write.sequence, write.value)
-        if record is not None and (write.kind in ROW_KINDS or record.session != write.session):
+        is_held = record is not None and (
+            write.kind in ROW_KINDS or record.session != write.session
+        )
+        if is_held and write.value is not None:
             copy = create_copy(self._context.network, write.session, write.kind, cell)
             self._context.effects.held_copies.append(copy)
         if write.kind in ROW_KINDS:
@@ -167,9 +182,14 @@ class Replica:
             self._lost_stamps[key] = max(write.stamp, self._lost_stamps.get(key, 0))
         elif record is not None and record.session != write.session:
             record.cells[write.kind] = None
+            if self._may_show_earlier_write(record, write, created_us):
+                self._store_shown_cell(record, write.kind, write.session, cell, created_us)
+                record.hidden_kinds -= {write.kind}
+                self._report_cells(record, [write.kind])
         elif record is not None:
             self._merge_cell(record, write.kind, cell, created_us)
             self._update_view(write.owner, now_us)
+            self._schedule_late_cells(write.owner, now_us)
 
     def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
         record = self.records[end.owner]
@@ -184,6 +204,7 @@ class Replica:
         record.expects_successor |= record.session != end.session
         record.ended_us, record.end_learned_us = created_us, now_us
         self._ended_addresses.add(end.owner)
+        self._schedule_late_cells(end.owner, now_us)
         self._update_view(end.owner, now_us)
 
     def list_awaited_owners(self) -> list[int]:
@@ -198,10 +219,14 @@ class Replica:
         return sorted(self._ended_addresses)
 
     def expire_owners(self, now_us: int) -> None:
+        for address in sorted(self._late_addresses & self._gone_addresses):
+            if (record := self.records[address]) is not None:
+                self._report_late_cells(record)
+        self._late_addresses.clear()
         next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
-                self._report_gone(address)
+                self._report_gone(address, now_us)
                 continue
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
@@ -225,6 +250,7 @@ class Replica:
                 None if written_us == DISTANT_PAST_US else now_us - written_us,
             )
             for kind, (session, cell, written_us, _) in sorted(record.shown_cells.items())
+            if kind not in record.hidden_kinds
         }
 
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
@@ -283,9 +309,13 @@ class Replica:
     def _find_lost_writes(self, record: OwnerRecord) -> None:
         for kind in ROW_KINDS:
             shown, cell = self._shown_rows.get_cell(record.session.owner, kind), record.cells[kind]
+            if shown is None and cell is not None:
+                stamp = self._row_floors.get((record.session.owner, kind), 0) - 1
+                if cell.sequence <= stamp:
+                    self.lost_writes.append(CellWrite(record.session, kind, stamp, None, stamp))
             if shown is None or shown.session == record.session:
                 continue
-            if cell is None or cell.sequence < shown.cell.sequence:
+            if cell is None or cell.sequence < shown.get_min_stamp(cell):
                 self.lost_writes.append(self._shown_rows.create_write(record.session.owner, kind))
 
     @staticmethod
@@ -296,21 +326,42 @@ class Replica:
                 return False
         return True
 
-    def _may_show(self, record: OwnerRecord, kind: int) -> bool:
+    def _may_show(self, record: OwnerRecord, kind: int, is_late: bool = False) -> bool:
         cell, shown = record.cells[kind], record.shown_cells.get(kind)
         if cell is None or record.evidence_us < record.required_evidence_us:
             return False
         if shown is not None and shown.session is record.session:
-            return True
-        if shown is not None and shown.session.epoch == record.session.epoch:
+            if kind not in record.hidden_kinds:
+                return True
+        elif shown is not None and shown.session.epoch == record.session.epoch:
             return False  # Its sequence may be the lower. `LostSession` makes the owner raise it.
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
             shown = self._shown_rows.get_cell(record.session.owner, kind)
-            if cell.sequence < max(lost_stamp, 0 if shown is None else shown.cell.sequence):
+            if cell.sequence < max(lost_stamp, 0 if shown is None else shown.get_min_stamp(cell)):
                 return False
-        return record.written_us[kind] >= 0 or (
-            record.full_row_us >= 0 and self._has_text_cells(record, (kind,))
+        since_us = 0 if is_late else record.required_cell_us
+        return record.written_us[kind] >= since_us or (
+            record.full_row_us >= since_us and self._has_text_cells(record, (kind,))
+        )
+
+    def _may_show_earlier_write(
+        self, record: OwnerRecord, write: CellWrite, created_us: int
+    ) -> bool:
+        """Return whether `write` is between the shown cell and the held session.
+
+        The owner may have died before that session republished it.
+        """
+        shown, session = record.shown_cells.get(write.kind), write.session
+        if write.owner not in self._alive_addresses or session.epoch >= record.session.epoch:
+            return False
+        if shown is not None and shown.session == session:
+            return write.sequence > shown.cell.sequence and write.kind not in record.hidden_kinds
+        since_us = max(record.required_evidence_us, record.required_cell_us)
+        return (
+            session.history_id == record.session.history_id
+            and (shown is None or shown.session.epoch < session.epoch)
+            and since_us <= created_us <= min(record.evidence_us, record.learned_us)
         )
 
     def _get_last_evidence_us(self, address: int) -> int:
@@ -336,36 +387,75 @@ class Replica:
         record = self.records[address]
         if record is None:
             return
+        if address in self._gone_addresses and (
+            record.ended_us is not None or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
+        ):
+            return
         changed_kinds = []
         for kind in kinds:
             cell, shown = record.cells[kind], record.shown_cells.get(kind)
             is_shown = shown is not None and shown.cell is cell and shown.session is record.session
-            if cell is not None and not is_shown and self._may_show(record, kind):
+            if cell is None or (is_shown and kind not in record.hidden_kinds):
+                continue
+            if self._may_show(record, kind):
                 changed_kinds.append(kind)
-                if not record.is_synced:
-                    record.is_synced = True
-                    self._context.store_record(get_record_key(record.session), record.session)
-                # A later session's first version may be a republished value of any age.
-                is_dated = record.session.epoch == 1 or (
-                    shown is not None and shown.session is record.session
-                )
-                written_us = record.written_us[kind] if is_dated else DISTANT_PAST_US
-                offset_s = self._clock.get_wall_offset_s()
-                record.shown_cells[kind] = ShownCell(record.session, cell, written_us, offset_s)
-                if kind in ROW_KINDS:
-                    self._shown_rows.store_cell(kind, record.shown_cells[kind])
+                if kind in record.hidden_kinds:
+                    record.hidden_kinds -= {kind}
+                if not is_shown:
+                    written_us = record.written_us[kind]
+                    self._store_shown_cell(record, kind, record.session, cell, written_us)
         if address not in self._alive_addresses:
-            changed_kinds = sorted(record.shown_cells) if self._report_alive(record, now_us) else []
-        context = self._context
-        for kind in changed_kinds:
-            session, cell, _, _ = record.shown_cells[kind]
-            context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
+            is_alive = self._report_alive(record, now_us)
+            changed_kinds = record.list_current_kinds() if is_alive else []
+        self._report_cells(record, changed_kinds)
         is_member = address in self._member_addresses
         if record.ended_us is not None and is_member and address not in self._gone_addresses:
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
-                self._report_gone(address)
+                self._report_gone(address, now_us)
             else:
                 self.next_expiry_us = min(self.next_expiry_us, expiry_us)
+
+    def _store_shown_cell(
+        self, record: OwnerRecord, kind: int, session: Session, cell: Cell, written_us: int
+    ) -> None:
+        if not record.is_synced:
+            record.is_synced = True
+            self._context.store_record(get_record_key(record.session), record.session)
+        # A later session's first version may be a republished value of any age.
+        shown = record.shown_cells.get(kind)
+        is_dated = session.epoch == 1 or (shown is not None and shown.session == session)
+        if not is_dated or (kind in ROW_KINDS and cell.sequence & UNDATED_FLAG):
+            written_us = DISTANT_PAST_US
+        offset_s = self._clock.get_wall_offset_s()
+        record.shown_cells[kind] = ShownCell(session, cell, written_us, offset_s)
+        if kind in ROW_KINDS:
+            self._shown_rows.store_cell(kind, record.shown_cells[kind])
+
+    def _report_cells(self, record: OwnerRecord, kinds: list[int]) -> None:
+        context = self._context
+        for kind in kinds:
+            session, cell, _, _ = record.shown_cells[kind]
+            context.effects.shown_copies.append(create_copy(context.network, session, kind, cell))
+
+    def _schedule_late_cells(self, address: int, now_us: int) -> None:
+        """The rest of the frame may yet withdraw the gone report."""
+        if address in self._gone_addresses:
+            self._late_addresses.add(address)
+            self.next_expiry_us = min(self.next_expiry_us, now_us)
+
+    def _report_late_cells(self, record: OwnerRecord) -> None:
+        """Pass on the cells that arrived after a gone report. Their owner stays gone."""
+        session, late_kinds = record.session, []
+        for kind, cell in enumerate(record.cells):
+            shown = record.shown_cells.get(kind)
+            is_new = shown is None or shown[:2] != (session, cell)
+            if cell is not None and is_new and self._may_show(record, kind, is_late=True):
+                self._store_shown_cell(record, kind, session, cell, record.written_us[kind])
+                record.hidden_kinds |= {kind}
+                late_kinds.append(kind)
+        if late_kinds:
+            self._report_cells(record, late_kinds)
+            self._context.emit_event(OwnerGone(session.owner, is_restored=True))
 
     def _report_alive(self, record: OwnerRecord, now_us: int) -> bool:
         """Make the owner's cells readable, if that is allowed; return whether it is."""
@@ -373,10 +463,10 @@ class Replica:
         is_gone = address in self._gone_addresses
         if (
             record.evidence_us < record.required_evidence_us
-            or not (record.shown_cells or record.full_row_us >= 0)
+            or not (record.list_current_kinds() or record.full_row_us >= record.required_cell_us)
             or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
             or address not in self._member_addresses
-            or (record.ended_us is not None and (is_gone or self._is_heard_after_notice(record)))
+            or (record.ended_us is not None and self._is_heard_after_notice(record))
         ):
             return False
         self._alive_addresses.add(address)
@@ -386,6 +476,7 @@ class Replica:
         # The host reports events after copies, so an unreported one would hide the new copies.
         if OwnerGone(address) in self._context.effects.events:
             self._context.effects.events.remove(OwnerGone(address))
+            record.hidden_kinds = frozenset()
         return True
 
     def _schedule_expiry(self, address: int, now_us: int) -> None:
@@ -398,8 +489,11 @@ class Replica:
         self._context.effects.changed_owners.append(address)
         self._context.emit_event(GoneWithdrawn(address))
 
-    def _report_gone(self, address: int) -> None:
+    def _report_gone(self, address: int, now_us: int) -> None:
         self._alive_addresses.discard(address)
         self._gone_addresses.add(address)
+        if (record := self.records[address]) is not None and record.ended_us is None:
+            record.hidden_kinds = frozenset(record.shown_cells)
+            record.required_cell_us = now_us
         self._context.store_record(f"{GONE_KEY_PREFIX}{address}", True)
         self._context.emit_event(OwnerGone(address))
