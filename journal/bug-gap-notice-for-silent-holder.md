@@ -10,9 +10,13 @@ gets a gap notice and the later messages. Once the holder is heard, the message 
 **Narrowed.** The wait is now longer for a silent sender, and starts again when any node restarts; see
 [bug-gap-notice-for-running-sender.md](bug-gap-notice-for-running-sender.md).
 
-**Rejected.** Waiting until every silent node is gone. Whenever any radio had just died, a message behind a lost one
-would be withheld for 15 minutes; two tests in tests/soak/test_regressions.py require it within 480 s and 120 s. A
-holder that is silent for 16 minutes would still give the same notice.
+**No fix is possible.** In the test's mesh, run the holder with its frames lost for 600 s, or leave it dead. The reader and
+the relay receive the same 510 frames at the same times. With the holder dead, the later message must be shown, which needs
+the notice. So any rule gives the notice in both runs or withholds that message in both, and a longer timeout only needs a
+longer loss. The notice therefore says that the messages may still arrive, and the message is shown when it does.
 
-**Test.** `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` in tests/soak/test_regressions.py, an
-expected failure.
+**Rejected.** Waiting until every silent node is gone. Whenever any radio had just died, a message behind a lost one
+would be withheld for 15 minutes; two tests in tests/soak/test_regressions.py require it within 480 s and 120 s.
+
+**Tests.** In tests/soak/test_regressions.py, `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` is an
+expected failure. `test_silent_holder_looks_dead_and_its_message_is_shown_later` compares the two runs.

@@ -17,4 +17,8 @@ messages that the running sender held.
 
 **Cost.** A reader that is out of range for over 15 minutes gives up too. The missing messages then arrive late.
 
+**Why a match cannot be required.** A reader that hears nothing has the same inputs whether it is out of range or all other
+nodes are dead. It can show the message on its disk after a notice, show it without one, or withhold it for ever. Only the
+first keeps "never silent loss". It has by then reported every other node gone, so no holder is in prospect.
+
 **Test.** `test_reader_that_hears_no_node_needs_no_matching_relay` and the next in tests/protocol/test_gaps.py.

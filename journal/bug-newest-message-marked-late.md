@@ -1,21 +1,23 @@
-# A wiped sender's newest message is marked late (open in part)
+# A wiped or restored sender's newest message was marked late
 
-**Found by** an independent tester (a model), the client record.
+**Found by** an independent tester (a model), the client record; the restore by a random test of the inbox (a model).
 
-**Symptom.** After a reset notice, the sender's newest message has `is_late`.
+**Symptom.** After a reset notice, the sender's newest message had `is_late`. After a restore, it could have that mark
+and no notice.
 
-**Cause.** The mark is set unless the message provably follows every other session. The proof needs its send time,
-which a restart of its holder loses.
+**Cause.** The mark was set unless the message provably followed every other session. The proof needs its send time, which
+a restart of its holder loses. And after any gap notice, a message of a lower epoch counted as one that the gap had hidden.
 
-**Fixed in part.** A lost session is now dated from when the reader learned of it, so a message of known age is no
-longer marked falsely (`test_message_is_not_late_if_the_lost_session_was_known_before_its_send`).
+**Fix.** A message whose order is unproven has `is_order_unknown` instead of `is_late`, and every client labels it "order
+unknown". A lost session is dated from when the reader learned of it, so a message of known age has neither mark. A lower
+epoch counts as earlier only after a gap at a session's start, and unless a lost disk is known to separate the sessions.
 
-A message whose lateness is unproven also has `is_order_unknown`, and every client labels it "order unknown" instead of
-"late" (`test_late_mark_says_whether_it_is_proven`, tests/gateways/test_order_label.py).
+**Why the order stays unknown.** "A, wipe, B" and "B, snapshot, wipe, A, restore" give the reader the same frames, and in
+the second run B is late. Only a trusted wall clock tells the runs apart. For the same reason, the message of an
+[unnoticed restore](bug-restore-looks-like-restart.md) is still marked late after a gap at the start of a lost session.
 
-**Why the rest stays.** "A, wipe, B" and "B, snapshot, wipe, A, restore" give the reader the same frames, and in the
-second run B is late. Without the mark, an older order would read as the newest. Only a trusted wall clock tells the
-runs apart.
+**Cost.** A program that reads only `is_late` now gets no warning for a message that may be late. It must read both fields.
+The column `is_late` of a history is set for either mark, as before.
 
-**Test.** `test_newest_message_of_unknown_age_is_not_late_after_a_wipe` in tests/protocol/test_session_order.py, an
-expected failure.
+**Tests.** In tests/protocol/test_session_order.py, `test_newest_message_of_unknown_age_is_not_late_after_a_wipe` and
+`test_earlier_gap_does_not_make_a_restored_senders_newest_message_late`; tests/gateways/test_order_label.py.

@@ -15,8 +15,10 @@ numbers are derived from the cursors and the held messages.
 `5bce3e4` skipped.
 
 **Still open.** A sender that drew that conclusion while it ran `5bce3e4` has stored it, and has started a new history.
-Its readers still get false reset notices, and its older messages may be marked late. None is lost. The stored messages
-of both histories are those of a real restore, and hiding the notice there would reorder messages in silence.
+Its readers still get false reset notices, and its older messages may be marked late. None is lost. No later release can
+undo that. Under `5bce3e4`, one sender heard only an evicted message; a second, restored from the same disk, first heard its
+lost session. With the same random ids, all 263 records of the two were equal byte for byte. Hiding the notice for the first
+would hide it for the second, and reorder its messages in silence.
 `test_disk_loss_that_format_2_inferred_from_an_evicted_message_gives_no_reset` is an expected failure. In 9 random live
 upgrades straight from `dd29bf4` there was no such notice.
 

@@ -12,9 +12,13 @@ overtook it, and was acknowledged while no other node had the key.
 **Cost.** The acknowledgement of a message that is sent just after a walk-in's boot waits for the identity. Its
 delivery does not take longer.
 
-**Still open** (seed 1120005). If the walk-in dies before any node has its identity, its direct message stays `pending`.
-A recipient that holds it cannot decrypt it, shows no notice, and withholds that sender's later messages. A gap notice
-would be right, but the checker counts any notice for a held message as avoidable, and a history does not record who has a
-key. `test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt` in tests/protocol/test_gaps.py is an expected failure.
+**The pending message** (seed 1120005). If the walk-in died before any node had its identity, a recipient that held its
+direct message showed nothing, and withheld that sender's later messages. Until its identity is acknowledged, a walk-in now
+puts its public key into each direct message, at 32 bytes. The recipient shows it as from `address-N`.
 
-**Test.** tests/protocol/test_walk_in_messages.py.
+If the identity was acknowledged and its holders are lost, the recipient gives a gap notice once the sender has been silent
+for 15 minutes. It keeps the message, and delivers it, marked late, when the key arrives. The checker is unchanged, so it
+would count that notice as avoidable.
+
+**Tests.** tests/protocol/test_walk_in_messages.py; `test_direct_message_of_a_walk_in_is_readable_without_its_identity` and
+the next in tests/protocol/test_gaps.py.

@@ -8,6 +8,7 @@ import pytest
 from cellmesh.node.writes import StatusWrite, TelemetryWrite
 from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
 from tests.support.inbox import read_texts
 
@@ -134,6 +135,32 @@ def test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link(start_mesh):
         mesh.set_link_blocked("cho", node, False)
     mesh.advance(300)
     assert describe_inbox(mesh, "ben") == ["lost", "later"]
+
+
+def test_silent_holder_looks_dead_and_its_message_is_shown_later(start_mesh, monkeypatch):
+    receptions_by_run, receive_frame = [], CellNode.receive_frame
+
+    def record_reception(node, *arguments):
+        if node._context.member.name in ("ridge", "ben"):
+            receptions_by_run[-1].append((node._context.address, *arguments))
+        return receive_frame(node, *arguments)
+
+    monkeypatch.setattr(CellNode, "receive_frame", record_reception)
+    for is_holder_running in (False, True):
+        receptions_by_run.append([])
+        mesh = start_mesh(duration_s=1800)
+        open_stream(mesh)
+        send_through_lost_holder(mesh, "lost")
+        send_later_message_and_crash(mesh)
+        for node in ("ridge", "ben"):
+            mesh.set_link_blocked("cho", node, True)
+        if is_holder_running:
+            mesh.apply_action("start", ["cho"])
+        mesh.advance(600)
+    assert receptions_by_run[0] == receptions_by_run[1] != []
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked("cho", node, False)
+    mesh.wait_until(lambda: "lost" in read_texts(mesh, "ben"), 300)
 
 
 def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
