@@ -19,7 +19,8 @@ from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
 
 
-def test_restarts_do_not_refill_the_airtime_budget(ana):
+def measure_duty_cycle(ana, records):
+    """Spend every balance of four sessions in one hour. Each boots from `records`, if given."""
     airtime_us = 0
     for _ in range(4):
         budget = AirtimeBudget(ana.context)
@@ -28,8 +29,19 @@ def test_restarts_do_not_refill_the_airtime_budget(ana):
                 budget.spend_airtime(now_us, SECOND_US)
                 airtime_us += SECOND_US
                 ana.clock.store_time(now_us)
-        ana = ana.boot_successor()
-    assert 0.9 * MAX_RADIO_DUTY_CYCLE < airtime_us / HOUR_US <= MAX_RADIO_DUTY_CYCLE
+        ana = ana.boot_successor(records)
+    return airtime_us / HOUR_US
+
+
+def test_restarts_do_not_refill_the_airtime_budget(ana):
+    assert 0.9 * MAX_RADIO_DUTY_CYCLE < measure_duty_cycle(ana, None) <= MAX_RADIO_DUTY_CYCLE
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restart-exceeds-airtime-limit.md"
+)
+def test_unnoticed_wipes_do_not_refill_the_airtime_budget(ana):
+    assert measure_duty_cycle(ana, {}) <= MAX_RADIO_DUTY_CYCLE
 
 
 def start_limited_mesh(radios, max_duty_cycle):

@@ -49,3 +49,23 @@ def test_wiped_reader_solves_parity_that_includes_its_lost_session(ridge, ben):
         sender.add_parity(body, ridge.context.rng)
         reader.merge_parity(body.items[0], body.origin.salt, 0)
     assert [ben.state.sessions.get_session(each.owner) for each in sessions] == sessions
+
+
+def test_reader_solves_parity_of_relays_that_differ_in_a_restarted_session(ridge, ana, ben):
+    sessions = [Session(owner, 1, 1000 + owner) for owner in range(20, 90)]
+    restart = Session(20, 2, 5000, sessions[0].history_id)
+    for stack in (ridge, ana):
+        for session in sessions:
+            stack.state.merge_entry(session, 1, 1)
+    for stack in (ridge, ben):
+        stack.state.merge_entry(restart, 2, 2)
+    senders = [SessionCoder(stack.state, 100) for stack in (ridge, ana)]
+    reader = SessionCoder(ben.state, 100)
+    for number in range(16):
+        slot = ridge.grid.get_slot(SlotKind.TURN, number)
+        body = ridge.envelope.create_body(HeaderForm.SHORT, slot)
+        senders[number % 2].update_omitted_addresses(3)
+        senders[number % 2].add_parity(body, ridge.context.rng)
+        reader.merge_parity(body.items[0], body.origin.salt, 3)
+    held = [ben.state.sessions.get_session(each.owner) for each in sessions]
+    assert held == [restart, *sessions[1:]]

@@ -9,7 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
-from cellmesh.protocol.cells.rows import TICK_US, Form, Row
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
@@ -104,6 +104,7 @@ class Gossip:
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
         self._has_clock = self._has_free_window = False
+        self._needs_lease = False  # For a row that only a turn of this radio can bring to a relay.
         self._boot_session = state.owner.session
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
@@ -322,7 +323,8 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        if self._window.has_backlog(now_us) and self._draw_lease(now_us):
+        needs_lease, self._needs_lease = self._needs_lease, False
+        if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
         member_count = state.directory.count_members()
         self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
@@ -354,10 +356,29 @@ class Gossip:
             state.new_entries += state.unacknowledged_entries.values()
             state.new_entries += self._window.offered_entries.values()
             self._window.offered_entries.clear()
+        if self.relay is not None:
+            self._session_coder.update_omitted_addresses(now_us)
         self._entries.relay = self.relay
         self._entries.review_overheard_ends(now_us)
         self._repair.review_blocked_messages(now_us)
         self._entries.request_missing_messages(now_us)
+
+    def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
+        """Return whether the parent lacks a held cell whose owner can no longer supply it."""
+        route, replica = self._backbone.route, self._state.replica
+        if route is None or route.parent != sender:
+            return False
+        interval_us = self.grid.get_report_interval_us(self._state.directory.count_members())
+        return any(
+            cell is not None and held is not None and cell.sequence < held.sequence
+            for row in rows
+            if replica.heard_us[row.address] < now_us - LIVENESS_STEP_US - interval_us
+            and (record := replica.records[row.address])
+            for cell, held in (
+                (row.position, record.cells[POSITION]),
+                (row.telemetry, record.cells[TELEMETRY]),
+            )
+        )
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
@@ -595,6 +616,8 @@ class Gossip:
                 for row in rows
             )
         new_rows = state.merge_rows(rows, now_us)
+        if origin.is_turn and self._has_unshared_row(rows, origin.sender, now_us):
+            self._needs_lease = True
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE

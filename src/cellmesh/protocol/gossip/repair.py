@@ -150,7 +150,10 @@ class Repair:
                 self.request_scope(scope)
         # A stopped owner sends no further row that would renew a lapsed request.
         for owner in self._state.replica.list_awaited_owners():
-            self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
+            # A walk-in whose identity is unknown gets no gone report that would end the wait.
+            record = self._state.replica.records[owner]
+            if record is not None and now_us < record.end_learned_us + GONE_TIMEOUT_US:
+                self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica

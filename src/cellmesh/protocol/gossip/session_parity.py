@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.frames import CHECK_BITS, ParityRequest, SessionPari
 
 BLOCK_SIZE = 100  # The set of a block's addresses then takes at most a tenth of a frame.
 MAX_UNVERIFIED_COUNT = 8  # For each block. Any one verified item confirms most of the block.
+MAX_DISPUTED_COUNT = 8  # For each block. Each held session that is solved for costs one more sum.
 
 
 def _pack_session(session: Session) -> int:
@@ -87,6 +88,18 @@ class SessionCoder:
         self._state = state
         self.block_count = -(-owner_count // BLOCK_SIZE)
         self._blocks: dict[int, _Block] = {}
+        self._failed_indexes: set[int] = set()  # Of the blocks that have had a contradiction.
+        self._omitted_addresses: set[int] = set()
+
+    def update_omitted_addresses(self, now_us: int) -> None:
+        """Leave recent restarts out of the sums, since other relays may hold their predecessors."""
+        addresses = {
+            record.session.owner
+            for record in filter(None, self._state.replica.records)
+            if record.required_evidence_us > 0 and record.learned_us > now_us - GONE_TIMEOUT_US
+        }
+        is_few = len(addresses) <= MAX_DISPUTED_COUNT * self.block_count
+        self._omitted_addresses = addresses if is_few else set()
 
     def add_parity(self, body: FrameBody, rng: random.Random) -> None:
         """Fill `body` with sums of a random block."""
@@ -94,7 +107,8 @@ class SessionCoder:
 
     def add_sums(self, body: FrameBody, index: int, max_count: int, reserved_bits: int) -> bool:
         """Add as many sums of block `index` as fit; return whether any did."""
-        known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
+        addresses = range(index, MAX_NODE_COUNT, self.block_count)
+        known = self._get_values(each for each in addresses if each not in self._omitted_addresses)
         if len(known) == 1:
             return False  # A sum of one session is longer than the session.
         values, salt = list(known.values()), body.origin.salt
@@ -129,8 +143,10 @@ class SessionCoder:
         if len(known) == len(item.addresses):
             self._merge_values(item, known, now_us)
             return 0  # Parity cannot replace an outdated session; digests do that.
-        # The relays may hold a session of this node's lost disk, which would void every solution.
-        known.pop(own_address := self._state.owner.session.owner, None)
+        all_known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
+        for address in self._list_disputed_addresses(index, all_known):
+            known.pop(address, None)
+            all_known.pop(address, None)
         block = self._blocks.setdefault(index, _Block())
         block.unverified_items.append(item)
         terms = [
@@ -142,8 +158,6 @@ class SessionCoder:
             for number, value in enumerate(item.sums)
         ]
         # Substitute the sessions that arrived in other ways since the earlier equations.
-        all_known = self._get_values(range(index, MAX_NODE_COUNT, self.block_count))
-        all_known.pop(own_address, None)
         unknowns = reduce(int.__or__, block.equations.values(), 0)
         equations += (
             value << MAX_NODE_COUNT | 1 << key
@@ -151,14 +165,29 @@ class SessionCoder:
             if unknowns >> key & 1
         )
         # A contradiction means that an owner has restarted meanwhile.
-        if not (
-            all(map(block.add_equation, equations)) and self._verify_block(block, all_known, now_us)
-        ):
+        is_valid = all(map(block.add_equation, equations))
+        is_valid = is_valid and self._verify_block(block, all_known, now_us)
+        if not is_valid:
+            self._failed_indexes.add(index)
+        if not (is_valid and block.unverified_items):
             del self._blocks[index]
         return len(item.addresses) - len(known)
 
+    def _list_disputed_addresses(self, index: int, addresses: Iterable[int]) -> list[int]:
+        """Return the owners of which a relay may hold another session, which voids any solution.
+
+        This node is one, after a lost disk. So is any restarted owner of a block that has failed.
+        """
+        state = self._state
+        sessions = map(
+            state.sessions.get_session, addresses if index in self._failed_indexes else ()
+        )
+        owners = [session.owner for session in sessions if session and session.epoch > 1]
+        owners.sort(key=lambda owner: -state.store.entries["session", owner].created_us)
+        return [state.owner.session.owner, *owners[:MAX_DISPUTED_COUNT]]
+
     def _verify_block(self, block: _Block, known: dict[int, int], now_us: int) -> bool:
-        """Merge the items that are fully solved; return whether the block is still of use."""
+        """Merge the items that are fully solved; return whether all their checks match."""
         for item in list(block.unverified_items):
             solved = {key: block.get_value(key) for key in item.addresses if key not in known}
             values = {key: value for key, value in solved.items() if value is not None}
@@ -166,7 +195,7 @@ class SessionCoder:
                 block.unverified_items.remove(item)
                 if not self._merge_values(item, known | values, now_us):
                     return False
-        return bool(block.unverified_items)
+        return True
 
     def _merge_values(self, item: SessionParity, values: dict[int, int], now_us: int) -> bool:
         if _compute_check([values[address] for address in item.addresses]) != item.check:
