@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS
+from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS, TEXT_COUNTER_BITS
 from cellmesh.protocol.cells.write_order import RowOrigin, WriteOrder, compare_row_writes
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
 from cellmesh.protocol.entries import CellWrite, Session
@@ -183,6 +183,17 @@ def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_
     assert mesh.finish().violations == []
 
 
+def test_burst_of_statuses_does_not_outrank_a_later_status_on_a_wiped_disk(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+    for index in range(400):
+        mesh.write_cell("ana", StatusWrite(str(index)))
+        mesh.advance(0.02)
+    publish_write(mesh, STATUSES[0])
+    expected = write_before_rejoin(mesh, "wipe", STATUSES[1])
+    assert read_values(mesh, expected.kind) == {expected.value}
+    assert mesh.finish().violations == []
+
+
 def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
     key = ("cell", ana.session.owner, STATUS)
     for text in ("first", "second"):
@@ -196,7 +207,9 @@ def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
 
 @pytest.mark.parametrize("is_heard_before_write", [False, True])
 def test_write_follows_a_known_lost_session_whatever_the_clocks_say(ana, is_heard_before_write):
-    lost_write = CellWrite(ana.session, STATUS, 1, "all clear", MIN_SET_WALL_CLOCK_S + 3600)
+    lost_write = CellWrite(
+        ana.session, STATUS, 1, "all clear", MIN_SET_WALL_CLOCK_S + 3600 << TEXT_COUNTER_BITS
+    )
     ana = ana.boot_successor({})
     if is_heard_before_write:
         ana.merge_entries(lost_write.session)

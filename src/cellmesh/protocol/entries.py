@@ -81,7 +81,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     sequence: int
     value: int | str | GridPoint | None  # None: a row cell of which record format 2 has the tick.
     # Orders writes across sessions, and stays with a republished value. For a row cell it is the
-    # sequence. For a text cell it is the wall clock in seconds, raised above all earlier stamps.
+    # sequence. For a text cell it is the wall clock and a counter, above all earlier stamps.
     stamp: int
     # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
     clockless_ids: tuple[int, ...] = ()

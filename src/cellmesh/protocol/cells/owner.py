@@ -13,6 +13,7 @@ from cellmesh.protocol.cells.rows import (
     ROW_KINDS,
     SUBTICK_BITS,
     TELEMETRY,
+    TEXT_COUNTER_BITS,
     TEXT_KINDS,
     TICK_US,
     UNDATED_FLAG,
@@ -121,7 +122,7 @@ class Owner:
             stamp = self._get_tick_stamp(now_us)
             self._set_origin(kind, self._create_origin())
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
-            stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
+            stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US) << TEXT_COUNTER_BITS
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
             stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)

@@ -19,6 +19,7 @@ UNDATED_FLAG = 1
 IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)
 ROW_KINDS = (POSITION, TELEMETRY)
 TEXT_KINDS = (IDENTITY, STATUS)  # Their sequences count from 1 in each session.
+TEXT_COUNTER_BITS = 16  # A text stamp is the wall clock in seconds, and a counter within it.
 NO_CELLS = (None,) * len(CELL_KINDS)
 
 

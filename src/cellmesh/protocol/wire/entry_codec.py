@@ -1,6 +1,13 @@
 """Bit coding of entries. An entry of the frame's own session omits its owner and session id."""
 
-from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, TELEMETRY, TEXT_KINDS
+from cellmesh.protocol.cells.rows import (
+    POSITION,
+    ROW_KINDS,
+    TELEMETRY,
+    TEXT_COUNTER_BITS,
+    TEXT_KINDS,
+)
+from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
 from cellmesh.protocol.entries import (
     SESSION_ID_BITS,
     SHORT_ID_BITS,
@@ -140,6 +147,20 @@ def _read_message(reader: BitReader, session: Session) -> Message:
     )
 
 
+def _write_text_stamp(writer: BitWriter, stamp: int) -> None:
+    """A stamp without a wall clock, or of record format 3 or earlier, has no counter."""
+    if writer.write_flag(stamp >= MIN_SET_WALL_CLOCK_S << TEXT_COUNTER_BITS):
+        stamp, counter = divmod(stamp, 1 << TEXT_COUNTER_BITS)
+        writer.write_unsigned(counter)
+    writer.write_unsigned(stamp, STAMP_ORDER)
+
+
+def _read_text_stamp(reader: BitReader) -> int:
+    counter_bits = TEXT_COUNTER_BITS * reader.read_flag()
+    counter = reader.read_unsigned(0, (1 << counter_bits) - 1) if counter_bits else 0
+    return reader.read_unsigned(STAMP_ORDER, MAX_STAMP >> counter_bits) << counter_bits | counter
+
+
 def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
     writer.write_bits(write.kind, 2)
     if write.kind in TEXT_KINDS or writer.write_flag(write.value is not None):
@@ -155,7 +176,7 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
             writer.write_unsigned(write.shown_offset_s or 0, STAMP_ORDER)
         return
     writer.write_unsigned(write.sequence - 1)
-    writer.write_unsigned(write.stamp, STAMP_ORDER)
+    _write_text_stamp(writer, write.stamp)
     writer.write_unsigned(len(write.clockless_ids))
     for short_id in write.clockless_ids:
         writer.write_bits(short_id, SHORT_ID_BITS)
@@ -175,7 +196,7 @@ def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
         return CellWrite(
             session, kind, sequence, value, sequence, (), earlier_sessions, pause_s, offset_s
         )
-    sequence, stamp = reader.read_unsigned() + 1, reader.read_unsigned(STAMP_ORDER, MAX_STAMP)
+    sequence, stamp = reader.read_unsigned() + 1, _read_text_stamp(reader)
     short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
     return CellWrite(session, kind, sequence, value, stamp, short_ids)
 
