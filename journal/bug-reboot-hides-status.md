@@ -10,11 +10,18 @@ the owner to republish it.
 | A radio set "MAYDAY", rebooted and died. A reader that had been away kept "all clear". | The reader shows a write of an earlier session if it follows the shown one: by its sequence, or by its age and epoch. |
 | A wiped radio set "MAYDAY", got the acknowledgement and died before it raised its epoch. Every reader kept "all clear". | The write stays `pending` until another node is heard with its session as the current one. |
 
+A third case had another cause. A radio rebooted out of range, set "MAYDAY" and died, and the only holder restarted. That lost the
+write's age, which was the reader's proof that the new session was the later one. A text cell now names the parent of the session
+that wrote it, which proves the same. A higher epoch does not: it can be that of a lost disk.
+
 Showing the wiped radio's write was rejected: its epoch is lower than the shown one's.
 
-**Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row.
+**Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row. The parent
+takes 3 bytes.
 
-**Limit.** A write of a session that the reader never showed needs its age, which a holder loses when it restarts.
+**Limit.** If a reader has missed two boots of a dead owner, and every holder has restarted, nothing proves the order. The
+reader keeps the older status.
 
-**Tests.** `test_status_is_shown_if_a_later_session_never_republishes_it` and
+**Tests.** `test_status_is_shown_if_a_later_session_never_republishes_it`,
+`test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts`, whose case of two boots is an expected failure, and
 `test_status_is_acknowledged_only_once_its_session_is_held` in tests/protocol/test_last_status.py.

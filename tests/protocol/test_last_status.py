@@ -167,3 +167,32 @@ def test_reader_that_boots_after_the_stop_shows_the_last_status(start_mesh):
     mesh.apply_action("start", ["ben"])
     mesh.advance(400)
     assert LAST_STATUS in values
+
+
+@pytest.mark.parametrize(
+    "boot_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-reboot-hides-status.md"
+            ),
+        ),
+    ],
+)
+def test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts(start_mesh, boot_count):
+    mesh = start_mesh(duration_s=1500)
+    values = record_shown_values(mesh, "ben")
+    mesh.apply_action("partition", ["ben"])
+    for action in ("crash", "start") * boot_count:
+        mesh.apply_action(action, ["ana"])
+        mesh.advance(1)
+    copy = mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.wait_until(lambda: mesh.read_cell("ridge", "ana", copy.kind) == copy, 120)
+    mesh.apply_action("crash", ["ana", "ridge", "cho"])
+    mesh.apply_action("start", ["ridge", "cho"])
+    mesh.apply_action("heal")
+    mesh.advance(500)
+    assert LAST_STATUS in values
+    assert mesh.finish().violations == []

@@ -23,10 +23,12 @@ from cellmesh.protocol.cells.write_order import (
     CLOCK_SET_MARKER,
     MAX_CLOCKLESS_ID_COUNT,
     RowOrigin,
+    ShortSession,
     WriteOrder,
     compare_row_writes,
     compare_text_writes,
     extend_lineage,
+    get_short_session,
     is_contested,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
@@ -76,6 +78,7 @@ class Owner:
         self._origins: dict[int, RowOrigin | None] = {
             int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
+        self._parent_sessions: tuple[ShortSession, ...] = ()  # The one before `session`, if any.
         self._lost_histories = LostHistories(context)
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
@@ -130,7 +133,8 @@ class Owner:
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
             stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
-        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
+        parents = self._parent_sessions if kind in TEXT_KINDS else ()
+        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids, parents)
         return self._store_write(write, None, now_us)
 
     def note_clock_jump(self, now_us: int) -> None:
@@ -254,6 +258,7 @@ class Owner:
     def _open_session(self, epoch: int, inherited_history_id: int, now_us: int) -> None:
         context = self._context
         session_id = context.rng.randrange(SESSION_ID_MODULUS)
+        self._parent_sessions = (get_short_session(self.session),) if self.session.epoch else ()
         self.session = Session(context.address, epoch, session_id, inherited_history_id)
         self._acknowledged_sequences.clear()
         self._is_session_confirmed, self._copied_cells = False, {}

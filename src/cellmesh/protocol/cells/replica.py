@@ -4,7 +4,8 @@ Evidence is a lower bound, on this node's monotonic clock, of a time at which an
 The node holds the session with the highest epoch, but shows a cell of it only if:
 
 - the session has evidence from after this node learned of the session that it showed before.
-  Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs;
+  Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs.
+  A text cell that names that session as its parent proves the same;
 - the cell was current at some time since this node's boot, so it is not older than what the node
   showed before, and since the owner last timed out; and
 - the node knows of no later write, which the owner's disk may have lost.
@@ -29,6 +30,7 @@ from cellmesh.protocol.cells.rows import (
 )
 from cellmesh.protocol.cells.shown_rows import ShownCell, ShownRowLog
 from cellmesh.protocol.cells.silences import SilenceLog
+from cellmesh.protocol.cells.write_order import ShortSession, get_short_session
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
@@ -56,6 +58,9 @@ class OwnerRecord:
     learned_us: int  # When this node first held `session`, which had started by then.
     required_evidence_us: int = 0  # `session` is shown once `evidence_us` reaches this.
     evidence_us: int = DISTANT_PAST_US  # Of `session`.
+    # The last proven session before `session`, and its evidence.
+    predecessor: tuple[ShortSession, int] | None = None
+    is_child: bool = False  # `session` started from the disk of that one.
     full_row_us: int = DISTANT_PAST_US  # The evidence of the newest full row.
     text_sequences: tuple[int, ...] = (0,) * len(TEXT_KINDS)  # Of that row.
     cells: list[Cell | None] = field(default_factory=lambda: [None] * len(CELL_KINDS))
@@ -70,6 +75,11 @@ class OwnerRecord:
     expects_successor: bool = False
     report_deadline_us: int = NEVER_US  # Set by a predecessor's notice that waited for `session`.
     is_synced: bool = False  # The store defers `session`, but a shown one must survive a crash.
+
+    @property
+    def is_proven(self) -> bool:
+        """Whether `session` started after every other one that this node has shown."""
+        return self.is_child or self.evidence_us >= self.required_evidence_us
 
     def list_current_kinds(self) -> list[int]:
         return sorted(self.shown_cells.keys() - self.hidden_kinds)
@@ -118,7 +128,10 @@ class Replica:
             if previous.expects_successor and previous.ended_us is not None:
                 deadline_us = previous.ended_us + LAST_WRITES_TIMEOUT_US
                 record.report_deadline_us = deadline_us if now_us < deadline_us else NEVER_US
-            was_proven = previous.evidence_us >= previous.required_evidence_us
+            was_proven = previous.is_proven
+            record.predecessor = previous.predecessor
+            if was_proven:
+                record.predecessor = get_short_session(previous.session), previous.evidence_us
             record.required_evidence_us = (
                 previous.learned_us if was_proven else previous.required_evidence_us
             )
@@ -187,6 +200,8 @@ class Replica:
                 record.hidden_kinds -= {write.kind}
                 self._report_cells(record, [write.kind])
         elif record is not None:
+            if record.predecessor and record.predecessor[0] in write.earlier_sessions:
+                record.is_child, created_us = True, max(created_us, record.predecessor[1])
             self._merge_cell(record, write.kind, cell, created_us)
             self._update_view(write.owner, now_us)
             self._schedule_late_cells(write.owner, now_us)
@@ -328,7 +343,7 @@ class Replica:
 
     def _may_show(self, record: OwnerRecord, kind: int, is_late: bool = False) -> bool:
         cell, shown = record.cells[kind], record.shown_cells.get(kind)
-        if cell is None or record.evidence_us < record.required_evidence_us:
+        if cell is None or not record.is_proven:
             return False
         if shown is not None and shown.session is record.session:
             if kind not in record.hidden_kinds:
@@ -462,7 +477,7 @@ class Replica:
         address = record.session.owner
         is_gone = address in self._gone_addresses
         if (
-            record.evidence_us < record.required_evidence_us
+            not record.is_proven
             or not (record.list_current_kinds() or record.full_row_us >= record.required_cell_us)
             or self.heard_us[address] + GONE_TIMEOUT_US <= now_us
             or address not in self._member_addresses

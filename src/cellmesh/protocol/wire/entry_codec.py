@@ -182,12 +182,12 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
     writer.write_bits(write.kind, 2)
     if write.kind in TEXT_KINDS or writer.write_flag(write.value is not None):
         write_value(writer, write.kind, write.value)
+    writer.write_unsigned(len(write.earlier_sessions))
+    for epoch, short_id in write.earlier_sessions:
+        writer.write_unsigned(epoch, 2)
+        writer.write_bits(short_id, SHORT_ID_BITS)
     if write.kind in ROW_KINDS:
         write_row_sequence(writer, write.sequence)
-        writer.write_unsigned(len(write.earlier_sessions))
-        for epoch, short_id in write.earlier_sessions:
-            writer.write_unsigned(epoch, 2)
-            writer.write_bits(short_id, SHORT_ID_BITS)
         writer.write_unsigned(write.clock_pause_s)
         if writer.write_flag(write.shown_offset_s is not None):
             writer.write_unsigned(write.shown_offset_s or 0, STAMP_ORDER)
@@ -202,12 +202,12 @@ def _write_cell_write(writer: BitWriter, write: CellWrite) -> None:
 def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
     kind = reader.read_bits(2)
     value = read_value(reader, kind) if kind in TEXT_KINDS or reader.read_flag() else None
+    earlier_sessions = tuple(
+        (reader.read_unsigned(2), reader.read_bits(SHORT_ID_BITS))
+        for _ in range(reader.read_unsigned())
+    )
     if kind in ROW_KINDS:
         sequence = read_row_sequence(reader)
-        earlier_sessions = tuple(
-            (reader.read_unsigned(2), reader.read_bits(SHORT_ID_BITS))
-            for _ in range(reader.read_unsigned())
-        )
         pause_s = reader.read_unsigned()
         offset_s = reader.read_unsigned(STAMP_ORDER, MAX_STAMP) if reader.read_flag() else None
         return CellWrite(
@@ -215,7 +215,7 @@ def _read_cell_write(reader: BitReader, session: Session) -> CellWrite:
         )
     sequence, stamp = reader.read_unsigned() + 1, _read_text_stamp(reader)
     short_ids = tuple(reader.read_bits(SHORT_ID_BITS) for _ in range(reader.read_unsigned()))
-    return CellWrite(session, kind, sequence, value, stamp, short_ids)
+    return CellWrite(session, kind, sequence, value, stamp, short_ids, earlier_sessions)
 
 
 def _write_end(writer: BitWriter, end: SessionEnd) -> None:
