@@ -473,3 +473,23 @@ def test_restarted_reader_shows_no_telemetry_from_an_older_disk(start_mesh):
     copy = mesh.write_cell("ana", TelemetryWrite(33, 33))
     mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.TELEMETRY) == copy, 60)
     assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("restart_count", [1, 2, 3])
+def test_senders_supply_confirmed_messages_that_reader_and_relay_lost(start_mesh, restart_count):
+    senders, restored_nodes = ["ana", "ben", "cho", "dee"], ["eve", "ridge"]
+    mesh = start_mesh([*senders, "eve"], duration_s=2400)
+    mesh.apply_action("snapshot", restored_nodes)
+    for index in range(restart_count + 1):
+        for sender in senders if index else ():
+            restart_node(mesh, sender)
+        for sender in 2 * senders:
+            send_until_acknowledged(mesh, sender, "eve", "old")
+        mesh.advance(120)
+    for node in restored_nodes:
+        restart_node(mesh, node, "restore")
+    mesh.advance(60)
+    for sender in senders:
+        mesh.send_message(sender, "eve", "new")
+    mesh.wait_until(lambda: read_texts(mesh, "eve").count("new") == len(senders), 600)
+    assert sorted(describe_inbox(mesh, "eve")) == ["new"] * 4 + ["old"] * 8 * (restart_count + 1)

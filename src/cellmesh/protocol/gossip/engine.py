@@ -182,6 +182,8 @@ class Gossip:
                 self.uplink.note_request(frame.slot, now_us)
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
+                if origin.is_turn:
+                    self._entries.compare_confirmed_messages(item, now_us)
             elif isinstance(item, Inventory):
                 self._repair.receive_inventory(item, origin.salt, exposure, demand, now_us)
             elif isinstance(item, Sketch):

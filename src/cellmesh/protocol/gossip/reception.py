@@ -54,6 +54,9 @@ class EntryReceiver:
         self._uplink = uplink
         self._overheard_messages: dict[Key, tuple[Message, int]] = {}  # Not yet heard in a turn.
         self._overheard_ends: dict[Key, tuple[SessionEnd, int]] = {}  # The same.
+        self._compared_us: dict[
+            int, int
+        ] = {}  # By recipient. Each comparison doubles the interval.
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
@@ -118,6 +121,23 @@ class EntryReceiver:
             self._state.take_custody(entry)
         else:
             self._uplink.window.offer_entry(entry, now_us)
+
+    def compare_confirmed_messages(self, digest: Digest, now_us: int) -> None:
+        """Take a relay's digest. Its reader may wait for own messages that a lost disk confirmed.
+
+        No audit covers a message with a receipt, so a relay that has lost it too never gets it.
+        """
+        store, topic = self._state.store, digest.scope.topic
+        if not (is_direct(topic) and store.has_undelivered_message(self._context.address, topic)):
+            return
+        scope = Scope(topic, ADDRESS_BITS, self._context.address)
+        for entry, _, received_us, _ in store.list_entries(scope):
+            if isinstance(entry, Message) and entry.confirmed_links:
+                since_us = max(received_us, self._compared_us.get(topic, 0))
+                interval_us = max(self._repair.settle_us, since_us - received_us)
+                if store.get_receipt(entry.id) is None and now_us > since_us + interval_us:
+                    self._compared_us[topic] = now_us
+                    self._repair.request_scope(scope)
 
     def review_overheard_messages(self, now_us: int) -> None:
         """Ask whether the relays have the messages that they have not echoed."""
@@ -208,6 +228,8 @@ class EntryReceiver:
         """Return whether so few radios can take custody of `message` that they cannot implode."""
         is_delivered = self._state.store.get_receipt(message.id) is not None
         is_own = message.owner == self._context.address
+        if is_own and self._state.store.has_undelivered_message(message.owner, message.recipient):
+            return True  # A reader that has lost its disk needs the delivered ones first.
         return not is_delivered and (is_own or is_direct(message.recipient))
 
     def _is_relevant(self, entry: Entry) -> bool:

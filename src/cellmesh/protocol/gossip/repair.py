@@ -175,7 +175,7 @@ class Repair:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
         self._unsolved_digests.pop((scope, sender), None)
-        if is_request and scope.topic == sender:
+        if is_request and scope.topic == sender and self.is_relay:
             self._reader_requests_us[sender] = now_us
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
