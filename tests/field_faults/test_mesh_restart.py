@@ -22,7 +22,6 @@ def create_scenario(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow-mesh-restart.md")
 def test_positions_are_fresh_five_minutes_after_a_restart_of_all_nodes(tmp_path):
     for seed in range(1, 13):
         summary = run_scenario(RunSetup(create_scenario(seed)), tmp_path / str(seed)).summary

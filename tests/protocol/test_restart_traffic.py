@@ -5,7 +5,8 @@ import pytest
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.cells.rows import POSITION
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.wire.frames import FrameOrigin
+from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import FrameOrigin, SessionParity
 from tests.support.detached_node import DetachedNode
 
 RADIO_NAMES = [f"radio-{index}" for index in range(40)]
@@ -33,6 +34,18 @@ def test_no_clock_is_sent_to_a_neighbour_that_has_caught_up(ana, ben, ridge):
     assert receive_turn(ridge, 100, 10)
     assert receive_turn(ben, 200, 0)
     assert not receive_turn(ridge, 300, 0)
+
+
+def test_relay_that_hears_no_other_returns_from_parity_to_rows(start_mesh):
+    ridge = DetachedNode(start_mesh(RADIO_NAMES), "ridge")
+    gossip, slot, has_parity = ridge.node._gossip, ridge.wait_for_slot(kind=SlotKind.TURN), []
+    gossip.relay.note_session_differences(len(RADIO_NAMES), len(RADIO_NAMES))
+    for _ in range(60):
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, ridge.now_us)
+        has_parity.append(SessionParity in map(type, body.items))
+    assert sum(has_parity[:10]) > 5
+    assert sum(has_parity[30:]) < 10
 
 
 @pytest.mark.parametrize(

@@ -34,7 +34,7 @@ from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, Update
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, SessionParity, Update
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
@@ -303,7 +303,7 @@ class Relay:
                 now_us,
             )
             self.rows.add_rows(body, rows[:due_count], slot, now_us)
-            self._session_coder.add_parity(body, rng)
+            self._add_parity(body)
             backlog = [pair for pair in backlog if not pair[0]]
         rows, due_count = self.rows.list_rows(
             Form.FULL, body.free_bits // MIN_ROW_SIZE_BITS, now_us
@@ -363,6 +363,14 @@ class Relay:
     def note_session_differences(self, difference_count: int, session_count: int) -> None:
         density = self._session_density
         self._session_density = self._smooth_density(density, difference_count, session_count)
+
+    def _add_parity(self, body: FrameBody) -> None:
+        """Sums that displace the rows lower the density: few other relays may be there to do so."""
+        self._session_coder.add_parity(body, self._context.rng)
+        for item in body.items:
+            if isinstance(item, SessionParity) and len(item.sums) < len(item.addresses):
+                share = len(item.sums) / max(self._grid.owner_count, len(item.addresses))
+                self._session_density *= 1 - min(share, MAX_DENSITY_SMOOTHING)
 
     def _list_due_items(self, now_us: int) -> list[tuple[float, QueuedItem]]:
         """What a peer has missed goes first, because it blocks the messages that follow it."""
