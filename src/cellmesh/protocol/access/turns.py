@@ -66,6 +66,7 @@ class TurnScheduler:
         self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
         self.peers: set[int] = set()
         self.needs_beacon = True
+        self.is_site_pending = False  # No other relay has been heard with this repeater's site.
 
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
@@ -174,7 +175,8 @@ class TurnScheduler:
             else:
                 self._move_claim(costs, open_colours, slot, now_us)
             # Repeaters that lack each other's sites may share turns, and so never exchange them.
-            probe_probability = (1 - len(sites) / len(repeaters)) / 4
+            is_unknown = is_dense and self.is_site_pending
+            probe_probability = 0.5 if is_unknown else (1 - len(sites) / len(repeaters)) / 4
         else:
             self._move_claim(costs, open_colours, slot, now_us)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)

@@ -232,7 +232,8 @@ class Gossip:
                 demand = MIN_NEARNESS
         else:
             self.uplink.voucher.note_neighbour(sender)
-            self.uplink.note_report(sender, frame.slot, Digest in map(type, frame.items))
+            is_request = set(map(type, frame.items)) == {Digest}  # No other frame needs admission.
+            self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
@@ -511,6 +512,7 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
+        self._turns.is_site_pending = relay.repeat_site(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:

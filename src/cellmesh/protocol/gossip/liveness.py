@@ -22,6 +22,9 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
+# A set without ages omits the owners that only an earlier step's set has dated. All relays keep one
+# step for this long, so that its evidence crosses several hops.
+PARTIAL_SET_PERIOD_STEPS = 3
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
@@ -118,7 +121,7 @@ class Liveness:
             return
         # An old set renews little. Without its exceptions' ages, a newer one is as short.
         if age > URGENT_AGE_STEPS and rng.random() < 0.5:
-            step = frame_step - SAFE_AGE_STEPS
+            step = (frame_step // PARTIAL_SET_PERIOD_STEPS - 1) * PARTIAL_SET_PERIOD_STEPS
             steps = np.where(steps < step, -1, steps)
             size_bits = _estimate_size_bits(steps, step)
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)

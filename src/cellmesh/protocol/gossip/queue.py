@@ -115,8 +115,8 @@ class GossipQueue:
                 item.is_sent, item.is_promoted = True, False
                 if isinstance(item.content, Fragment):
                     self._count_fragment_send(key)
-                if item.is_new and not item.is_overheard and self.has_parallel_paths():
-                    item.demand = MIN_NEARNESS  # No parallel relay is known to hold it.
+                if self.is_sole_copy(item):
+                    item.demand = MIN_NEARNESS
             else:
                 item.is_overheard |= exposure > 0
                 item.holders.add(sender)
@@ -131,6 +131,10 @@ class GossipQueue:
 
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2
+
+    def is_sole_copy(self, item: QueuedItem) -> bool:
+        """Return whether no other relay is known to hold `item`, and no peer's retries cover it."""
+        return item.is_new and not item.is_overheard and self.has_parallel_paths()
 
     def list_window_items(self) -> list[QueuedItem]:
         """Return the new messages that a peer on a single path has not been heard with."""
@@ -162,6 +166,9 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
+            if not item.is_sent and isinstance(item.content, Message) and self.is_sole_copy(item):
+                item.queued_us = item.requested_us = now_us  # Its sender has an acknowledgement.
+                deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
             if deficit or (is_needed and self._is_recent(item.requested_us, now_us)):
                 due_items.append((deficit, item))

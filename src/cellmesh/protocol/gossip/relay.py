@@ -70,7 +70,8 @@ def _is_requested_session(item: QueuedItem) -> bool:
 def _is_due_message(item: QueuedItem) -> bool:
     """Return whether `item` is an unsent or requested message, or a write that may pass those."""
     # A walk-in's direct messages cannot be read without its identity.
-    is_message = isinstance(item.content, Message | Fragment | WalkIn)
+    # Relays that lack a receipt keep spreading its message, which is several times as long.
+    is_message = isinstance(item.content, Message | Fragment | WalkIn | Receipt)
     return item.is_promoted or (is_message and (item.demand > 0 or not item.is_sent))
 
 
@@ -151,7 +152,9 @@ class Relay:
         """Acknowledge `entry` if its sender repeats it until then."""
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
-            is_awaited = not (is_new or origin.is_turn)
+            is_awaited = not (is_new or origin.is_turn) or (
+                is_awaited and not is_new and self.queue.has_parallel_paths()
+            )
             held = self._state.store.entries.get(entry.key)
             if held is not None and held.entry != entry:  # Its sender gains nothing from parity.
                 self.queue.request_item(held.entry, held.created_us, demand, now_us)
@@ -197,6 +200,10 @@ class Relay:
         ):
             for content in self._split_entry(message):
                 self.queue.remove_item(content.key)
+            if self.queue.has_parallel_paths():  # It must reach every relay that the message did.
+                self.queue.add_item(held.entry, TRANSIT_EXPOSURE_LIMIT, held.created_us, now_us)
+                self.queue.request_item(held.entry, held.created_us, TRANSIT_EXPOSURE_LIMIT, now_us)
+                return
         limit = RESTART_EXPOSURE_LIMIT if is_restart else EXPOSURE_LIMITS[type(held.entry)]
         if (
             isinstance(held.entry, Message)
@@ -246,6 +253,14 @@ class Relay:
                 if times_us[content.key] == NEVER_US:
                     self.queue.request_item(content, held.created_us, 1, now_us)
 
+    def repeat_site(self, now_us: int) -> bool:
+        """Queue this repeater's site if it is unacknowledged; return whether it is."""
+        key = ("site", self._context.address)
+        is_pending = key in self._state.unacknowledged_entries
+        if is_pending and self.queue.has_parallel_paths():
+            self.offer_entry(self._state.store.entries[key], 1, now_us)
+        return is_pending
+
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Liveness and new entries go first. The backlog then leaves rows a sixth of the rest."""
         repair, rng = self._repair, self._context.rng
@@ -259,15 +274,21 @@ class Relay:
                 isinstance(item.content, Fragment) and self._pending_items_us.get(key) == NEVER_US
             )
             is_pending |= deficit > 0 and self._is_restart(item.content)
+            # Until this relay's session is acknowledged, each of its turns is a beacon.
+            is_pending |= self._is_restart(item.content) and key == (
+                "session",
+                self._context.address,
+            )
             # Repeaters that hold different sites derive different colours, so their turns collide.
             is_pending |= isinstance(item.content, Site) and (item.demand > 0 or not item.is_sent)
             (recent_items if item.is_urgent or is_pending else backlog).append((deficit, item))
-        if any(
+        has_mail_replies = self.queue.has_parallel_paths() and repair.has_mail_replies()
+        if has_mail_replies or any(
             item.demand > 0 and type(item.content) in (Message, Fragment) for _, item in backlog
         ):
             # A message that a reader is known to lack outranks the repeats of newer ones.
-            backlog += [pair for pair in recent_items if self._is_repeat(pair[1])]
-            recent_items = [pair for pair in recent_items if not self._is_repeat(pair[1])]
+            backlog += [pair for pair in recent_items if self._is_redundant(*pair)]
+            recent_items = [pair for pair in recent_items if not self._is_redundant(*pair)]
         backlog.sort(key=lambda pair: pair[1].get_backlog_rank())
         # Rows and digests are of no use to the readers whose sessions differ from this relay's.
         parity_share = min(MAX_PARITY_SHARE, (self._session_density / CRITICAL_DENSITY) ** 2)
@@ -328,6 +349,8 @@ class Relay:
         backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
         if reserved_bits > message_reserve_bits:
             self._add_updates(body, messages, message_reserve_bits)
+            if has_mail_replies:
+                repair.add_replies(body, message_reserve_bits)
         else:
             backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
         self._parity_requests.add_answer(body, overdue_bits, now_us)
@@ -382,7 +405,11 @@ class Relay:
         }
         return sorted(
             pairs,
-            key=lambda pair: (pair[1].content.key not in self._lost_keys, self._is_repeat(pair[1])),
+            key=lambda pair: (
+                pair[1].content.key not in self._lost_keys,
+                self._is_repeat(pair[1]),
+                not self.queue.is_sole_copy(pair[1]),
+            ),
         )
 
     def _is_restart(self, content: Entry | Fragment) -> bool:
@@ -407,6 +434,13 @@ class Relay:
     def _is_repeat(self, item: QueuedItem) -> bool:
         """Return whether this relay has sent `item`, and no node is known to have missed it."""
         return item.is_sent and item.demand <= 0 and item.content.key not in self._lost_keys
+
+    def _is_redundant(self, deficit: float, item: QueuedItem) -> bool:
+        """Return whether `item` is a repeat, or other relays have given it most of its exposure."""
+        is_spread = self.queue.has_parallel_paths() and item.is_overheard and deficit < 1
+        return self._is_repeat(item) or (
+            is_spread and item.demand <= 0 and isinstance(item.content, Message)
+        )
 
     def _smooth_density(self, density: float, difference_count: int, record_count: int) -> float:
         sample_count = min(self._grid.owner_count, DENSITY_SAMPLE_COUNT)

@@ -253,7 +253,8 @@ class Repair:
         # Messages come before cells; then the answer with the most readers; then the newest.
         newest_first = list(reversed(self._requests))
         scopes = sorted(newest_first, key=lambda each: -self._compute_weight(each))
-        scopes.sort(key=lambda each: each.topic == CELLS_TOPIC)
+        # Sites go first, because a repeater that lacks any sends in another one's turn.
+        scopes.sort(key=lambda each: (each.topic != SITES_TOPIC, each.topic == CELLS_TOPIC))
         cell_scope = next((each for each in scopes if each.topic == CELLS_TOPIC), None)
         if cell_scope is not None and self._skipped_count >= MAX_SKIPPED_COUNT:
             scopes.sort(key=lambda each: each != cell_scope)  # Mail may wait for an identity in it.
@@ -328,16 +329,19 @@ class Repair:
     def request_sites(self, now_us: int) -> None:
         """Request the sites that running repeaters have had time to publish."""
         for address in self._grid.repeaters:
+            # After a wipe, evidence of the other repeaters arrives long before their sessions.
             record = self._state.replica.records[address]
-            is_due = (
-                record is not None
-                and 0 < now_us - record.learned_us - self._grid.lap_us < GONE_TIMEOUT_US
-            )
+            is_known = record is not None or self._state.replica.heard_us[address] > 0
+            learned_us = 0 if record is None else record.learned_us
+            is_due = is_known and 0 < now_us - learned_us - self._grid.lap_us < GONE_TIMEOUT_US
             if is_due and self._store.get_entry(("site", address)) is None:
                 self.request_scope(get_bucket_scope(SITES_TOPIC, address))
 
     def has_message_requests(self) -> bool:
         return self.has_requests() and any(each.topic != CELLS_TOPIC for each in self._requests)
+
+    def has_mail_replies(self) -> bool:
+        return any(scope.topic >= 0 for scope in (*self._replies, *self._inventories))
 
     def has_inbox_requests(self) -> bool:
         topics = self._state.inbox.recipient_names

@@ -47,7 +47,7 @@ class Reporter:
             self._unechoed_count += 1
         if self._unechoed_count >= MAX_UNECHOED_COUNT and (
             self.listed_session is not self._state.owner.session
-            or self._have_turns_had_room(now_us)
+            or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
         ):
             # The relay that acknowledged the session may have resigned without passing it on.
             self._unechoed_count = self.relayed_row_count = 0
@@ -96,7 +96,8 @@ class Reporter:
     def needs_window(self, now_us: int) -> bool:
         """Return whether cells lack an echo that no later report is likely to get them."""
         row = self._state.get_row(self._address, Form.FULL, now_us)
-        return self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
+        is_due = self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
+        return is_due and self._have_turns_had_room(1, now_us)
 
     def note_evidence(self, tick: int) -> None:
         """Take a relay's evidence of this owner."""
@@ -155,11 +156,11 @@ class Reporter:
         self._is_full_row_due &= sent.form is not Form.FULL
         self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
 
-    def _have_turns_had_room(self, now_us: int) -> bool:
+    def _have_turns_had_room(self, report_count: int, now_us: int) -> bool:
         """In a cold start or under overload, the cells of most owners get no echo."""
         since_us = now_us - GONE_TIMEOUT_US
         live_count = sum(each > since_us for each in self._state.replica.heard_us)
-        return self.relayed_row_count >= MAX_UNECHOED_COUNT * live_count
+        return self.relayed_row_count >= report_count * live_count
 
     def _is_flush_due(self, row: Row, now_us: int) -> bool:
         is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row

@@ -33,6 +33,8 @@ AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be 
 PRIORITY_STEP = 0.8  # In natural logarithms: half an exposure. Ties go by address.
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
+MAX_OVERDUE_CYCLES = 4 * MAX_FULL_ROW_CYCLE_COUNT
+REPORT_JITTER_CYCLES = 0.4  # The shift of a lane, and the rounding to ticks.
 MIN_LAG = 1e-200
 MAX_LAG = 1e6
 # For a relay on a single path; journal/deep-meshes.md has the measurements.
@@ -67,6 +69,8 @@ class RowSelector:
         if self.is_single_path:
             heartbeat_weight, unchanged_weight = PATH_HEARTBEAT_WEIGHT, PATH_UNCHANGED_WEIGHT
             self._add_skipped_lags(new_rows)
+        else:
+            self._add_overdue_lags(new_rows, now_us)
         for address, form, tick, position, telemetry, _ in new_rows:
             self._reported_us[address] = now_us
             if position != self._positions[address]:
@@ -156,6 +160,24 @@ class RowSelector:
             cycle_count = self._count_skipped_cycles(self._telemetry[address], telemetry)
             self._lags[Form.FULL][address] += PATH_TELEMETRY_WEIGHT * cycle_count
 
+    def _add_overdue_lags(self, new_rows: Sequence[Row], now_us: int) -> None:
+        """Weigh a cell by the reports that did not get here, or distant owners would starve."""
+        _, fix_lags, full_lags = self._lags
+        for address, _, _, position, telemetry, _ in new_rows:
+            if position and (previous := self._positions[address]):
+                fix_lags[address] += self._count_overdue_cycles(
+                    _get_interval_us(previous, position), 1
+                )
+            if telemetry:
+                previous = self._telemetry[address]
+                interval_us = _get_interval_us(previous, telemetry) if previous else now_us
+                cycle_count = self._count_overdue_cycles(interval_us, MAX_FULL_ROW_CYCLE_COUNT)
+                full_lags[address] += TELEMETRY_WEIGHT * cycle_count
+
+    def _count_overdue_cycles(self, interval_us: int, usual_count: int) -> float:
+        cycle_count = min(interval_us / self._grid.cycle_us, MAX_OVERDUE_CYCLES)
+        return max(0, cycle_count - usual_count - REPORT_JITTER_CYCLES)
+
     def _note_outdated_rows(self, rows: Sequence[Row]) -> None:
         """A relay that sends an older cell than the held one has missed a report."""
         _, fix_lags, full_lags = self._lags
@@ -169,8 +191,12 @@ class RowSelector:
         """Return by how many cycles, beyond one, `cell` is newer than `previous`."""
         if previous is None or cell is None:
             return (cell is not None) * GONE_TIMEOUT_US / self._grid.cycle_us
-        tick_count = (cell.sequence >> SUBTICK_BITS) - (previous.sequence >> SUBTICK_BITS)
-        return max(0, min(tick_count * TICK_US, GONE_TIMEOUT_US) / self._grid.cycle_us - 1)
+        interval_us = _get_interval_us(previous, cell)
+        return max(0, min(interval_us, GONE_TIMEOUT_US) / self._grid.cycle_us - 1)
+
+
+def _get_interval_us(previous: Cell, cell: Cell) -> int:
+    return ((cell.sequence >> SUBTICK_BITS) - (previous.sequence >> SUBTICK_BITS)) * TICK_US
 
 
 def _merge_rows(rows: list[Row]) -> tuple[Row, ...]:

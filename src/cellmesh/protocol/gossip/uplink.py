@@ -119,7 +119,8 @@ class Uplink:
             self.add_token()
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
             self._window_retry_us = NEVER_US
-            if self.reporter.needs_window(now_us) or self._is_first_position_lost(now_us):
+            is_due = self.reporter.needs_window(now_us) or self._is_first_position_lost(now_us)
+            if is_due and not self.window.backoff.is_congested(first_slot):
                 self._needs_window = True
                 self.add_token()
         if self.window.has_due_entries(self._backbone.is_relay, now_us) or (
@@ -144,7 +145,7 @@ class Uplink:
                 and (
                     has_requests
                     or self._envelope.has_lagging_neighbour
-                    or (now_us >= self._retry_us and self._is_unanswered())
+                    or (now_us >= self._retry_us and self._is_unanswered(first_slot))
                     or self._backbone.needs_advertisement(now_us)
                 )
                 and not self._is_end_pending()
@@ -433,7 +434,7 @@ class Uplink:
         )
 
     def _is_admitted(self) -> bool:
-        return self.admission.is_admitted(self._repair.has_message_requests())
+        return self.admission.is_admitted(self._repair.has_inbox_requests())
 
     def _are_windows_idle(self, slot: int) -> bool:
         return self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
@@ -480,9 +481,10 @@ class Uplink:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         return not (body.add_item(announcement) and body.add_item(Rows((row,))))
 
-    def _is_unanswered(self) -> bool:
+    def _is_unanswered(self, slot: int) -> bool:
+        """While messages congest the mesh, turns have no room for the echo of most rows."""
         entries = self._state.unacknowledged_entries.values()
-        return self.reporter.needs_retry() or any(
+        return (self.reporter.needs_retry() and not self.window.backoff.is_congested(slot)) or any(
             isinstance(entry, Session | Receipt) for entry in entries
         )
 
