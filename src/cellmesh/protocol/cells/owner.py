@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from cellmesh.protocol.cells.grid import GridPoint, is_within_tolerance, quantize_position
+from cellmesh.protocol.cells.lost_histories import LostHistories
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     POSITION,
@@ -14,6 +15,7 @@ from cellmesh.protocol.cells.rows import (
     TELEMETRY,
     TEXT_KINDS,
     TICK_US,
+    UNDATED_FLAG,
     Cell,
 )
 from cellmesh.protocol.cells.write_order import (
@@ -24,6 +26,7 @@ from cellmesh.protocol.cells.write_order import (
     compare_row_writes,
     compare_text_writes,
     extend_lineage,
+    is_contested,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -48,6 +51,11 @@ CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch a
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
 
+def _compute_next_stamp(write: CellWrite, is_dated: bool) -> int:
+    stamp = write.stamp + 1
+    return stamp + (write.kind in ROW_KINDS and bool(stamp & UNDATED_FLAG) == is_dated)
+
+
 class Owner:
     def __init__(
         self,
@@ -67,11 +75,14 @@ class Owner:
         self._origins: dict[int, RowOrigin | None] = {
             int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
+        self._lost_histories = LostHistories(context)
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
         self.is_ended = False
         self.has_lost_disk: bool = context.load_record(LOST_DISK_KEY, False)  # As far as it knows.
         self._acknowledged_sequences: dict[int, int] = {}
+        self._is_session_confirmed = False
+        self._copied_cells: dict[int, Cell | None] = {}  # By kind; held elsewhere, not reported.
 
     @property
     def text_sequences(self) -> tuple[int, ...]:
@@ -104,10 +115,11 @@ class Owner:
         if previous is not None and previous.value == value and is_settled:
             return self._create_copy(previous)
         self.written_us[kind] = now_us
+        self._lost_histories.note_writes([kind], self.session)
         clockless_ids = () if previous is None else tuple(filter(None, previous.clockless_ids))
         if kind in ROW_KINDS:
             stamp = self._get_tick_stamp(now_us)
-            self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
+            self._set_origin(kind, self._create_origin())
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
             stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
@@ -116,7 +128,7 @@ class Owner:
             short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
-            stamp = max(stamp, previous.stamp + 1)
+            stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
         write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
         return self._store_write(write, None, now_us)
 
@@ -125,7 +137,7 @@ class Owner:
         for kind in ROW_KINDS:
             if kind in self.written_us and not self.is_ended:
                 write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
-                self._set_origin(kind, RowOrigin(self.session, self._clock.get_wall_offset_s()))
+                self._set_origin(kind, self._create_origin())
                 if stamp > write.stamp:
                     self._republish_write(write, now_us, stamp=stamp)
 
@@ -135,6 +147,9 @@ class Owner:
             self._record_lost_disk()
         if other != self.session and other.epoch >= self.session.epoch:
             self._supersede_lost_session(other, now_us)
+        if other.history_id != self.session.history_id:
+            self._lost_histories.add_history(other.history_id)
+            self._lost_histories.note_writes(self.written_us, self.session)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
@@ -148,15 +163,24 @@ class Owner:
         If their order is unknown, neither replaces the other until a client writes again.
         """
         own = self._writes.get(other.kind)
-        if self.is_ended or (own is not None and own.order >= other.order):
+        if self.is_ended or (own is not None and not is_contested(own, other)):
             return
-        if own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER:
+        if other.value is None:
+            origin = self._origins.get(other.kind)
+            if own and origin and origin.follows_row_floors and not origin.has_conflict:
+                self._outrank_write(own, other, now_us)
+        elif (
+            own is None or (order := self._compare_writes(own, other)) is WriteOrder.OTHER_IS_LATER
+        ):
             self.written_us.pop(other.kind, None)
             self._set_origin(other.kind, None)
-            self._republish_write(other, now_us, earlier_sessions=(), clock_pause_s=0)
+            self._lost_histories.note_adoption(other.kind)
+            stamp = other.stamp
+            if other.kind in ROW_KINDS:  # Its stamp is its sequence, which must be a new one.
+                stamp = max(stamp | UNDATED_FLAG, _compute_next_stamp(own, False) if own else 0)
+            self._republish_write(other, now_us, stamp=stamp, earlier_sessions=())
         elif order is WriteOrder.OWN_IS_LATER:
-            self._set_conflict(own.kind, False)
-            self._republish_write(own, now_us, stamp=other.stamp + 1)
+            self._outrank_write(own, other, now_us)
         else:
             self._set_conflict(own.kind, True)
 
@@ -169,9 +193,17 @@ class Owner:
         """Return whether this session has a position, and no other node is known to hold any."""
         return self.cells[POSITION] is not None and POSITION not in self._acknowledged_sequences
 
+    def confirm_session(self) -> None:
+        """Take proof that another node holds no higher epoch, and so can show this one's cells."""
+        self._is_session_confirmed = True
+        while self._copied_cells:
+            self.acknowledge_cell(*self._copied_cells.popitem())
+
     def acknowledge_cell(self, kind: int, cell: Cell | None) -> None:
         """Take proof that another node holds `cell`, of the current session."""
-        if cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):
+        if not self._is_session_confirmed:
+            self._copied_cells[kind] = cell
+        elif cell is not None and cell.sequence > self._acknowledged_sequences.get(kind, -1):
             self._acknowledged_sequences[kind] = cell.sequence
             copy = create_copy(self._context.network, self.session, kind, cell)
             self._context.emit_event(CellAcknowledged(copy))
@@ -187,14 +219,24 @@ class Owner:
         if self.is_ended:  # A store keeps only the notice of the highest epoch.
             self.end_session(now_us)
 
+    def _outrank_write(self, own: CellWrite, other: CellWrite, now_us: int) -> None:
+        self._set_conflict(own.kind, False)
+        stamp = _compute_next_stamp(other, is_dated=own.kind in self.written_us)
+        self._republish_write(own, now_us, stamp=stamp)
+
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
         if own.kind in self.written_us:
+            return WriteOrder.OWN_IS_LATER
+        if self._lost_histories.precedes_write(other.session, own.kind):
             return WriteOrder.OWN_IS_LATER
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)
         if origin := self._origins.get(own.kind):
             return compare_row_writes(own, origin, other, self._clock.get_wall_offset_s())
         return WriteOrder.OTHER_IS_LATER  # `own` was adopted or migrated.
+
+    def _create_origin(self) -> RowOrigin:
+        return RowOrigin(self.session, self._clock.get_wall_offset_s(), follows_row_floors=True)
 
     def _set_origin(self, kind: int, origin: RowOrigin | None) -> None:
         if origin != self._origins.get(kind):
@@ -213,6 +255,7 @@ class Owner:
         session_id = context.rng.randrange(SESSION_ID_MODULUS)
         self.session = Session(context.address, epoch, session_id, inherited_history_id)
         self._acknowledged_sequences.clear()
+        self._is_session_confirmed, self._copied_cells = False, {}
         self.cells = [None] * len(CELL_KINDS)
         context.store_record(SESSION_KEY, self.session)
         context.emit_event(SessionStarted(epoch, session_id))

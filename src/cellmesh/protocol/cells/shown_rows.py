@@ -25,6 +25,10 @@ class ShownCell(NamedTuple):
     written_us: int  # A lower bound; DISTANT_PAST_US if unknown.
     wall_offset_s: int | None = None  # `MeshClock.get_wall_offset_s` when it was first shown.
 
+    def get_min_stamp(self, successor: Cell) -> int:
+        """Two disks can give one stamp to different values. Only the owner can order those."""
+        return self.cell.sequence + bool(successor.value != self.cell.value)
+
 
 def _get_cell_index(owner: int, kind: int) -> int:
     return owner * len(CELL_KINDS) + kind
@@ -56,10 +60,11 @@ class ShownRowLog:
         index = _get_cell_index(owner, kind)
         session, cell, _, shown_offset_s = self._cells[index]
         lineage = self._earlier_sessions.get(index, ())
-        offset_s, pause_s = self._clock.get_wall_offset_s(), 0
-        if offset_s is not None and shown_offset_s is not None:
-            pause_s = min(max(0, offset_s - shown_offset_s), MAX_UNSIGNED)
-        return CellWrite(session, kind, *cell, cell.sequence, (), lineage, pause_s)
+        if (offset_s := self._clock.get_wall_offset_s()) is None or shown_offset_s is None:
+            return CellWrite(session, kind, *cell, cell.sequence, (), lineage)
+        pause_s = min(max(0, offset_s - shown_offset_s), MAX_UNSIGNED)
+        shown_offset_s = max(0, shown_offset_s)
+        return CellWrite(session, kind, *cell, cell.sequence, (), lineage, pause_s, shown_offset_s)
 
     def store_cell(self, kind: int, shown: ShownCell) -> None:
         context = self._context
