@@ -100,6 +100,10 @@ class GossipQueue:
         is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
+    def promote_item(self, key: Key) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.is_promoted = True
+
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 

@@ -71,6 +71,8 @@ class EntryReceiver:
             if held is not None and held.entry.order != entry.order:
                 if reception.demand:  # The sender lacks the entry that supersedes its own.
                     self.offer_entry(held, reception.demand, now_us)
+                if self.relay is not None and reception.origin.sender == entry.owner:
+                    self.relay.queue.promote_item(entry.key)  # The owner shows an old value.
                 return
         if self.relay is not None:
             self.spread_new_entries(now_us)
