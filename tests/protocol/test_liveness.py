@@ -78,3 +78,22 @@ def test_full_report_is_retried_if_only_its_fix_is_ever_echoed(ana, echo_form):
         reporter.unechoed_row = state.get_row(ana.session.owner, Form.FULL, 0)
         reporter.note_echo(state.get_row(ana.session.owner, echo_form, 0))
     assert reporter.needs_retry() == (echo_form is Form.FIX)
+
+
+def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge, ben, cho):
+    fresh_owners, later_us = set(OWNERS[::2]), NOW_US + 60 * SECOND_US
+    forwarder, reader = (
+        Liveness(each.context, each.clock, each.state.replica) for each in (ben, cho)
+    )
+    ben.state.replica.note_evidence(OWNERS, NOW_US - 720 * SECOND_US, NOW_US)
+    for body in list_turns(ridge, fresh_owners, 60):
+        for item in body.items:
+            forwarder.merge_set(item, NOW_US)
+    slot = ben.grid.find_slot(SlotKind.TURN, ben.grid.find_next_slot(later_us))
+    for _ in range(60):
+        body = ben.envelope.create_body(HeaderForm.SHORT, slot)
+        forwarder.add_set(body, later_us)
+        for item in body.items:
+            reader.merge_set(item, later_us)
+    heard_us = cho.state.replica.heard_us
+    assert max(later_us - heard_us[owner] for owner in fresh_owners) <= 450 * SECOND_US

@@ -7,12 +7,13 @@ import pytest
 from cellmesh.protocol.access.contention import BACKLOG_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import Form
-from cellmesh.protocol.context import DISTANT_PAST_US
-from cellmesh.protocol.entries import Session, Site
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Form, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.entries import Receipt, Session, Site
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.queue import GossipQueue
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
+from cellmesh.protocol.gossip.row_selection import RowSelector
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import SessionParity, Update
@@ -152,3 +153,45 @@ def test_first_retry_in_congested_windows_waits_for_the_echo(large_grid):
 def test_weak_sender_persists_while_few_senders_wait(large_grid):
     slot = large_grid.get_slot(SlotKind.WINDOW, BACKLOG_ROUNDS + 1)
     assert create_congested_backoff(large_grid, 20).get_probability(slot, False) > 0.25
+
+
+def test_unsent_message_that_no_other_relay_holds_stays_queued(ana):
+    queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
+    queue.set_peers(set(), relay_count=20)
+    queue.add_item(message, 2, 0, 0)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
+
+
+def test_old_receipt_of_a_held_message_is_forwarded_although_it_is_overheard(mesh, repeater):
+    relay, now_us = repeater.node._gossip.relay, repeater.now_us
+    message = ProtocolStack(mesh.get_host("radio-0").provisioning).send_message("radio-1", "text")
+    for entry in (message, receipt := Receipt(message.id)):
+        repeater.state.merge_entry(entry, DISTANT_PAST_US, now_us)
+    relay.spread_entry(repeater.state.store.entries[receipt.key], now_us)
+    relay.queue.add_exposure(receipt.key, 1, 99)
+    assert receipt in [item.content for _, item in relay.queue.list_due_items(now_us)]
+
+
+def test_repeater_whose_site_is_unacknowledged_sends_it_in_every_turn(repeater):
+    gossip, site = repeater.node._gossip, Site(repeater.provisioning.member.address, 9, (3, 4))
+    repeater.state.merge_entry(site, DISTANT_PAST_US, repeater.now_us)
+    repeater.state.take_custody(repeater.state.store.get_entry(site.key))
+    gossip.relay.queue.remove_item(site.key)
+    assert gossip.relay.repeat_site(repeater.now_us)
+    assert site.key in gossip.relay.queue.list_keys()
+
+
+def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state)
+    for address, tick in ((1, 19), (9, 1), (1, 20), (9, 20)):
+        ridge.state.replica.note_evidence([address], 0, 0)
+        row = Row(address, Form.FIX, tick, Cell(tick << SUBTICK_BITS, (tick, 0)))
+        selector.note_rows([row], [row], 1, 0)
+    assert selector.list_rows(Form.FIX, 1, 0)[0][0].address == 9
+
+
+@pytest.mark.parametrize(("unheard_s", "expected"), [(300, False), (600, True), (1200, False)])
+def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s, expected):
+    reporter = Reporter(ana.context, ana.grid, ana.state)
+    reporter.note_evidence(0)
+    assert reporter.is_expiring(unheard_s * SECOND_US) == expected

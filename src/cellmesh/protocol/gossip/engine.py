@@ -232,7 +232,8 @@ class Gossip:
                 demand = MIN_NEARNESS
         else:
             self.uplink.voucher.note_neighbour(sender)
-            is_request = set(map(type, frame.items)) == {Digest}  # No other frame needs admission.
+            item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
+            is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
             self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
@@ -328,6 +329,7 @@ class Gossip:
         member_count = state.directory.count_members()
         self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
         self.uplink.review_parent(self._turn_us, now_us)
+        self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)

@@ -50,7 +50,7 @@ class Reporter:
             or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
         ):
             # The relay that acknowledged the session may have resigned without passing it on.
-            self._unechoed_count = self.relayed_row_count = 0
+            self._unechoed_count = 0
             self._state.take_custody(self._state.owner.session)
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = (
@@ -83,6 +83,11 @@ class Reporter:
     def get_unheard_us(self, now_us: int) -> int:
         """Return the age of the newest evidence of this owner that a relay has sent."""
         return min(self._count_unheard_ticks(now_us) * TICK_US, now_us)
+
+    def is_expiring(self, now_us: int) -> bool:
+        """Return whether half of the gone timeout has passed without an echo that had room."""
+        is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
+        return is_overdue and self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""

@@ -43,6 +43,7 @@ WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the
 WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
+EVIDENCE_RETRY_US = LIVENESS_STEP_US
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
@@ -85,6 +86,7 @@ class Uplink:
         self._is_unheard = False
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._retry_us = self._window_retry_us = NEVER_US
+        self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
         self._has_boot_token = True
@@ -183,6 +185,18 @@ class Uplink:
             if parent.heard_us < since_us:
                 parent.heard_us = DISTANT_PAST_US
 
+    def review_evidence(self, now_us: int) -> None:
+        """Use more idle windows than one in a long cycle, if this owner is about to expire."""
+        slot = self._grid.find_next_slot(now_us + self._clock.offset_us)
+        if (
+            now_us > self._evidence_window_us + EVIDENCE_RETRY_US
+            and self._backbone.get_parent() is not None
+            and self.reporter.is_expiring(now_us)
+            and self._are_windows_idle(slot)
+            and not self.window.backoff.is_congested(slot)
+        ):
+            self._request_evidence_window(now_us)
+
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
         self.note_request(slot, now_us)
@@ -267,8 +281,7 @@ class Uplink:
         ):
             self._needs_window, self._window_row_us = True, now_us
         if is_stale and self._are_windows_idle(slot):
-            self._needs_window = self._needs_route = True
-            self.add_token()
+            self._request_evidence_window(now_us)
         self.window.expire_offers(now_us)
         return reporter.unechoed_row
 
@@ -448,6 +461,11 @@ class Uplink:
             self._needs_window, self._window_row_us = True, now_us
             self.add_token()
         return is_free
+
+    def _request_evidence_window(self, now_us: int) -> None:
+        self._needs_window = self._needs_route = True
+        self._evidence_window_us = now_us
+        self.add_token()
 
     def _is_end_pending(self) -> bool:
         state = self._state
