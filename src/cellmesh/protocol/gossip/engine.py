@@ -235,7 +235,9 @@ class Gossip:
                 demand = MIN_NEARNESS
         else:
             self.uplink.voucher.note_neighbour(sender)
-            self.uplink.note_report(sender, frame.slot, Digest in map(type, frame.items))
+            item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
+            is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
+            self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
@@ -331,6 +333,7 @@ class Gossip:
         member_count = state.directory.count_members()
         self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
         self.uplink.review_parent(self._turn_us, now_us)
+        self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)
@@ -534,6 +537,7 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
+        self._turns.is_site_pending = relay.repeat_site(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
