@@ -49,5 +49,8 @@ Showing neither would hide a correct status for good, since nothing writes it ag
 clock, so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
 row. Hiding each value from before a change of history would also hide a wiped radio's only position.
 
-**Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`
-and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.
+Likewise for a status that is set without a wall clock between two wipes, before the owner hears of an older one that had a clock
+(seed 4012071). The stores keep the higher stamp, and only the lost disk could have raised the later one.
+
+**Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`,
+`test_status_without_a_clock_survives_a_second_wipe` and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.

@@ -233,3 +233,18 @@ def test_notice_at_the_end_of_a_shutdown_is_reported_within_two_minutes_of_its_s
     assert replica.next_expiry_us < 120 * SECOND_US
     replica.expire_owners(replica.next_expiry_us)
     assert replica.get_state(address) is OwnerState.GONE
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_notice_without_an_age_waits_if_its_owner_was_just_heard(ana, ben, has_restarted):
+    address, replica = ana.session.owner, ben.state.replica
+    ben.merge_entries(ana.session)
+    ana.state.owner.end_session(0)
+    ben.now_us = 300 * SECOND_US
+    replica.note_evidence([address], 295 * SECOND_US, ben.now_us)
+    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
+    assert replica.get_state(address) is not OwnerState.GONE
+    if has_restarted:
+        replica.note_evidence([address], 350 * SECOND_US, 350 * SECOND_US)
+    replica.expire_owners(375 * SECOND_US)
+    assert (replica.get_state(address) is OwnerState.GONE) != has_restarted

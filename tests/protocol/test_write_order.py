@@ -264,3 +264,19 @@ def test_position_on_a_new_mesh_clock_survives_a_second_disk_loss(start_mesh):
     restart_nodes(mesh, ["ana"], "restore")
     mesh.advance(300)
     assert read_values(mesh, CellKind.POSITION, ["ben"]) != {old_copy.value}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-write-lost-before-rejoin.md"
+)
+def test_status_without_a_clock_survives_a_second_wipe(ana, ben):
+    key, writes = ("cell", ana.session.owner, STATUS), []
+    ana.context.boot_wall_clock_s = MIN_SET_WALL_CLOCK_S
+    for text in ("all clear", "need help"):
+        ana.state.owner.write_cell(0, STATUS, text)
+        writes.append(ana.state.store.get_entry(key))
+        ana = ana.boot_successor({})
+        ana.merge_entries(writes[-1].session)
+    ben.merge_entries(*reversed(writes))
+    ana.merge_entries(ben.state.store.get_entry(key))
+    assert ana.state.owner.cells[STATUS].value == "need help"

@@ -393,7 +393,9 @@ class Replica:
                 if not has_restarted:  # Evidence of a later session may still be on its way.
                     expiry_us = max(self.catch_up_us, record.learned_us + MIN_CATCH_UP_US)
                     return min(expiry_us, record.report_deadline_us)
-            elif not has_restarted or record.ended_us == DISTANT_PAST_US:
+            elif record.ended_us == DISTANT_PAST_US:  # Recent evidence may be of a later session.
+                return self.heard_us[address] + LAST_WRITES_TIMEOUT_US
+            elif not has_restarted:
                 is_waiting = record.expects_successor or not self._has_text_cells(record)
                 return record.ended_us + LAST_WRITES_TIMEOUT_US * is_waiting
         return max(self._get_last_evidence_us(address) + GONE_TIMEOUT_US, self.catch_up_us)
