@@ -23,6 +23,7 @@ ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find an
 RECRUIT_LAPS = 2  # A recruited radio has had its first turn by then.
 RECRUIT_FAILURE_COUNT = 2  # Added if it has not. Each counts as 1 dB below a good margin.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
+BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
 RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
 
 
@@ -106,7 +107,9 @@ class Backbone:
         return not self._context.is_repeater and now_us < self._named_us + lease_us
 
     def renew_lease(self, now_us: int) -> None:
-        self._recruited_us = now_us
+        """Relay for a backlog. It needs no time to find another parent, so the lease is short."""
+        elapsed_us = (LEASE_LAPS - BACKLOG_LEASE_LAPS) * self._grid.turn_interval_us
+        self._recruited_us = max(self._recruited_us, now_us - elapsed_us)
 
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.turn_interval_us

@@ -98,7 +98,7 @@ class Gossip:
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
         self._turn_us = 0  # When this node last heard a turn.
-        self._beacon_due_us = DISTANT_PAST_US
+        self._beacon_due_us = self._report_us = DISTANT_PAST_US
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
@@ -399,6 +399,9 @@ class Gossip:
         airtime_us = context.radio.airtime_us
         frame, is_probe = None, False
         if activity is Activity.REPORT:
+            if self._is_report_early(now_us):
+                return
+            self._report_us = now_us
             row = uplink.start_report(slot, now_us)
             self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
@@ -448,6 +451,14 @@ class Gossip:
         if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
             return balance_us + airtimes_us[SlotKind.WINDOW]
         return balance_us
+
+    def _is_report_early(self, now_us: int) -> bool:
+        """An echo takes a lap. Reports in every shorter cycle would use the backlog's reserve."""
+        return (
+            now_us < self._report_us + self.grid.lap_us
+            and not self._budget.has_surplus(now_us)
+            and not self._state.owner.is_ended
+        )
 
     def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""

@@ -27,7 +27,7 @@ class ParityRequests:
         self._due_us = NEVER_US
         self._lost_us = NEVER_US  # When the last request counts as lost.
         self._is_retry = False
-        self._parity_share = 1.0
+        self.parity_share = 1.0
 
     def is_request_due(self, now_us: int) -> bool:
         """An answered request earns the next one a frame of its own."""
@@ -41,7 +41,7 @@ class ParityRequests:
         return is_lost
 
     def note_turn(self, parity: SessionParity | None, exposure: float, now_us: int) -> None:
-        self._parity_share += PARITY_SHARE_SMOOTHING * ((parity is not None) - self._parity_share)
+        self.parity_share += PARITY_SHARE_SMOOTHING * ((parity is not None) - self.parity_share)
         if parity is None:
             return
         index = parity.addresses[0] % self._coder.block_count
@@ -57,7 +57,7 @@ class ParityRequests:
     def add_request(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
         """Request the block that is nearest to its solution, since a restart would void it."""
         self._due_us = NEVER_US
-        if self._coder.block_count == 1 or self._parity_share > MAX_PARITY_SHARE:
+        if self._coder.block_count == 1 or self.parity_share > MAX_PARITY_SHARE:
             return  # A few digests cover a single block.
         requests = self._coder.list_requests(MIN_MISSING_COUNT, now_us)
         request = min(requests, key=lambda each: each.sum_count, default=None)

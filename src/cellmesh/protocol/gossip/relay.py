@@ -56,7 +56,7 @@ MAX_PARITY_SHARE = 0.95  # Of the turns.
 PARITY_TURN_SHARE = 0.3  # Of those: the turns that leave the exposed entries to parallel relays.
 # A density is the share of sessions, or of rows, in which other relays differ from this one.
 CRITICAL_DENSITY = 1 / TYPICAL_ROW_COUNT  # Above it, the session check of most turns fails.
-INITIAL_SESSION_DENSITY = 0.3  # A new relay assumes a cold start.
+INITIAL_SESSION_DENSITY = 0.3  # Of a new relay that has heard only parity, as in a cold start.
 INITIAL_ROW_DENSITY = 0.1
 REQUEST_DENSITY = 0.002  # Added for a requested session: about one owner of a large mesh.
 DENSITY_SAMPLE_COUNT = 200  # Records in an estimate: five differences at the critical density.
@@ -114,7 +114,7 @@ class Relay:
         self.has_dependent_radio = False
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
-        self._session_density = INITIAL_SESSION_DENSITY
+        self._session_density = INITIAL_SESSION_DENSITY * parity_requests.parity_share**2
         self._row_density = INITIAL_ROW_DENSITY
         repair.start_relaying()
 
@@ -152,9 +152,7 @@ class Relay:
         """Acknowledge `entry` if its sender repeats it until then."""
         is_awaited = origin.sender == entry.owner or not origin.is_turn
         if isinstance(entry, Session):  # A row acknowledges it, unless the owner sends none.
-            is_awaited = not (is_new or origin.is_turn) or (
-                is_awaited and not is_new and self.queue.has_parallel_paths()
-            )
+            is_awaited &= not is_new
             held = self._state.store.entries.get(entry.key)
             if held is not None and held.entry != entry:  # Its sender gains nothing from parity.
                 self.queue.request_item(held.entry, held.created_us, demand, now_us)
@@ -391,7 +389,7 @@ class Relay:
         """Sums that displace the rows lower the density: few other relays may be there to do so."""
         self._session_coder.add_parity(body, self._context.rng)
         for item in body.items:
-            if isinstance(item, SessionParity) and len(item.sums) < len(item.addresses):
+            if isinstance(item, SessionParity):
                 share = len(item.sums) / max(self._grid.owner_count, len(item.addresses))
                 self._session_density *= 1 - min(share, MAX_DENSITY_SMOOTHING)
 
@@ -429,7 +427,9 @@ class Relay:
         Soon after this relay's own boot, all nodes may have restarted.
         """
         held = self._state.store.entries[session.key]
-        return session.epoch > 1 and held.received_us > GONE_TIMEOUT_US
+        record = self._state.replica.records[session.owner]
+        has_fresh_predecessor = record is not None and record.required_evidence_us > 0
+        return session.epoch > 1 and (held.received_us > GONE_TIMEOUT_US or has_fresh_predecessor)
 
     def _is_repeat(self, item: QueuedItem) -> bool:
         """Return whether this relay has sent `item`, and no node is known to have missed it."""

@@ -55,7 +55,9 @@ class Window:
 
     def has_backlog(self, now_us: int) -> bool:
         """Return whether many entries wait although a relay hears this radio."""
-        entry_count = len(self._state.unacknowledged_entries) + len(self.offered_entries)
+        # Every radio holds the other kinds of entry, so all would take turns for the same offers.
+        offer_count = sum(isinstance(each, Message) for each in self.offered_entries.values())
+        entry_count = len(self._state.unacknowledged_entries) + offer_count
         return entry_count >= BACKLOG_ENTRY_COUNT and now_us < self._echoed_us + self._settle_us
 
     def offer_entry(self, entry: Entry, now_us: int) -> None:
