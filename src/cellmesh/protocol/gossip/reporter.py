@@ -14,7 +14,6 @@ FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 4
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
-ECHO_LAPS = 2  # A relay has had a turn by then, even if one was lost.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -36,7 +35,7 @@ class Reporter:
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
-        self._unechoed_count = 0.0  # Of the reports with cells, since a relay last sent any.
+        self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
         self.relayed_row_count = 0  # Of any owner's rows with cells, in the turns since then.
         self.listed_session: Session | None = None  # The last one in a repeater's parity.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
@@ -45,8 +44,7 @@ class Reporter:
 
     def start_cycle(self, slot: int, now_us: int) -> None:
         if self.unechoed_row is not None and self.unechoed_row.form is not Form.HEARTBEAT:
-            # In a short cycle, several reports precede the first turn that could echo any.
-            self._unechoed_count += min(1, self._grid.cycle_us / (ECHO_LAPS * self._grid.lap_us))
+            self._unechoed_count += 1
         if self._unechoed_count >= MAX_UNECHOED_COUNT and (
             self.listed_session is not self._state.owner.session
             or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
