@@ -16,6 +16,9 @@ that wrote it, which proves the same. A higher epoch does not: it can be that of
 
 Showing the wiped radio's write was rejected: its epoch is lower than the shown one's.
 
+**Wrong guess:** that a reader which shows no status has shown none. Before its boot it had shown a higher epoch (seed 4020927), so
+the write must also be above the session on its disk.
+
 **Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row. The parent
 takes 3 bytes.
 

@@ -46,7 +46,7 @@ frames equal those of "write, snapshot, wipe, write, restore" with a right clock
 Showing neither would hide a correct status for good, since nothing writes it again.
 
 **Open.** After two losses, a restored position can have a higher stamp than a later one that was written on a new mesh
-clock, so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
+clock or a lagging one (seed 4020034), so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
 row. Hiding each value from before a change of history would also hide a wiped radio's only position.
 
 Likewise for a status that is set without a wall clock between two wipes, before the owner hears of an older one that had a clock

@@ -196,3 +196,18 @@ def test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts(start_me
     mesh.advance(500)
     assert LAST_STATUS in values
     assert mesh.finish().violations == []
+
+
+def test_earlier_session_is_not_shown_below_the_epoch_from_before_the_boot(ana, ben):
+    address = ana.session.owner
+    ben.merge_entries(ana.boot_successor().session)
+    ben.context.flush_deferred_records()
+    ben, ana = ben.boot_successor(), ana.boot_successor({})
+    ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    write = ana.state.store.get_entry(("cell", address, STATUS))
+    ana.merge_entries(ben.state.sessions.get_session(address))
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    ben.merge_entries(write)
+    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
+    assert STATUS not in ben.state.replica.get_cells(address, ben.now_us)

@@ -61,6 +61,7 @@ class OwnerRecord:
     # The last proven session before `session`, and its evidence.
     predecessor: tuple[ShortSession, int] | None = None
     is_child: bool = False  # `session` started from the disk of that one.
+    boot_session: Session | None = None  # The one on the disk at boot, which may have been shown.
     full_row_us: int = DISTANT_PAST_US  # The evidence of the newest full row.
     text_sequences: tuple[int, ...] = (0,) * len(TEXT_KINDS)  # Of that row.
     cells: list[Cell | None] = field(default_factory=lambda: [None] * len(CELL_KINDS))
@@ -122,6 +123,7 @@ class Replica:
         if previous is not None:
             record.shown_cells, record.hidden_kinds = previous.shown_cells, previous.hidden_kinds
             record.required_cell_us = previous.required_cell_us
+            record.boot_session = previous.boot_session if previous.learned_us else previous.session
             if session.owner not in self._alive_addresses:
                 record.hidden_kinds = frozenset(record.shown_cells)
             record.expects_successor = previous.session.epoch == session.epoch
@@ -372,6 +374,8 @@ class Replica:
             return False
         if shown is not None and shown.session == session:
             return write.sequence > shown.cell.sequence and write.kind not in record.hidden_kinds
+        if (stored := record.boot_session) and stored != session and stored.epoch >= session.epoch:
+            return False
         since_us = max(record.required_evidence_us, record.required_cell_us)
         return (
             session.history_id == record.session.history_id
