@@ -371,7 +371,11 @@ class Uplink:
             self._repair.request_unconfirmed_channels()
         # A window carries all requests and the session, which a restarted radio's relays may lack.
         is_stalled = self._are_mail_requests_stalled() and self._is_admitted()
-        if is_extra or not (is_stalled and self._request_window(now_us)):
+        if is_extra:  # Its other reason, such as a lost row, may have lapsed since the draw.
+            has_room = bool(body.items) or self._is_admitted()
+        else:
+            has_room = not (is_stalled and self._request_window(now_us))
+        if has_room:
             self._repair.add_requests(body)
         self._needs_window |= self._repair.has_oversized_request and form is HeaderForm.SHORT
         if not body.items and form is not HeaderForm.WITH_CLOCK:
