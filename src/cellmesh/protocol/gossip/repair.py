@@ -150,7 +150,10 @@ class Repair:
                 self.request_scope(scope)
         # A stopped owner sends no further row that would renew a lapsed request.
         for owner in self._state.replica.list_awaited_owners():
-            self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
+            # A walk-in whose identity is unknown gets no gone report that would end the wait.
+            record = self._state.replica.records[owner]
+            if record is not None and now_us < record.end_learned_us + GONE_TIMEOUT_US:
+                self.request_scope(Scope(CELLS_TOPIC, ADDRESS_BITS, owner))
 
     def has_requests(self) -> bool:
         compute_digest, replica = self._store.compute_digest, self._state.replica
@@ -175,7 +178,7 @@ class Repair:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
         self._unsolved_digests.pop((scope, sender), None)
-        if is_request and scope.topic == sender:
+        if is_request and scope.topic == sender and self.is_relay:
             self._reader_requests_us[sender] = now_us
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
