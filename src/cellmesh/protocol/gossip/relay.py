@@ -23,6 +23,7 @@ from cellmesh.protocol.entries import (
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
+from cellmesh.protocol.gossip.notice_repeats import NoticeRepeats
 from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.redelivery import Redelivery
@@ -112,6 +113,7 @@ class Relay:
         self._redelivery = Redelivery(state.store, 2 * repair.settle_us)
         self._unsent_message_count = 0  # Of the messages and fragments that the last turn left.
         self.has_dependent_radio = False
+        self._notice_repeats = NoticeRepeats(state.store)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
         self._session_density = INITIAL_SESSION_DENSITY
@@ -191,6 +193,7 @@ class Relay:
             self.queue.cancel_demand(content.key)
 
     def spread_entry(self, held: HeldEntry, now_us: int) -> None:
+        self._notice_repeats.note_entry(held)
         is_solved = isinstance(held.entry, Session) and held.created_us == DISTANT_PAST_US
         is_restart = self._is_restart(held.entry)
         if is_solved and self.queue.has_parallel_paths() and not is_restart:
@@ -266,6 +269,8 @@ class Relay:
         repair, rng = self._repair, self._context.rng
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
+        for held in self._notice_repeats.take_due_notices(now_us):
+            self.offer_entry(held, 1, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self._list_due_items(now_us):
