@@ -15,6 +15,7 @@ from cellmesh.protocol.gossip.queue import GossipQueue
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
 from cellmesh.protocol.gossip.row_selection import RowSelector
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import SessionParity, Update
 from tests.support.detached_node import DetachedNode
@@ -69,17 +70,23 @@ def test_repeated_sessions_do_not_displace_the_acknowledgement_of_a_message(ana,
     assert message.fingerprint in [item.fingerprint for item in body.items]
 
 
-@pytest.mark.parametrize("row_count", [0, 100])
-def test_session_that_a_repeater_lists_is_announced_again_only_if_turns_have_cells(ana, row_count):
+@pytest.mark.parametrize(
+    ("is_listed", "row_count", "cycle_s", "expected"),
+    [(True, 0, 180, False), (True, 100, 180, True), (False, 0, 5, False), (False, 0, 180, True)],
+)
+def test_session_is_announced_again_only_if_an_echo_was_to_be_expected(
+    ana, is_listed, row_count, cycle_s, expected
+):
     state, reporter = ana.state, Reporter(ana.context, ana.grid, ana.state)
     state.acknowledge_entry(ana.session)
     state.replica.note_evidence(range(10, 20), 0, 0)
-    reporter.listed_session, reporter.relayed_row_count = ana.session, row_count
+    reporter.listed_session = ana.session if is_listed else None
+    reporter.relayed_row_count = row_count
     for index in range(MAX_UNECHOED_COUNT + 1):
         state.owner.write_position(0, 45 + index / 100, -120)
-        reporter.start_cycle(index, 0)
+        reporter.start_cycle(index, index * cycle_s * SECOND_US)
         reporter.unechoed_row = state.get_row(ana.session.owner, Form.FIX, 0)
-    assert (ana.session.key in state.unacknowledged_entries) == bool(row_count)
+    assert (ana.session.key in state.unacknowledged_entries) == expected
 
 
 @pytest.mark.parametrize("is_overheard", [False, True])
@@ -195,3 +202,13 @@ def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s
     reporter = Reporter(ana.context, ana.grid, ana.state)
     reporter.note_evidence(0)
     assert reporter.is_expiring(unheard_s * SECOND_US) == expected
+
+
+@pytest.mark.parametrize("probability", [0, 1])
+def test_extra_frame_with_only_a_request_needs_admission(mesh, probability):
+    radio = DetachedNode(mesh, "radio-5")
+    gossip, slot = radio.node._gossip, radio.wait_for_slot(kind=SlotKind.REPORT)
+    gossip.uplink.admission._probability = probability
+    gossip.uplink._extra_share, gossip.uplink.reporter.unechoed_row = 0, None
+    gossip._repair.request_scope(get_bucket_scope(CELLS_TOPIC, 0))
+    assert (gossip.uplink.build_report(slot, True, radio.now_us) is not None) == probability

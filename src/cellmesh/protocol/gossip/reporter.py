@@ -14,6 +14,7 @@ FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 4
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
+MAX_UNECHOED_US = GONE_TIMEOUT_US // 3  # Even while the turns have no room for rows.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -38,6 +39,8 @@ class Reporter:
         self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
         self.relayed_row_count = 0  # Of any owner's rows with cells, in the turns since then.
         self.listed_session: Session | None = None  # The last one in a repeater's parity.
+        self._announced_row_count = 0  # `relayed_row_count` at the last repeated announcement.
+        self._unechoed_us = 0  # The cycle after the first report that `_unechoed_count` counts.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
@@ -45,12 +48,16 @@ class Reporter:
     def start_cycle(self, slot: int, now_us: int) -> None:
         if self.unechoed_row is not None and self.unechoed_row.form is not Form.HEARTBEAT:
             self._unechoed_count += 1
+        if self._unechoed_count <= 1:
+            self._unechoed_us = now_us
+        is_overdue = now_us > self._unechoed_us + MAX_UNECHOED_US
         if self._unechoed_count >= MAX_UNECHOED_COUNT and (
-            self.listed_session is not self._state.owner.session
-            or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
+            (is_overdue and self.listed_session is not self._state.owner.session)
+            or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us, self._announced_row_count)
         ):
             # The relay that acknowledged the session may have resigned without passing it on.
             self._unechoed_count = 0
+            self._announced_row_count = self.relayed_row_count
             self._state.take_custody(self._state.owner.session)
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = (
@@ -138,7 +145,7 @@ class Reporter:
     def note_echo(self, row: Row) -> None:
         self.note_evidence(row.tick)
         if row.form is not Form.HEARTBEAT:
-            self._unechoed_count = self.relayed_row_count = 0
+            self._unechoed_count = self.relayed_row_count = self._announced_row_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
                 self._partial_echo_count, self._is_full_row_lost = 0, False
@@ -161,11 +168,11 @@ class Reporter:
         self._is_full_row_due &= sent.form is not Form.FULL
         self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
 
-    def _have_turns_had_room(self, report_count: int, now_us: int) -> bool:
+    def _have_turns_had_room(self, report_count: int, now_us: int, skip_count: int = 0) -> bool:
         """In a cold start or under overload, the cells of most owners get no echo."""
         since_us = now_us - GONE_TIMEOUT_US
         live_count = sum(each > since_us for each in self._state.replica.heard_us)
-        return self.relayed_row_count >= report_count * live_count
+        return self.relayed_row_count - skip_count >= report_count * live_count
 
     def _is_flush_due(self, row: Row, now_us: int) -> bool:
         is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row
