@@ -273,6 +273,8 @@ class ReplicatedState:
         """Take a new entry that another node has sent, and whose owner is this node."""
         if isinstance(entry, Receipt):
             self.outbox.report_late_receipt(entry.id)
+        elif isinstance(entry, LostSession) and entry.session == self.owner.session:
+            self.owner.note_superseded_session(now_us)
         elif isinstance(entry, Message) and not (is_replacement or self.inbox.was_evicted(entry)):
             self.outbox.note_recovered_message(entry)
             self.owner.note_lost_message(entry.session, now_us)

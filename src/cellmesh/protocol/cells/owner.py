@@ -156,6 +156,10 @@ class Owner:
             self._lost_histories.add_history(other.history_id)
             self._lost_histories.note_writes(self.written_us, self.session)
 
+    def note_superseded_session(self, now_us: int) -> None:
+        """Raise the epoch, because readers hold a lost session that has it too."""
+        self._supersede_lost_session(self.session, now_us)
+
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
         self._record_lost_disk()
