@@ -17,4 +17,5 @@ def test_owner_raises_its_epoch_from_the_notice_that_its_current_session_is_supe
     session = ana.session
     ana.merge_entries(LostSession(session))
     assert ana.session.epoch == session.epoch + 1
+    assert ana.session.history_id == session.history_id
     assert ana.session.key in ana.state.unacknowledged_entries

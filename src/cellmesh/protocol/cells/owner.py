@@ -158,7 +158,9 @@ class Owner:
 
     def note_superseded_session(self, now_us: int) -> None:
         """Raise the epoch, because readers hold a lost session that has it too."""
-        self._supersede_lost_session(self.session, now_us)
+        # The first session of a history shares its epoch with no other session of that history.
+        may_share_history = self.session.inherited_history_id != 0
+        self._raise_epoch(self.session.epoch, may_share_history, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
@@ -222,9 +224,12 @@ class Owner:
         self._context.store_record(LOST_DISK_KEY, True)
 
     def _supersede_lost_session(self, lost: Session, now_us: int) -> None:
+        self._raise_epoch(lost.epoch, lost.history_id == self.session.history_id, now_us)
+
+    def _raise_epoch(self, lost_epoch: int, needs_new_history: bool, now_us: int) -> None:
         self._record_lost_disk()
-        history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
-        self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
+        history_id = 0 if needs_new_history else self.session.history_id
+        self._open_session(max(lost_epoch, self.session.epoch) + 1, history_id, now_us)
         if self.is_ended:  # A store keeps only the notice of the highest epoch.
             self.end_session(now_us)
 
