@@ -11,7 +11,7 @@ from cellmesh.protocol.wire.frames import FrameOrigin
 from tests.support.detached_node import DetachedNode
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def mesh(start_mesh):
     mesh = start_mesh()
     mesh.advance(300)
