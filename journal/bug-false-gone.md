@@ -25,6 +25,11 @@ takes 183 s. Two lost reports in a row therefore exceed the budget, before any d
 5. **Requests destroyed reports.** Radios sent 340 to 940 requests in 300 s into the slots of 980 reports, and
    relays captured 62 to 84% of the reports instead of 92%. A radio hears too few others to notice. Relays now
    signal congestion.
+6. **Sets without ages crossed only as many hops as fit into a minute.** A relay dated their owners to the set's step, and a
+   minute later left them out of its own. All relays now keep one step for three minutes. On `thousand` at 900 s, the pairs with
+   evidence older than 10 minutes fell from 192,301 to 13,654; that run also had a repeater fewer whose turns collided.
+7. **One window in a cycle gave an unheard owner two chances.** In the second half of the timeout, it now uses an idle window
+   each minute.
 
 ## Measurements
 

@@ -33,6 +33,20 @@ Test: `test_telemetry_of_millbrook_is_not_starved`.
 since relays in the middle overhear a row and do not repeat it. Discounting distant sends was no better than
 a higher weight.
 
+## Distant owners had no bounded wait
+
+A row that crossed the valley only now and then weighed no more than a regular one, so it died out at the next relay. It
+now weighs as much as the reports that did not arrive. `millbrook` seed 3, from one state at 1,500 s, sampled from 2,250 to
+3,300 s; the lag is the difference between the writes' times, in seconds:
+
+| Overdue weight | Position lag p95 | Telemetry lag p95 | Telemetry over 1,600 s |
+|---|---|---|---|
+| None | 570 | 1,800 | 5.8% |
+| Telemetry only | 540 | 1,320 | 1.7% |
+| **Both** | 480 | 1,440 | 2.8% |
+
+Test: `test_fix_after_missed_reports_goes_before_a_regular_one`.
+
 ## What remains
 
 - **Stuck pairs.** Even a weight of 1.2 leaves 215,931 in 3,300 s. Many date from the cold start, in which no row

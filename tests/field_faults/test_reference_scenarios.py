@@ -28,6 +28,10 @@ def test_telemetry_of_millbrook_is_not_starved(tmp_path):
     assert run_reference(tmp_path, "millbrook", 2400)["telemetry_staleness_s"]["p50"] < 600
 
 
+def test_surge_gets_its_messages_through(tmp_path):
+    assert run_reference(tmp_path, "surge", 4500, seed=2)["message_delivery_ratio"] > 0.999
+
+
 @expect_failure("false-gone")
 def test_overloaded_mesh_reports_no_running_radio_gone(tmp_path):
     assert run_reference(tmp_path, "thousand", 1000)["false_gone_count"] == 0
