@@ -7,7 +7,7 @@ import pytest
 from cellmesh.protocol.access.contention import BACKLOG_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import SUBTICK_BITS, Cell, Form, Row
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.entries import Receipt, Session, Site
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
@@ -200,8 +200,8 @@ def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
 @pytest.mark.parametrize(("unheard_s", "expected"), [(300, False), (600, True), (1200, False)])
 def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s, expected):
     reporter = Reporter(ana.context, ana.grid, ana.state)
-    reporter.note_evidence(0)
-    assert reporter.is_expiring(unheard_s * SECOND_US) == expected
+    reporter.note_evidence(100)
+    assert reporter.is_expiring(100 * TICK_US + unheard_s * SECOND_US) == expected
 
 
 @pytest.mark.parametrize("probability", [0, 1])

@@ -5,9 +5,10 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.entries import Session
+from cellmesh.protocol.gossip.liveness import MAX_AGE_STEPS
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
-from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
@@ -15,6 +16,7 @@ MAX_FULL_ROW_CYCLE_COUNT = 4
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 MAX_UNECHOED_US = GONE_TIMEOUT_US // 3  # Even while the turns have no room for rows.
+FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -92,9 +94,9 @@ class Reporter:
         return min(self._count_unheard_ticks(now_us) * TICK_US, now_us)
 
     def is_expiring(self, now_us: int) -> bool:
-        """Return whether half of the gone timeout has passed without an echo that had room."""
+        """Return whether half of the gone timeout has passed without an echo."""
         is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
-        return is_overdue and self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us)
+        return is_overdue and now_us > FIRST_SET_US
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""

@@ -190,7 +190,7 @@ class Uplink:
         slot = self._grid.find_next_slot(now_us + self._clock.offset_us)
         if (
             now_us > self._evidence_window_us + EVIDENCE_RETRY_US
-            and self._backbone.get_parent() is not None
+            and (self._backbone.get_parent() is not None or not self._backbone.is_relay)
             and self.reporter.is_expiring(now_us)
             and self._are_windows_idle(slot)
             and not self.window.backoff.is_congested(slot)
