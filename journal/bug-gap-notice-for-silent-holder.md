@@ -1,6 +1,6 @@
 # A gap notice for a message that a silent holder still has (open)
 
-**Found by** the fault search (seeds 500349, 500529, 1001257, 1130832 and 1132077).
+**Found by** the fault search (seeds 500349, 500529, 1001257, 1130832, 1132077 and 4020646).
 
 **Symptom.** The sender is dead or wiped, and every frame of the only holder is lost for the whole timeout. The reader
 gets a gap notice and the later messages. Once the holder is heard, the message follows, marked late.
