@@ -13,6 +13,7 @@ from cellmesh.protocol.cells.rows import (
     ROW_KINDS,
     SUBTICK_BITS,
     TELEMETRY,
+    TEXT_COUNTER_BITS,
     TEXT_KINDS,
     TICK_US,
     UNDATED_FLAG,
@@ -22,10 +23,12 @@ from cellmesh.protocol.cells.write_order import (
     CLOCK_SET_MARKER,
     MAX_CLOCKLESS_ID_COUNT,
     RowOrigin,
+    ShortSession,
     WriteOrder,
     compare_row_writes,
     compare_text_writes,
     extend_lineage,
+    get_short_session,
     is_contested,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
@@ -75,6 +78,7 @@ class Owner:
         self._origins: dict[int, RowOrigin | None] = {
             int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
+        self._parent_sessions: tuple[ShortSession, ...] = ()  # The one before `session`, if any.
         self._lost_histories = LostHistories(context)
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
@@ -121,7 +125,7 @@ class Owner:
             stamp = self._get_tick_stamp(now_us)
             self._set_origin(kind, self._create_origin())
         elif self._context.boot_wall_clock_s >= MIN_SET_WALL_CLOCK_S:
-            stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US)
+            stamp = int(self._context.boot_wall_clock_s + now_us / SECOND_US) << TEXT_COUNTER_BITS
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
             stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)
@@ -129,7 +133,8 @@ class Owner:
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
             stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
-        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
+        parents = self._parent_sessions if kind in TEXT_KINDS else ()
+        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids, parents)
         return self._store_write(write, None, now_us)
 
     def note_clock_jump(self, now_us: int) -> None:
@@ -150,6 +155,10 @@ class Owner:
         if other.history_id != self.session.history_id:
             self._lost_histories.add_history(other.history_id)
             self._lost_histories.note_writes(self.written_us, self.session)
+
+    def note_superseded_session(self, now_us: int) -> None:
+        """Raise the epoch, because readers hold a lost session that has it too."""
+        self._supersede_lost_session(self.session, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
@@ -253,6 +262,7 @@ class Owner:
     def _open_session(self, epoch: int, inherited_history_id: int, now_us: int) -> None:
         context = self._context
         session_id = context.rng.randrange(SESSION_ID_MODULUS)
+        self._parent_sessions = (get_short_session(self.session),) if self.session.epoch else ()
         self.session = Session(context.address, epoch, session_id, inherited_history_id)
         self._acknowledged_sequences.clear()
         self._is_session_confirmed, self._copied_cells = False, {}

@@ -100,6 +100,10 @@ class GossipQueue:
         is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
+    def promote_item(self, key: Key) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.is_promoted = True
+
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
@@ -115,8 +119,8 @@ class GossipQueue:
                 item.is_sent, item.is_promoted = True, False
                 if isinstance(item.content, Fragment):
                     self._count_fragment_send(key)
-                if item.is_new and not item.is_overheard and self.has_parallel_paths():
-                    item.demand = MIN_NEARNESS  # No parallel relay is known to hold it.
+                if self.is_sole_copy(item):
+                    item.demand = MIN_NEARNESS
             else:
                 item.is_overheard |= exposure > 0
                 item.holders.add(sender)
@@ -131,6 +135,10 @@ class GossipQueue:
 
     def has_parallel_paths(self) -> bool:
         return self._retry_count < 2
+
+    def is_sole_copy(self, item: QueuedItem) -> bool:
+        """Return whether no other relay is known to hold `item`, and no peer's retries cover it."""
+        return item.is_new and not item.is_overheard and self.has_parallel_paths()
 
     def list_window_items(self) -> list[QueuedItem]:
         """Return the new messages that a peer on a single path has not been heard with."""
@@ -162,6 +170,9 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
+            if not item.is_sent and isinstance(item.content, Message) and self.is_sole_copy(item):
+                item.queued_us = item.requested_us = now_us  # Its sender has an acknowledgement.
+                deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
             if deficit or (is_needed and self._is_recent(item.requested_us, now_us)):
                 due_items.append((deficit, item))
