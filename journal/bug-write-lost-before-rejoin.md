@@ -40,6 +40,10 @@ before that write. The owner now stores which lost histories it knew in the boot
 (`cells/lost_histories.py`). Their lower epochs lose, whatever the clocks say. That is wrong only after two further restores, of
 different backups, with a write between them that no reader showed.
 
+**A fifth cause.** A clockless status and its restored predecessor were each stamped one above the same lost write, so the restored
+one would win the tie. The raised stamp now adds the clockless one, which puts it up to a minute ahead of the lost write. Seed 4300811,
+whose trace showed the tie, still fails: after two disk losses, its reader has the later status only with the stamp from before the raise.
+
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
 it hears of the lost session. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.

@@ -194,6 +194,20 @@ def test_burst_of_statuses_does_not_outrank_a_later_status_on_a_wiped_disk(start
     assert mesh.finish().violations == []
 
 
+def test_statuses_without_a_clock_keep_their_order_above_a_lost_one(ana, ben):
+    lost_write = CellWrite(
+        ana.session, STATUS, 1, "lost", MIN_SET_WALL_CLOCK_S << TEXT_COUNTER_BITS
+    )
+    ana = ana.boot_successor({})
+    ana.state.owner.write_cell(0, STATUS, "all clear")
+    restored = ana.boot_successor()
+    ana.state.owner.write_cell(0, STATUS, "need help")
+    for owner in (ana, restored):
+        owner.merge_entries(lost_write, ana.session)
+        ben.merge_entries(owner.state.store.get_entry(lost_write.key))
+    assert ben.state.store.get_entry(lost_write.key).value == "need help"
+
+
 def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
     key = ("cell", ana.session.owner, STATUS)
     for text in ("first", "second"):

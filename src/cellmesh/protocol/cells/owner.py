@@ -50,6 +50,7 @@ LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
+MAX_STAMP_LEAD = 60 << TEXT_COUNTER_BITS  # A minute of the wall clock, or 60 clockless epochs.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
@@ -231,6 +232,9 @@ class Owner:
     def _outrank_write(self, own: CellWrite, other: CellWrite, now_us: int) -> None:
         self._set_conflict(own.kind, False)
         stamp = _compute_next_stamp(other, is_dated=own.kind in self.written_us)
+        if own.kind in TEXT_KINDS and own.stamp < MIN_SET_WALL_CLOCK_S:
+            # A restored disk may outrank `other` too, with an earlier write.
+            stamp += min(own.stamp, MAX_STAMP_LEAD)
         self._republish_write(own, now_us, stamp=stamp)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
