@@ -212,3 +212,12 @@ def test_extra_frame_with_only_a_request_needs_admission(mesh, probability):
     gossip.uplink._extra_share, gossip.uplink.reporter.unechoed_row = 0, None
     gossip._repair.request_scope(get_bucket_scope(CELLS_TOPIC, 0))
     assert (gossip.uplink.build_report(slot, True, radio.now_us) is not None) == probability
+
+
+def test_request_for_mail_needs_no_admission_while_the_windows_are_free(mesh):
+    radio = DetachedNode(mesh, "radio-5")
+    gossip, slot = radio.node._gossip, radio.wait_for_slot(kind=SlotKind.REPORT)
+    gossip.uplink.admission._probability = 0
+    gossip.uplink._extra_share, gossip.uplink.reporter.unechoed_row = 0, None
+    gossip._repair.request_own_topics()
+    assert gossip.uplink.build_report(slot, True, radio.now_us) is not None

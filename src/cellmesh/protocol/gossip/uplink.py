@@ -84,6 +84,7 @@ class Uplink:
         self._announced_session: Session | None = None  # It stays while it is announced again.
         self._usage: TurnUsage | None = None
         self._is_unheard = False
+        self._is_overloaded = False  # The windows were congested at this owner's last report slot.
         self._window_row_us = DISTANT_PAST_US  # When a neighbour last used a window for its row.
         self._retry_us = self._window_retry_us = NEVER_US
         self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
@@ -259,6 +260,7 @@ class Uplink:
         self._update_announced_session()
         reporter.start_cycle(slot, now_us)
         self.admission.start_cycle()
+        self._is_overloaded = self.window.backoff.is_congested(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
         retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
@@ -451,7 +453,9 @@ class Uplink:
         )
 
     def _is_admitted(self) -> bool:
-        return self.admission.is_admitted(self._repair.has_inbox_requests())
+        """A radio that hears only one congested relay would otherwise never request its mail."""
+        is_mail = self._repair.has_inbox_requests()
+        return (is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
 
     def _are_windows_idle(self, slot: int) -> bool:
         return self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
