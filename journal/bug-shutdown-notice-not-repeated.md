@@ -6,7 +6,7 @@
 
 **Cause.** All sends of a notice fell into a few seconds, in which the turns of two relays can collide throughout.
 
-**Fix.** A relay repeats a notice after 40 and 80 s, unless it overhears others doing so.
+**Fix.** A relay repeats a notice in two turns after 40 s and after 80 s, unless it overhears others doing so.
 
 **Cost.** Up to two more sends of each notice, on top of six.
 

@@ -5,6 +5,7 @@ from cellmesh.protocol.entries import Key, SessionEnd
 from cellmesh.protocol.store import EntryStore, HeldEntry
 
 REPEAT_INTERVAL_US = MIN_CATCH_UP_US // 3  # Two repeats then precede the readers' deadline.
+REPEAT_DEMAND = 2  # The exposure of each, so that one lost frame does not void it.
 
 
 class NoticeRepeats:

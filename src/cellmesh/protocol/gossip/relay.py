@@ -23,7 +23,7 @@ from cellmesh.protocol.entries import (
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.liveness import Liveness
-from cellmesh.protocol.gossip.notice_repeats import NoticeRepeats
+from cellmesh.protocol.gossip.notice_repeats import REPEAT_DEMAND, NoticeRepeats
 from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.gossip.redelivery import Redelivery
@@ -268,7 +268,7 @@ class Relay:
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
         for held in self._notice_repeats.take_due_notices(now_us):
-            self.offer_entry(held, 1, now_us)
+            self.offer_entry(held, REPEAT_DEMAND, now_us)
         recent_items: list[tuple[float, QueuedItem]] = []
         backlog: list[tuple[float, QueuedItem]] = []
         for deficit, item in self._list_due_items(now_us):
