@@ -14,6 +14,8 @@ lost session of its own gives up the balance with which it booted. The cases now
 **Cost.** A wiped or restored relay sends no repeats for some minutes.
 
 **What remains.** A wiped node that has not heard of its lost session takes itself for new, and can spend one bucket
-(15% of an hour's allowance) more. A `max_duty_cycle` below 1 holds in any case, because each boot then starts empty.
+(15% of an hour's allowance) more for each wipe. Its empty disk is that of a first boot, so only the rejected fix would
+prevent it. A `max_duty_cycle` below 1 holds in any case, because each boot then starts empty.
 
-**Tests.** `test_restarts_do_not_refill_the_airtime_budget`, `test_radio_that_hears_of_its_lost_disk_has_no_full_budget`.
+**Tests.** `test_restarts_do_not_refill_the_airtime_budget`, `test_radio_that_hears_of_its_lost_disk_has_no_full_budget`,
+and `test_unnoticed_wipes_do_not_refill_the_airtime_budget`, an expected failure.
