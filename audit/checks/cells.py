@@ -119,16 +119,27 @@ def check_row_order(index: RecordIndex) -> Iterator[Finding]:
 
 def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
     """Within one boot of a reader, a cell stays readable until its owner is gone."""
+    gone_times_s = defaultdict[tuple[str, int, str], list[float]](list)
+    for reader in index.node_names:
+        for read in index.reads.get((reader, "subscription"), ()):
+            for view in read.views:
+                if view.state == "gone":
+                    gone_times_s[reader, read.connection, view.name].append(read.end_s)
     for reads in index.reads.values():
         readable_names: dict[tuple[int, str], set[CellName]] = {}
+        previous_poll_s = math.inf  # A gone report can be withdrawn before the next poll.
         for read in reads:
             for view in read.views:
                 key, names = (read.connection, view.name), {name for name, _ in list_cells(view)}
                 missing_names = readable_names.get(key, names) - names
-                if missing_names and view.state != "gone":
+                times_s = gone_times_s[read.node, *key]
+                was_gone = any(previous_poll_s <= each <= read.end_s for each in times_s)
+                if missing_names and view.state != "gone" and not was_gone:
                     detail = f"{view.name} is {view.state} without {sorted(missing_names)}"
                     yield Finding("cell_disappeared", read.end_s, read.node, detail)
                 readable_names[key] = names
+            if read.source == "poll":
+                previous_poll_s = read.start_s
 
 
 def check_ages(index: RecordIndex) -> Iterator[Finding]:

@@ -213,6 +213,14 @@ def test_cell_stays_readable_until_its_owner_is_gone(builder, state, expected):
     assert builder.get_kinds() == expected
 
 
+@pytest.mark.parametrize(("gone_s", "is_reported"), [(685, True), (695, False), (705, True)])
+def test_poll_may_miss_a_gone_report_that_the_subscription_has(builder, gone_s, is_reported):
+    builder.stream_view(gone_s, None, state="gone")
+    builder.poll_node(690, NEW)
+    builder.poll_node(700, None, state="catching_up")
+    assert ("cell_disappeared" in builder.get_kinds()) == is_reported
+
+
 @pytest.mark.parametrize(("start_s", "expected"), [(715, set()), (725, {"ended_session_shown"})])
 def test_stopped_owner_stays_gone_until_its_next_start(builder, start_s, expected):
     builder.stream_view(690, NEW)
