@@ -325,3 +325,11 @@ def test_backlog_to_another_reader_renews_the_wait_once_for_each_message(start_m
         assert ben.receive_frame(ana.seal_items(slot, [Update(message, DISTANT_PAST_US)]))
         arrivals_us.append(ben.now_us)
     assert ben.state.inbox.get_progress_us(blocked) == arrivals_us[1]
+
+
+def test_restarted_reader_waits_for_a_sender_that_it_may_have_just_heard(ana, ben):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    expected_us = get_deadline_us(ben, blocked, 0)
+    ben = ben.boot_successor()
+    assert GapTimer(ben.grid, ben.state).get_deadline_us(blocked, 0) == expected_us

@@ -10,6 +10,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import TICK_US
 from cellmesh.protocol.entries import Link, Message
+from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.values import MessageId
@@ -65,7 +66,7 @@ class GapTimer:
         prospect_us = max(
             self._repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
         )
-        heard_us = self._state.replica.heard_us[message.owner] + MAX_EVIDENCE_LAG_US
+        heard_us = self._get_heard_us(message.owner) + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):
                 since_us = max(since_us, self._returned_us.get(message.owner, 0))
@@ -79,6 +80,12 @@ class GapTimer:
         """Return until when `sender` may still supply its public key, awaited since `since_us`."""
         heard_us = self._state.replica.heard_us[sender]
         return max(since_us, heard_us, self._resumed_us) + GONE_TIMEOUT_US
+
+    def _get_heard_us(self, sender: int) -> int:
+        """Unless `sender` is gone, this reader may have heard it just before its own boot."""
+        replica = self._state.replica
+        is_gone = replica.get_state(sender) is OwnerState.GONE
+        return replica.heard_us[sender] if is_gone else max(0, replica.heard_us[sender])
 
     def _get_report_timeout_us(self) -> int:
         member_count = self._state.directory.count_members()
