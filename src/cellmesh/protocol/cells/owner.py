@@ -50,6 +50,7 @@ LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
 CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
+MAX_STAMP_LEAD = 60 << TEXT_COUNTER_BITS  # A minute of the wall clock, or 60 clockless epochs.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
 MAX_ROW_CELL_AGE_US = 32 * TICK_US
 
@@ -158,7 +159,9 @@ class Owner:
 
     def note_superseded_session(self, now_us: int) -> None:
         """Raise the epoch, because readers hold a lost session that has it too."""
-        self._supersede_lost_session(self.session, now_us)
+        # The first session of a history shares its epoch with no other session of that history.
+        may_share_history = self.session.inherited_history_id != 0
+        self._raise_epoch(self.session.epoch, may_share_history, now_us)
 
     def note_lost_message(self, session: Session, now_us: int) -> None:
         """Leave the history of `session`, because this disk lacked one of its messages."""
@@ -222,15 +225,21 @@ class Owner:
         self._context.store_record(LOST_DISK_KEY, True)
 
     def _supersede_lost_session(self, lost: Session, now_us: int) -> None:
+        self._raise_epoch(lost.epoch, lost.history_id == self.session.history_id, now_us)
+
+    def _raise_epoch(self, lost_epoch: int, needs_new_history: bool, now_us: int) -> None:
         self._record_lost_disk()
-        history_id = 0 if lost.history_id == self.session.history_id else self.session.history_id
-        self._open_session(max(lost.epoch, self.session.epoch) + 1, history_id, now_us)
+        history_id = 0 if needs_new_history else self.session.history_id
+        self._open_session(max(lost_epoch, self.session.epoch) + 1, history_id, now_us)
         if self.is_ended:  # A store keeps only the notice of the highest epoch.
             self.end_session(now_us)
 
     def _outrank_write(self, own: CellWrite, other: CellWrite, now_us: int) -> None:
         self._set_conflict(own.kind, False)
         stamp = _compute_next_stamp(other, is_dated=own.kind in self.written_us)
+        if own.kind in TEXT_KINDS and own.stamp < MIN_SET_WALL_CLOCK_S:
+            # A restored disk may outrank `other` too, with an earlier write.
+            stamp += min(own.stamp, MAX_STAMP_LEAD)
         self._republish_write(own, now_us, stamp=stamp)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
