@@ -34,13 +34,27 @@ so a restored ancestor took itself for the later write. The list now stays, at 4
 epoch that its owner had already superseded. After a second wipe, nothing corrected that. They now start with the epoch. A
 lost write that had a wall clock still ranks higher, until the owner hears of it.
 
-**Impossible.** A status written after a wipe, with the clock set back, loses to the older one after a restart. Disks and
+**A fourth cause** (seed 3101064). A wiped owner had rejoined, and then set a status with its clock set back. After a restart, a
+returning node brought the older status, and the stamps made the owner adopt it. But a session that the owner had heard of ended
+before that write. The owner now stores which lost histories it knew in the boot of each write, and its epoch
+(`cells/lost_histories.py`). Their lower epochs lose, whatever the clocks say. That is wrong only after two further restores, of
+different backups, with a write between them that no reader showed.
+
+**A fifth cause.** A clockless status and its restored predecessor were each stamped one above the same lost write, so the restored
+one would win the tie. The raised stamp now adds the clockless one, which puts it up to a minute ahead of the lost write. Seed 4300811,
+whose trace showed the tie, still fails: after two disk losses, its reader has the later status only with the stamp from before the raise.
+
+**Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
+it hears of the lost session. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.
 Showing neither would hide a correct status for good, since nothing writes it again.
 
 **Open.** After two losses, a restored position can have a higher stamp than a later one that was written on a new mesh
-clock, so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
+clock or a lagging one (seed 4020034), so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
 row. Hiding each value from before a change of history would also hide a wiped radio's only position.
 
-**Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`
-and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.
+Likewise for a status that is set without a wall clock between two wipes, before the owner hears of an older one that had a clock
+(seed 4012071). The stores keep the higher stamp, and only the lost disk could have raised the later one.
+
+**Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`,
+`test_status_without_a_clock_survives_a_second_wipe` and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.

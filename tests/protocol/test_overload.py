@@ -7,13 +7,15 @@ import pytest
 from cellmesh.protocol.access.contention import BACKLOG_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
-from cellmesh.protocol.cells.rows import Form
-from cellmesh.protocol.context import DISTANT_PAST_US
-from cellmesh.protocol.entries import Session, Site
+from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.entries import Receipt, Session, Site
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.queue import GossipQueue
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
+from cellmesh.protocol.gossip.row_selection import RowSelector
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.store import CELLS_TOPIC, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import SessionParity, Update
 from tests.support.detached_node import DetachedNode
@@ -68,17 +70,23 @@ def test_repeated_sessions_do_not_displace_the_acknowledgement_of_a_message(ana,
     assert message.fingerprint in [item.fingerprint for item in body.items]
 
 
-@pytest.mark.parametrize("row_count", [0, 100])
-def test_session_that_a_repeater_lists_is_announced_again_only_if_turns_have_cells(ana, row_count):
+@pytest.mark.parametrize(
+    ("is_listed", "row_count", "cycle_s", "expected"),
+    [(True, 0, 180, False), (True, 100, 180, True), (False, 0, 5, False), (False, 0, 180, True)],
+)
+def test_session_is_announced_again_only_if_an_echo_was_to_be_expected(
+    ana, is_listed, row_count, cycle_s, expected
+):
     state, reporter = ana.state, Reporter(ana.context, ana.grid, ana.state)
     state.acknowledge_entry(ana.session)
     state.replica.note_evidence(range(10, 20), 0, 0)
-    reporter.listed_session, reporter.relayed_row_count = ana.session, row_count
+    reporter.listed_session = ana.session if is_listed else None
+    reporter.relayed_row_count = row_count
     for index in range(MAX_UNECHOED_COUNT + 1):
         state.owner.write_position(0, 45 + index / 100, -120)
-        reporter.start_cycle(index, 0)
+        reporter.start_cycle(index, index * cycle_s * SECOND_US)
         reporter.unechoed_row = state.get_row(ana.session.owner, Form.FIX, 0)
-    assert (ana.session.key in state.unacknowledged_entries) == bool(row_count)
+    assert (ana.session.key in state.unacknowledged_entries) == expected
 
 
 @pytest.mark.parametrize("is_overheard", [False, True])
@@ -152,3 +160,64 @@ def test_first_retry_in_congested_windows_waits_for_the_echo(large_grid):
 def test_weak_sender_persists_while_few_senders_wait(large_grid):
     slot = large_grid.get_slot(SlotKind.WINDOW, BACKLOG_ROUNDS + 1)
     assert create_congested_backoff(large_grid, 20).get_probability(slot, False) > 0.25
+
+
+def test_unsent_message_that_no_other_relay_holds_stays_queued(ana):
+    queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
+    queue.set_peers(set(), relay_count=20)
+    queue.add_item(message, 2, 0, 0)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
+
+
+def test_old_receipt_of_a_held_message_is_forwarded_although_it_is_overheard(mesh, repeater):
+    relay, now_us = repeater.node._gossip.relay, repeater.now_us
+    message = ProtocolStack(mesh.get_host("radio-0").provisioning).send_message("radio-1", "text")
+    for entry in (message, receipt := Receipt(message.id)):
+        repeater.state.merge_entry(entry, DISTANT_PAST_US, now_us)
+    relay.spread_entry(repeater.state.store.entries[receipt.key], now_us)
+    relay.queue.add_exposure(receipt.key, 1, 99)
+    assert receipt in [item.content for _, item in relay.queue.list_due_items(now_us)]
+
+
+def test_repeater_whose_site_is_unacknowledged_sends_it_in_every_turn(repeater):
+    gossip, site = repeater.node._gossip, Site(repeater.provisioning.member.address, 9, (3, 4))
+    repeater.state.merge_entry(site, DISTANT_PAST_US, repeater.now_us)
+    repeater.state.take_custody(repeater.state.store.get_entry(site.key))
+    gossip.relay.queue.remove_item(site.key)
+    assert gossip.relay.repeat_site(repeater.now_us)
+    assert site.key in gossip.relay.queue.list_keys()
+
+
+def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state)
+    for address, tick in ((1, 19), (9, 1), (1, 20), (9, 20)):
+        ridge.state.replica.note_evidence([address], 0, 0)
+        row = Row(address, Form.FIX, tick, Cell(tick << SUBTICK_BITS, (tick, 0)))
+        selector.note_rows([row], [row], 1, 0)
+    assert selector.list_rows(Form.FIX, 1, 0)[0][0].address == 9
+
+
+@pytest.mark.parametrize(("unheard_s", "expected"), [(300, False), (600, True), (1200, False)])
+def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s, expected):
+    reporter = Reporter(ana.context, ana.grid, ana.state)
+    reporter.note_evidence(100)
+    assert reporter.is_expiring(100 * TICK_US + unheard_s * SECOND_US) == expected
+
+
+@pytest.mark.parametrize("probability", [0, 1])
+def test_extra_frame_with_only_a_request_needs_admission(mesh, probability):
+    radio = DetachedNode(mesh, "radio-5")
+    gossip, slot = radio.node._gossip, radio.wait_for_slot(kind=SlotKind.REPORT)
+    gossip.uplink.admission._probability = probability
+    gossip.uplink._extra_share, gossip.uplink.reporter.unechoed_row = 0, None
+    gossip._repair.request_scope(get_bucket_scope(CELLS_TOPIC, 0))
+    assert (gossip.uplink.build_report(slot, True, radio.now_us) is not None) == probability
+
+
+def test_request_for_mail_needs_no_admission_while_the_windows_are_free(mesh):
+    radio = DetachedNode(mesh, "radio-5")
+    gossip, slot = radio.node._gossip, radio.wait_for_slot(kind=SlotKind.REPORT)
+    gossip.uplink.admission._probability = 0
+    gossip.uplink._extra_share, gossip.uplink.reporter.unechoed_row = 0, None
+    gossip._repair.request_own_topics()
+    assert gossip.uplink.build_report(slot, True, radio.now_us) is not None

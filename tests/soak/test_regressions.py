@@ -8,6 +8,7 @@ import pytest
 from cellmesh.node.writes import StatusWrite, TelemetryWrite
 from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
 from tests.support.inbox import read_texts
 
@@ -131,6 +132,32 @@ def test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link(start_mesh):
         mesh.set_link_blocked("cho", node, False)
     mesh.advance(300)
     assert describe_inbox(mesh, "ben") == ["lost", "later"]
+
+
+def test_silent_holder_looks_dead_and_its_message_is_shown_later(start_mesh, monkeypatch):
+    receptions_by_run, receive_frame = [], CellNode.receive_frame
+
+    def record_reception(node, *arguments):
+        if node._context.member.name in ("ridge", "ben"):
+            receptions_by_run[-1].append((node._context.address, *arguments))
+        return receive_frame(node, *arguments)
+
+    monkeypatch.setattr(CellNode, "receive_frame", record_reception)
+    for is_holder_running in (False, True):
+        receptions_by_run.append([])
+        mesh = start_mesh(duration_s=1800)
+        open_stream(mesh)
+        send_through_lost_holder(mesh, "lost")
+        send_later_message_and_crash(mesh)
+        for node in ("ridge", "ben"):
+            mesh.set_link_blocked("cho", node, True)
+        if is_holder_running:
+            mesh.apply_action("start", ["cho"])
+        mesh.advance(600)
+    assert receptions_by_run[0] == receptions_by_run[1] != []
+    for node in ("ridge", "ben"):
+        mesh.set_link_blocked("cho", node, False)
+    mesh.wait_until(lambda: "lost" in read_texts(mesh, "ben"), 300)
 
 
 def test_new_parent_passes_on_a_message_that_it_had_overheard(start_mesh):
@@ -446,3 +473,23 @@ def test_restarted_reader_shows_no_telemetry_from_an_older_disk(start_mesh):
     copy = mesh.write_cell("ana", TelemetryWrite(33, 33))
     mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.TELEMETRY) == copy, 60)
     assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("restart_count", [1, 2, 3])
+def test_senders_supply_confirmed_messages_that_reader_and_relay_lost(start_mesh, restart_count):
+    senders, restored_nodes = ["ana", "ben", "cho", "dee"], ["eve", "ridge"]
+    mesh = start_mesh([*senders, "eve"], duration_s=2400)
+    mesh.apply_action("snapshot", restored_nodes)
+    for index in range(restart_count + 1):
+        for sender in senders if index else ():
+            restart_node(mesh, sender)
+        for sender in 2 * senders:
+            send_until_acknowledged(mesh, sender, "eve", "old")
+        mesh.advance(120)
+    for node in restored_nodes:
+        restart_node(mesh, node, "restore")
+    mesh.advance(60)
+    for sender in senders:
+        mesh.send_message(sender, "eve", "new")
+    mesh.wait_until(lambda: read_texts(mesh, "eve").count("new") == len(senders), 600)
+    assert sorted(describe_inbox(mesh, "eve")) == ["new"] * 4 + ["old"] * 8 * (restart_count + 1)

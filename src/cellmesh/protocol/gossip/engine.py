@@ -9,7 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
-from cellmesh.protocol.cells.rows import TICK_US, Form, Row
+from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
@@ -98,12 +98,13 @@ class Gossip:
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
         self._turn_us = 0  # When this node last heard a turn.
-        self._beacon_due_us = DISTANT_PAST_US
+        self._beacon_due_us = self._report_us = DISTANT_PAST_US
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
         self._has_clock = self._has_free_window = False
+        self._needs_lease = False  # For a row that only a turn of this radio can bring to a relay.
         self._boot_session = state.owner.session
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
@@ -182,6 +183,8 @@ class Gossip:
                 self.uplink.note_request(frame.slot, now_us)
                 if exposure or demand:
                     self._repair.receive_digest(item, sender, exposure, demand, now_us)
+                if origin.is_turn:
+                    self._entries.compare_confirmed_messages(item, now_us)
             elif isinstance(item, Inventory):
                 self._repair.receive_inventory(item, origin.salt, exposure, demand, now_us)
             elif isinstance(item, Sketch):
@@ -232,7 +235,9 @@ class Gossip:
                 demand = MIN_NEARNESS
         else:
             self.uplink.voucher.note_neighbour(sender)
-            self.uplink.note_report(sender, frame.slot, Digest in map(type, frame.items))
+            item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
+            is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
+            self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             if sender in neighbours or self._backbone.is_root or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
@@ -322,11 +327,13 @@ class Gossip:
             self._has_clock = True
             self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        if self._window.has_backlog(now_us) and self._draw_lease(now_us):
+        needs_lease, self._needs_lease = self._needs_lease, False
+        if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
         member_count = state.directory.count_members()
         self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
         self.uplink.review_parent(self._turn_us, now_us)
+        self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         if context.address in grid.initial_colours:
             state.publish_site(now_us)
@@ -354,10 +361,29 @@ class Gossip:
             state.new_entries += state.unacknowledged_entries.values()
             state.new_entries += self._window.offered_entries.values()
             self._window.offered_entries.clear()
+        if self.relay is not None:
+            self._session_coder.update_omitted_addresses(now_us)
         self._entries.relay = self.relay
         self._entries.review_overheard_ends(now_us)
         self._repair.review_blocked_messages(now_us)
         self._entries.request_missing_messages(now_us)
+
+    def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
+        """Return whether the parent lacks a held cell whose owner can no longer supply it."""
+        route, replica = self._backbone.route, self._state.replica
+        if route is None or route.parent != sender:
+            return False
+        interval_us = self.grid.get_report_interval_us(self._state.directory.count_members())
+        return any(
+            cell is not None and held is not None and cell.sequence < held.sequence
+            for row in rows
+            if replica.heard_us[row.address] < now_us - LIVENESS_STEP_US - interval_us
+            and (record := replica.records[row.address])
+            for cell, held in (
+                (row.position, record.cells[POSITION]),
+                (row.telemetry, record.cells[TELEMETRY]),
+            )
+        )
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
@@ -373,6 +399,9 @@ class Gossip:
         airtime_us = context.radio.airtime_us
         frame, is_probe = None, False
         if activity is Activity.REPORT:
+            if self._is_report_early(now_us):
+                return
+            self._report_us = now_us
             row = uplink.start_report(slot, now_us)
             self._entries.review_overheard_messages(now_us)
             if self.relay is not None:
@@ -422,6 +451,14 @@ class Gossip:
         if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
             return balance_us + airtimes_us[SlotKind.WINDOW]
         return balance_us
+
+    def _is_report_early(self, now_us: int) -> bool:
+        """An echo takes a lap. Reports in every shorter cycle would use the backlog's reserve."""
+        return (
+            now_us < self._report_us + self.grid.lap_us
+            and not self._budget.has_surplus(now_us)
+            and not self._state.owner.is_ended
+        )
 
     def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
@@ -511,6 +548,7 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
+        self._turns.is_site_pending = relay.repeat_site(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
@@ -595,6 +633,8 @@ class Gossip:
                 for row in rows
             )
         new_rows = state.merge_rows(rows, now_us)
+        if origin.is_turn and self._has_unshared_row(rows, origin.sender, now_us):
+            self._needs_lease = True
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
