@@ -345,3 +345,72 @@ def test_kind_of_a_kml_folder_precedes_a_synonym_with_a_warning(tmp_path, caplog
     )
     assert [node.kind for node in load_scenario(tmp_path / "a.kml").nodes] == ["repeater"]
     assert "the folders name several kinds" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'name,lat,lon,notes\nanna,39.3,-121,"\nben,39.4,-121,"\n',
+        'name;notes;lat;lon\nanna; " ;39,3;-121\nben; ";39,4;-121\n',
+        'notes,name,lat,lon\n",anna,39.3,-121\n","Lee, Ben",39.4,-121\n',
+        'name,lat,lon,notes\nanna,39.3,-121,"spare\nben,39.4,-121,\ncho,39.5,-121,whip 12"\n',
+        'name,lat,lon,notes,remarks,antenna_height_m\nanna,39.3,-121,",",12\n',
+    ],
+)
+def test_ditto_marks_that_merge_fields_are_refused(text, tmp_path):
+    (tmp_path / "a.csv").write_text(text)
+    with pytest.raises(InputError, match=r":2: .*ditto mark"):
+        load_scenario(tmp_path / "a.csv")
+
+
+def test_ditto_marks_as_message_texts_are_refused(create_directory):
+    text = 'time_s,sender,recipient,text\n5,anna,#all,go\n6,anna,#all,"\n7,anna,#all,"\n'
+    with pytest.raises(InputError, match=r":3: .*ditto mark"):
+        load_scenario(create_directory({"messages.csv": text}))
+
+
+@pytest.mark.parametrize("note", ["spare,\nchannels 1, 2, 3 and 4\n", '"', ","])
+def test_quoted_note_is_read(note, tmp_path):
+    assert len(load_csv_nodes(tmp_path, [[*HEADER, "Notes"], [*RADIO, note]])) == 1
+
+
+@pytest.mark.parametrize("row", ["600;quiet", "600 quiet", "600;quiet;", "600 partition anna"])
+@pytest.mark.parametrize("header", ["time_s,action,nodes", "time_s,action,nodes,value"])
+def test_event_with_another_delimiter_is_no_title(header, row, create_directory):
+    events = f"{header}\n10,heal\n\n{row}\n{header}\n20,heal\n"
+    with pytest.raises(InputError, match=":4: "):
+        load_scenario(create_directory({"events.csv": events}))
+
+
+@pytest.mark.parametrize("row", ["ben handheld 39 -121", "Ben Lee handheld 39.37 -121.02"])
+def test_space_separated_row_is_no_title(row, load_nodes):
+    with pytest.raises(InputError, match=":4: "):
+        load_nodes([HEADER, RADIO, [], [row], HEADER])
+
+
+@pytest.mark.parametrize(
+    ("coordinate", "value", "number_format", "attribute", "expected"),
+    [
+        ("A2", 7, "000", "name", "007"),
+        ("A2", 7, '000" E"', "name", "007 E"),
+        ("E2", 30, "000", "antenna_height_m", 30),
+        ("E2", 30, "0\N{PRIME}", "antenna_height_m", 9.14),
+        ("D2", 121.02, "-0.0000", "longitude", -121.02),
+        ("D2", 121.02, "\N{MINUS SIGN}0.0000", "longitude", -121.02),
+        ("D2", -121.02, "0.0000°;-0.0000°", "longitude", -121.02),
+        ("D2", -121.02, '0.00"E";-0.00"W"', "longitude", -121.02),
+    ],
+)
+def test_workbook_padding_and_unquoted_literals_are_read(
+    coordinate, value, number_format, attribute, expected, tmp_path
+):
+    workbook = create_workbook([[*HEADER, "Antenna height (m)"], [*RADIO, 2]])
+    workbook.active[coordinate] = value
+    workbook.active[coordinate].number_format = number_format
+    assert getattr(load_workbook_nodes(tmp_path, workbook)[0], attribute) == expected
+
+
+@pytest.mark.parametrize("row", ["ben;handheld;39;-121", "ben handheld 39.37 -121.02"])
+def test_row_in_one_cell_above_the_header_is_refused(row, load_nodes):
+    with pytest.raises(InputError, match=":1: the row has data"):
+        load_nodes([[row], HEADER, RADIO])

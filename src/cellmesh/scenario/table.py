@@ -46,6 +46,7 @@ COLUMN_UNITS = {
 PLAIN_NUMBER_PATTERN = re.compile(r"-?\d+(?:\.(?:\d{1,2}|\d{4,}))?")  # One reading only.
 # A number or an angle, with an optional unit or hemisphere.
 NUMERIC_CELL_PATTERN = re.compile(r"[NSEW]?\W*\d[\d\W]*[a-zA-Z]{0,3}")
+COORDINATE_PAIR_PATTERN = re.compile(r"\d[.,]\d{2,}°? ?[NSEW]?\s+\D{0,2}\d+[.,]\d{2,}")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 TIMESTAMP_COLUMNS = ("date", "time")
 
@@ -128,6 +129,12 @@ class Table:
                 title_locations += self._remove_title_rows()
                 if cells != header.cells:
                     header = self._index_header(self.locate_line(line_number), cells)
+            elif self._has_merged_fields(header, cells):
+                self.errors.add_error(
+                    self.locate_line(line_number),
+                    'two double quotes (") merge several rows or fields into one value; '
+                    "replace each ditto mark with its value, or remove the quotes",
+                )
             elif grid.delimiter and "".join(cells[header.column_count :]).strip():
                 self.errors.add_error(
                     self.locate_line(line_number),
@@ -163,6 +170,20 @@ class Table:
         count = max((number for number, cell in enumerate(cells, 1) if cell.strip()), default=0)
         return Header(location, cells, columns, count)
 
+    def _has_merged_fields(self, header: Header, cells: list[str]) -> bool:
+        """Return whether CSV quoting has paired two double quotes of different fields."""
+        if not (delimiter := self.grid.delimiter):
+            return False
+        if len(cells) < header.column_count and delimiter in (cell.strip(" ") for cell in cells):
+            return True
+        if "\n" not in "".join(cells):
+            return False
+        lines = delimiter.join(
+            f'"{cell}"' if "\n" in cell else cell.replace(delimiter, " ") for cell in cells
+        ).split("\n")
+        rows = (line.split(delimiter) for line in lines)
+        return sum(resembles_data_row(self.schema, header.columns, row) for row in rows) > 1
+
     def _remove_title_rows(self) -> list[Location]:
         """Remove the last rows if they follow a blank row and have one cell each."""
         start_index = len(self.rows)
@@ -170,7 +191,12 @@ class Table:
             row = self.rows[index]
             if sum(bool(cell.strip()) for cell in row.cells) > 1:
                 break
-            if is_delimited_data(self.schema, "".join(row.cells)):
+            text = "".join(row.cells)
+            if (
+                is_delimited_data(self.schema, text)
+                or resembles_data_row(self.schema, row.header.columns, text.split())
+                or ("latitude" in row.header.columns and COORDINATE_PAIR_PATTERN.search(text))
+            ):
                 break
             if row.line_number > self.rows[index - 1].line_number + 1:
                 start_index = index
@@ -247,7 +273,9 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
     table = Table(next(earlier_headers, best_grid), schema)
     skipped_locations = []
     for title in list_grids_above(table.grid):
-        if resembles_data_row(table, title.header):
+        if any(
+            resembles_data_row(schema, table.columns, each) for each in list_splits(title.header)
+        ):
             table.errors.add_error(
                 title.header_location,
                 f"the row has data, but is above the header on line "
@@ -257,6 +285,16 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
             skipped_locations.append(title.header_location)
     warn_of_skipped(skipped_locations, "row", "above the header")
     return table
+
+
+def list_splits(cells: list[str]) -> list[list[str]]:
+    """Return `cells`, and the rows that they may stand for if only one has text."""
+    texts = [cell for cell in cells if cell.strip()]
+    if len(texts) != 1:
+        return [cells]
+    text = texts[0].replace(", ", " ")  # In prose, a space follows each comma.
+    splits = [cells, *(text.split(delimiter) for delimiter in DELIMITERS)]
+    return [*splits, text.split()] if COORDINATE_PAIR_PATTERN.search(text) else splits
 
 
 def has_enough_values(schema: Schema, cells: list[str]) -> bool:
@@ -276,10 +314,10 @@ def is_delimited_data(schema: Schema, text: str) -> bool:
     )
 
 
-def resembles_data_row(table: Table, cells: list[str]) -> bool:
+def resembles_data_row(schema: Schema, columns: Mapping[str, Column], cells: list[str]) -> bool:
     """Return whether `cells` has a number, and a plausible value for each required column."""
-    schema, filled_columns = table.schema, set()
-    for name, column in table.columns.items():
+    filled_columns = set()
+    for name, column in columns.items():
         text = cells[column.cell_index].strip() if column.cell_index < len(cells) else ""
         if NUMERIC_CELL_PATTERN.fullmatch(text) if name in schema.numeric_columns else text:
             filled_columns.add(name)

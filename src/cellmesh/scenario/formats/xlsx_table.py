@@ -32,7 +32,8 @@ from cellmesh.scenario.table import (
 
 FORMAT_TOKEN_PATTERN = re.compile(
     r"(?P<digit>[0#?]|General)"
-    r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([ \'])'  # Text: quoted, escaped, a currency or plain.
+    # Text: quoted, escaped, a currency or plain.
+    r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([- \']|[^\x00-\x7f])'
     r"|\[[^]]*]|[_*]."  # A colour, a condition or padding.
 )
 FORMAT_CONDITION_PATTERN = re.compile(r"\[([<>=]+)(-?\d+(?:\.\d+)?)]")
@@ -58,7 +59,8 @@ def format_number(value: float, number_format: str) -> str:
     sections = number_format.split(";")
     section = select_format_section(value, sections)
     texts = [""]  # Before, between and after the digits.
-    for digit, *literals in FORMAT_TOKEN_PATTERN.findall(section):
+    tokens = FORMAT_TOKEN_PATTERN.findall(section)
+    for digit, *literals in tokens:
         if digit:
             texts.append("")
         texts[-1] += "".join(literals)
@@ -67,12 +69,12 @@ def format_number(value: float, number_format: str) -> str:
     prefix, unit = texts[0], texts[-1].strip()
     digits = format_value(value)
     if value < 0 and len(sections) > 1:  # The section's text shows the sign.
-        if (prefix + unit).strip("°º ").upper() in ("N", "S", "E", "W"):
-            digits = format_value(-value)
+        if re.sub("[°º ]", "", prefix + unit).upper() in ("N", "S", "E", "W", "-S", "-W"):
+            prefix, digits = prefix.replace("-", ""), format_value(-value)
         else:
             prefix, unit = "", unit.rstrip(")")
-    elif prefix.strip() and (zeros := re.search(r"0+$", section)):  # As in `"E-"00`.
-        digits = digits if "." in section else digits.zfill(len(zeros[0]))
+    elif value >= 0 and "." not in FORMAT_TOKEN_PATTERN.sub("", section):  # As in `"E-"00`.
+        digits = digits.zfill(sum(digit == "0" for digit, *_ in tokens))
     return f"{prefix}{digits} {unit}".strip()
 
 
