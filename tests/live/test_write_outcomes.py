@@ -232,6 +232,7 @@ def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
         for command in ("inbox", "watch"):
             result = run_after_cursor(live_mesh, command, 1)
             assert (result.exit_code, "read again from 0" in result.output) == (2, True)
+            assert "up to max_reused_cursor=1 needs --after-received-at" in result.output
         restart_node(live_mesh, "ben")
     deliver_text(live_mesh, "cho", "beyond the first disk")
     assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 2)] == [0, 0]

@@ -93,7 +93,9 @@ def validate_cursor(client: NodeClient, cursor: int | None, received_at: float |
     if cursor <= info.max_reused_cursor:
         raise InputError(
             f"--after {cursor} may be a cursor of the node's replaced disk; "
-            "add --after-received-at, or read again from 0"
+            f"every cursor up to max_reused_cursor={info.max_reused_cursor} needs "
+            "--after-received-at with that entry's received_at; "
+            "if you have not stored it, read again from 0 with --json, which prints it"
         )
 
 
