@@ -33,6 +33,14 @@ MAX_NOTIFICATION_SIZE_BYTES = 400
 MAX_TEXT_SIZE_BYTES = 233
 NOTICE_PREFIX = "[cellmesh]"
 EARLIER_PREFIX = "[earlier]"  # Of a text that a listener got, or that precedes the first gateway.
+# Applied in order to a warning, until the text is within `MAX_TEXT_SIZE_BYTES`.
+WARNING_ABBREVIATIONS = (
+    ("send time unknown", "send time?"),
+    ("order unknown", "order?"),
+    (" h ", "h"),
+    (" min", "min"),
+    ("delayed ", "+"),
+)
 # The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
 # the last component as a build hash.
 FIRMWARE_VERSION = "2.7.4.cellmesh"
@@ -156,7 +164,7 @@ class Translator:
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
             warning = describe_delay(item)
-            text = f"[{warning}] {item.text}" if warning else item.text
+            text = _prepend_warning(item.text, warning, is_earlier) if warning else item.text
             if item.recipient in self._info.channels:
                 recipient = BROADCAST_NODE_NUMBER
                 channel_index = self._info.channels.index(item.recipient)
@@ -180,8 +188,9 @@ class Translator:
             get_node_number(recipient_address),
             self.node_number,
             PortNumber.TEXT_MESSAGE_APP,
-            _encode_text(truncate_text(text, MAX_TEXT_SIZE_BYTES), is_earlier),
+            _encode_text(text, is_earlier),
             packet_id=zlib.crc32(f"expired/{message.message_id}".encode()),
+            timestamp=message.sent_at if is_earlier else None,  # The node stores no expiry time.
         )
 
     def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
@@ -244,8 +253,17 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
     }
 
 
+def _prepend_warning(text: str, warning: str, is_earlier: bool) -> str:
+    max_size_bytes = MAX_TEXT_SIZE_BYTES - len(_encode_text("", is_earlier))
+    for phrase, abbreviation in WARNING_ABBREVIATIONS:
+        if len(f"[{warning}] {text}".encode()) > max_size_bytes:
+            warning = warning.replace(phrase, abbreviation)
+    return f"[{warning}] {text}"
+
+
 def _encode_text(text: str, is_earlier: bool) -> bytes:
-    return (f"{EARLIER_PREFIX} {text}" if is_earlier else text).encode()
+    text = f"{EARLIER_PREFIX} {text}" if is_earlier else text
+    return truncate_text(text, MAX_TEXT_SIZE_BYTES).encode()
 
 
 def _encode_packet(

@@ -46,6 +46,8 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
                 "state": sighting.state,
                 "fix_time": _format_timestamp(sighting.fix_at),
                 "last_heard_time": _format_timestamp(sighting.heard_at),
+                "is_fix_age_minimum": sighting.is_fix_age_minimum,
+                "is_heard_age_minimum": sighting.is_heard_age_minimum,
                 "battery_percent": sighting.battery_percent,
                 "temperature_c": sighting.temperature_c,
                 "status": sighting.status,
@@ -72,11 +74,17 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
         )
         display_name = sighting.display_name or sighting.name
         heard_time = _format_timestamp(sighting.heard_at) or "unknown"
+        fix_time = _format_timestamp(sighting.fix_at)
+        summary = f"{display_name}: {sighting.state}; last heard {heard_time}"
+        if sighting.heard_at and sighting.is_heard_age_minimum:
+            summary += " or earlier"
+        if fix_time and sighting.is_fix_age_minimum:
+            summary += f"; fix {fix_time} or earlier"
         for tag, text in (  # In the order that the GPX schema requires.
-            ("time", _format_timestamp(sighting.fix_at)),
+            ("time", fix_time),
             ("name", sighting.name),
             ("cmt", sighting.status),
-            ("desc", f"{display_name}: {sighting.state}; last heard {heard_time}"),
+            ("desc", summary),
             ("type", sighting.kind),
         ):
             if text:

@@ -72,7 +72,7 @@ class MessageEntry(Struct, frozen=True):
 
 
 class StoredEntries(Struct):
-    entries: tuple[MessageEntry, ...] = ()  # The unfinished and the lost messages.
+    entries: tuple[MessageEntry, ...] = ()  # The unfinished, expired and lost messages.
     format_version: Literal[1] = 1
 
 
@@ -193,7 +193,8 @@ class NodeMirror(NodeFollower):
         request_time_s = time.monotonic()
         views = node.list_nodes()
         self._polled_versions.record_poll(views, request_time_s)
-        self._sighting_log.record_views(views, speed, request_time_s)
+        uptime_s = (request_time_s - self._boot_monotonic_s) * speed
+        self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         entry = create_entry(item, self.locator.node_name)
@@ -218,7 +219,7 @@ class NodeMirror(NodeFollower):
         for entry in self._stored_entries:
             is_evicted = entry.state != "lost" and entry.timestamp < evicted_until
             if not (entry.key in message_ids or entry.key in self._entries_by_key or is_evicted):
-                self._add_entry(replace(entry, state="lost"))
+                self._add_entry(replace(entry, state="lost") if entry.is_unfinished() else entry)
         for entry in list(self._entries_by_key.values()):
             if entry.key in message_ids:
                 continue
@@ -238,7 +239,7 @@ class NodeMirror(NodeFollower):
         entries = tuple(
             entry
             for entry in entries_by_key.values()
-            if entry.is_unfinished() or entry.state == "lost"
+            if entry.is_unfinished() or entry.state in ("expired", "lost")
         )[-MAX_SENT_MESSAGE_COUNT:]
         if entries or self._stored_entries:  # Even if equal: a restore may have replaced the file.
             self._stored_entries = entries

@@ -46,6 +46,9 @@ class Sighting(Struct):
     # The timestamp precedes a reboot, in which the clock may have gone back by an unknown step.
     is_heard_age_minimum: bool = False
     is_fix_age_minimum: bool = False
+    # Real seconds that reboots subtracted from a timestamp. A forward step of the clock adds them.
+    heard_shift_s: float = 0
+    fix_shift_s: float = 0
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
@@ -63,7 +66,7 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
         is_later = _is_later(heard_at, previous.heard_at)
         has_new_evidence = is_later and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
         if is_later or previous.is_heard_age_minimum:
-            sighting.heard_at = heard_at
+            sighting.heard_at, sighting.heard_shift_s = heard_at, 0
             sighting.heard_offset_s, sighting.is_heard_age_minimum = 0, False
     if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
@@ -79,7 +82,7 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
         if view.position.age_s is not None:
             fix_at = convert_age_to_timestamp(view.position.age_s, speed, request_time_s)
             if _is_later(fix_at, sighting.fix_at) or previous.is_fix_age_minimum:
-                sighting.fix_at = fix_at
+                sighting.fix_at, sighting.fix_shift_s = fix_at, 0
                 sighting.fix_offset_s, sighting.is_fix_age_minimum = 0, False
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
@@ -97,6 +100,19 @@ def _shift_timestamps(sighting: Sighting, step_s: float) -> Sighting:
     return msgspec.structs.replace(sighting, heard_at=heard_at, fix_at=fix_at)
 
 
+def _apply_reboot_step(sighting: Sighting, step_s: float) -> Sighting:
+    """Add `step_s` to each timestamp. A positive step only reverts earlier negative ones."""
+    heard_step_s = min(step_s, sighting.heard_shift_s)
+    fix_step_s = min(step_s, sighting.fix_shift_s)
+    return msgspec.structs.replace(
+        sighting,
+        heard_at=sighting.heard_at and sighting.heard_at + heard_step_s,
+        fix_at=sighting.fix_at and sighting.fix_at + fix_step_s,
+        heard_shift_s=sighting.heard_shift_s - heard_step_s,
+        fix_shift_s=sighting.fix_shift_s - fix_step_s,
+    )
+
+
 def _add_age_offsets(sighting: Sighting, speed_decrease: float) -> Sighting:
     now = time.time()
     heard_s, fix_s = (now - (each or now) for each in (sighting.heard_at, sighting.fix_at))
@@ -112,10 +128,10 @@ def _adjust_for_reboot(sightings: dict[int, Sighting], stored_at: float) -> dict
     timestamps = (
         value or 0 for each in sightings.values() for value in (each.heard_at, each.fix_at)
     )
-    step_s = min(0, time.time() - max([stored_at, *timestamps]))
+    step_s = time.time() - max([stored_at, *timestamps])
     return {
         address: msgspec.structs.replace(
-            _shift_timestamps(sighting, step_s), is_heard_age_minimum=True, is_fix_age_minimum=True
+            _apply_reboot_step(sighting, step_s), is_heard_age_minimum=True, is_fix_age_minimum=True
         )
         for address, sighting in sightings.items()
     }
@@ -161,19 +177,25 @@ class SightingLog:
 
     @property
     def sightings(self) -> dict[int, Sighting]:
-        """By address. Ages continue if the clock is set back; a step forward only adds to them."""
+        """By address. Ages continue if the clock is set back, or corrected after a reboot."""
         sightings, clock_offset_s = self._state
         step_s = _read_clock_offset_s() - clock_offset_s
-        if step_s > -MIN_CLOCK_STEP_S:
+        if abs(step_s) < MIN_CLOCK_STEP_S:
             return sightings
-        return {
-            address: _shift_timestamps(sighting, step_s) for address, sighting in sightings.items()
-        }
+        apply_step = _shift_timestamps if step_s < 0 else _apply_reboot_step
+        return {address: apply_step(sighting, step_s) for address, sighting in sightings.items()}
 
     def record_views(
-        self, views: list[NodeView], speed: float, request_time_s: float | None = None
+        self,
+        views: list[NodeView],
+        speed: float,
+        request_time_s: float | None = None,
+        uptime_s: float = 0,
     ) -> None:
-        """The ages count from `request_time_s`, of `time.monotonic`; by default from now."""
+        """The ages count from `request_time_s`, of `time.monotonic`; by default from now.
+
+        `uptime_s` is the node's, in mesh seconds.
+        """
         # A restarted node does not list a walk-in radio until it hears from it again.
         sightings = {
             address: sighting
@@ -188,6 +210,11 @@ class SightingLog:
             }
             self._state = sightings.copy(), _read_clock_offset_s()  # Before readers see `speed`.
         self.speed = speed
+        for address in sightings.keys() - {view.address for view in views}:
+            # Before its boot, the node may have heard the radio later than the log says.
+            age_s = sightings[address].compute_heard_age_s(time.time(), speed) or uptime_s
+            if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
+                sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
         self._merge_views(sightings, views, request_time_s or time.monotonic())
         self.store_changes()
 
