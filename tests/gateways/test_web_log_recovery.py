@@ -5,7 +5,9 @@ import time
 
 import gpxpy
 import pytest
+from msgspec.structs import replace
 
+from cellmesh.client.model import Cell, Version
 from cellmesh.gateways.web import sightings
 from cellmesh.gateways.web.export import encode_geojson, encode_gpx
 from cellmesh.gateways.web.sightings import SightingLog
@@ -73,3 +75,13 @@ def test_unlisted_walk_in_is_gone_after_the_timeout(tmp_path, last_heard_s, upti
     log.record_views([create_view(1, "ana", last_heard_s=last_heard_s)], speed=1)
     log.record_views([], speed=1, uptime_s=uptime_s)
     assert log.sightings[1].state == expected
+
+
+@pytest.mark.parametrize(("peer_state", "expected"), [("catching_up", "new"), ("alive", "old")])
+def test_restored_status_is_shown_once_the_node_is_in_contact(tmp_path, peer_state, expected):
+    log = SightingLog(tmp_path / "page.sqlite", own_address=0)
+    view = create_view(0, "base", status="new")
+    log.record_views([view], speed=1)
+    restored_view = replace(view, status=Cell("old", Version(1, 8, 1), None))
+    log.record_views([restored_view, create_view(1, "ana", state=peer_state)], speed=1)
+    assert log.sightings[0].status == expected

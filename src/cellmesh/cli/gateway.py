@@ -66,7 +66,7 @@ def serve_web(
 
     policy = AccessPolicy(host, token)
     locator = locate_node(data_directory, node_name)
-    sighting_log = SightingLog(locator.get_state_path("page", "sqlite"))
+    sighting_log = SightingLog(locator.get_state_path("page", "sqlite"), locator.address)
     mirror = NodeMirror(locator, sighting_log)
 
     async def serve_until_terminated() -> None:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import NodeView
+from cellmesh.client.model import NodeView, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -49,6 +49,7 @@ class Sighting(Struct):
     # Real seconds that reboots subtracted from a timestamp. A forward step of the clock adds them.
     heard_shift_s: float = 0
     fix_shift_s: float = 0
+    status_version: Version | None = None
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
@@ -74,7 +75,7 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     if view.display_name:
         sighting.display_name = view.display_name.value
     if view.status:
-        sighting.status = view.status.value
+        sighting.status, sighting.status_version = view.status.value, view.status.version
     if view.position:
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
@@ -88,6 +89,18 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
     return sighting
+
+
+def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:
+    """Return whether the node's status is from a backup that precedes the logged status.
+
+    A boot raises the epoch unless the disk was replaced. A status written since has an age.
+    """
+    status, logged_version = own_view.status, previous.status_version
+    if status is None or logged_version is None or status.age_s is not None:
+        return False
+    is_other_session = status.version.session_id != logged_version.session_id
+    return is_other_session and status.version.epoch <= logged_version.epoch
 
 
 def _is_later(timestamp: float, previous: float | None) -> bool:
@@ -152,8 +165,9 @@ def _read_boot_id() -> str | None:
 class SightingLog:
     """One thread records. Any thread may read `speed` and `sightings`, which is never mutated."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, own_address: int | None = None) -> None:
         self._path = path
+        self._own_address = own_address
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -234,9 +248,17 @@ class SightingLog:
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
     ) -> None:
+        states = {address: sighting.state for address, sighting in sightings.items()}
+        states |= {view.address: view.state for view in views}
+        # In contact, the node's status is what others read, so the log must not hide it.
+        is_isolated = all(states[each] != "alive" for each in states if each != self._own_address)
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            sightings[view.address] = merge_view(previous, view, self.speed, request_time_s)
+            is_restored = view.address == self._own_address and _has_restored_status(previous, view)
+            newer_view = (
+                msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
+            )
+            sightings[view.address] = merge_view(previous, newer_view, self.speed, request_time_s)
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
 

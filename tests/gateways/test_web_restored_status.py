@@ -1,0 +1,27 @@
+"""The status that the page shows for its own radio after a restore of that radio."""
+
+from tests.support.gateways import read_page_radios, run_gateway
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh, restore_node_afterwards, wait_until
+
+
+def test_restored_status_does_not_replace_the_logged_one(tmp_path):
+    with LiveMesh(tmp_path) as mesh, run_gateway("web", mesh.data_directory, "ana") as gateway:
+
+        def wait_for_field(name, expected):
+            wait_until(lambda: read_page_radios(gateway)["ana"][name] == expected)
+
+        def set_status(text):
+            with mesh.connect("ana") as ana:
+                ana.wait_for_cell(ana.set_status(text), TIMEOUT_S)
+            wait_for_field("status", text)
+
+        set_status("all clear")
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
+            set_status("need help")
+            mesh.run_drill("partition", "ana")
+        with mesh.connect("ana") as ana:
+            ana.set_telemetry(3, 20)
+            wait_for_field("battery_percent", 3)
+            assert read_page_radios(gateway)["ana"]["status"] == "need help"
+            ana.set_status("all clear")  # A new write is shown, even with the restored text.
+        wait_for_field("status", "all clear")
