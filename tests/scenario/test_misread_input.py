@@ -414,3 +414,9 @@ def test_workbook_padding_and_unquoted_literals_are_read(
 def test_row_in_one_cell_above_the_header_is_refused(row, load_nodes):
     with pytest.raises(InputError, match=":1: the row has data"):
         load_nodes([[row], HEADER, RADIO])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-spaced-row-read-as-title.md")
+def test_space_separated_event_above_the_header_is_refused(create_directory):
+    with pytest.raises(InputError, match=":1: the row has data"):
+        load_scenario(create_directory({"events.csv": "600 quiet\ntime_s,action\n10,heal\n"}))
