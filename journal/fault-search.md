@@ -144,6 +144,28 @@ The wait stays bounded where the reader has no proof: after a second restart of 
 session whose history is unknown, and for a direct message that the reader may have confirmed
 before its own restart. The one late gone report of the run at `97ca41b` is not traced.
 
+### Wrong answers of seeds from 4000000
+
+Each row is one search of fresh `tiny` seeds, stopped by hand and counted to its last failure.
+
+| First seed | Commit | Seeds | Failed | Messages | Cells |
+|---|---|---|---|---|---|
+| 4000000 | `7be78c5` | 1,350 | 49 | 4000302, 4000587 | |
+| 4010000 | `b99e3a5` | 1,642 | 66 | 4010595, 4012037 | 4012071 |
+| 4020000 | `eb33d81` | 2,566 | 91 | 4020646 | 4020034, 4020927 |
+| 4030000 | `ca0e0e7` | 1,896 | 59 | 4031590 | 4030053 |
+
+| Seeds | Cause | State |
+|---|---|---|
+| 4000302 | [Two superseded sessions of one epoch](bug-restore-looks-like-restart.md) | Fixed |
+| 4000587 | [An old wipe of the sender](bug-gap-notice-after-old-wipe.md) | Fixed |
+| 4031590 | The reader's restart erased when the sender was heard | Open |
+| 4020646, 4210604 | [The only holder is a weak radio](bug-gap-notice-for-silent-holder.md), which needs minutes for the fragments of one message | Open |
+| 4010595, 4012037, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | Open |
+| 920720 | At `ca0e0e7` it only misses convergence | Not traced |
+
+A shorter wait would turn the row of 4010595 into that of 4020646, so it was not tried.
+
 ### Planted bugs in slotted gossip
 
 `python -m tools.planted_bugs.search --seeds 100` at commit `6d0be8e`. The second bug has since been
