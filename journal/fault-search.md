@@ -159,7 +159,7 @@ Each row is one search of fresh `tiny` seeds, stopped by hand and counted to its
 |---|---|---|
 | 4000302 | [Two superseded sessions of one epoch](bug-restore-looks-like-restart.md) | Fixed |
 | 4000587 | [An old wipe of the sender](bug-gap-notice-after-old-wipe.md) | Fixed |
-| 4031590 | The reader's restart erased when the sender was heard | Open |
+| 4031590 | [A restart of the reader](bug-gap-notice-after-reader-restart.md) | Fixed |
 | 4020646, 4210604 | [The only holder is a weak radio](bug-gap-notice-for-silent-holder.md), which needs minutes for the fragments of one message | Open |
 | 4010595, 4012037, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | Open |
 | 920720 | At `ca0e0e7` it only misses convergence | Not traced |
