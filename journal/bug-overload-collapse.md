@@ -25,7 +25,8 @@ gave 0.786 to 0.870. Listing where each missing message was showed that nine ten
 7. **Receipts spread less far than their messages,** so relays exchanged delivered messages: up to 43% of the turns. A relay
    that holds the message now forwards the receipt like a message, and about six relays in range repeat an undelivered one.
 8. **Requests bypassed admission** in frames that had been planned for a lost row, and requests beside a row counted as load.
-   The probability stayed at its minimum, so on `wide` a reader that knew of a missing message did not ask for it.
+   The probability stayed at its minimum, so on `wide` a reader that knew of a missing message did not ask for it. Such
+   a request now needs admission only while the windows are congested: `wide` seed 1 went from 0.99990 to 0.99998.
 9. **Requests for a restarted owner's session were left to parity,** which cannot replace a session. On `churn`, a wiped
    repeater learned of its old session after 3,000 s. Such requests are now answered.
 
