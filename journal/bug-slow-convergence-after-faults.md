@@ -9,8 +9,41 @@ side of a chain postponed its own for the other side. One difference went unnoti
 (`test_idle_relay_without_spare_airtime_advertises_several_digests`), but the number of failed cases did not fall: 19
 before, 21 after.
 
+**Also fixed, without a measurable gain.** In 15 of 17 failing `tiny` cases, a relaying radio had no airtime left.
+Traces showed these uses of it (tests/protocol/test_wasted_airtime.py):
+
+- Radios reported every 5 s, although an echo takes a lap of 13 s. Below half of their budget they now wait for a lap.
+- A newly recruited relay assumed a cold start and sent parity, and parity that covered all sessions never lowered its own share.
+- A requested session was left to parity, which cannot replace its predecessor.
+- Under a backlog, nothing acknowledged a relay's own session, so it repeated that in most turns.
+- Several radios relayed for 18 laps to offer the same sessions. Only offered messages now count, and the lease is half as long.
+
+| Failed `tiny` seeds | Before | After |
+|---|---|---|
+| 45 that were chosen as slow, some of them traced | 19 | 10 |
+| 500 fresh ones from 8100000; before is `7be78c5` | 10 | 13 |
+| Of those, without convergence in 300 s | 4 | 2 |
+
+The first row also had later announcements of sessions, which broke two tests and were taken out. The other rows include
+all other protocol changes since `7be78c5`. Of 24 fresh `medium` seeds from 8100000, 12 fail; 8100030 also has a false gone
+report, which was not traced.
+
+**Tried, and dropped.** All on `medium` seeds from 7000000.
+
+| Change | Failed without, with |
+|---|---|
+| A hash of two bits for every bucket, and of one bit for every row, in each turn | 28, 33 of 40 |
+| The same, with unchanged full rows only after a restart and less parity | 28, 30 of 40 |
+| More hysteresis in the choice of a parent, with less parity and shorter leases | 24, 23 of 32 |
+| The same, with 12 colours | 24, 26 of 32 |
+
+So finding differences sooner does not help. In failing cases the turns are full: mostly 2 to 4% of their bits are free.
+
 **Traced, and not fixed.**
 
+- Failing `medium` chains and canyons have 13 to 29 relays on eight colours. Each gets about nine turns in 120 s, and often a
+  quarter of them report lost turns.
+- A radio that no repeater hears can keep a parent that receives only a third of its frames.
 - Hundreds of short messages and receipts, each repeated by every relay, exceed what the turns carry in 120 s.
 - With 30 or more nodes, three to four own entries compete for each window. A long message needs eight windows, and no
   relay says which fragments it lacks.
