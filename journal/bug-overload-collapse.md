@@ -44,7 +44,9 @@ Whole runs of `surge`, seed 2. Each row includes those above it.
 With 1 to 3 alone, 53 messages waited at their senders after 1,800 s, against 11 with 6.
 
 **Cost.** Under overload, messages and liveness leave the rows about a tenth of the turns, so positions are staler than
-in `5bce3e4`.
+in `5bce3e4`. The shortened `millbrook` of `make gate` has a position p95 of 283 s instead of 236, and a message p99 of
+44 s instead of 49. That came with fixes 4, 5, 7 and 9 and the weights for overdue rows, which were not measured apart. Both
+baselines are set again.
 
 ## Tests
 
