@@ -9,8 +9,10 @@ a warning.
 
 **Fix:** A record is refused if two or more of its lines each resemble a data row. So is a short row
 with a value that is only the delimiter, which two marks in one row produce. Other line breaks in
-values are read as before.
+values are read as before. A second tester showed that coordinates such as `39.371º N` escaped the
+check, so it also uses the parser of compass angles.
 
 **Cost:** A quoted note that really contains a data row is refused.
 
-**Test:** `test_ditto_marks_that_merge_fields_are_refused` in tests/scenario/test_misread_input.py.
+**Test:** `test_ditto_marks_that_merge_fields_are_refused` and
+`test_ditto_marks_after_compass_angles_are_refused` in tests/scenario/test_misread_input.py.

@@ -1,4 +1,4 @@
-# A row with spaces as delimiters was skipped as a title
+# A row with spaces as delimiters was skipped as a title (open in part)
 
 **Found by:** an independent tester (a model), as a lead.
 
@@ -9,12 +9,18 @@ between two CSV tables was already refused.
 **Cause:** The test for data in a one-cell row never split at spaces, and did not run above the
 header.
 
-**Fix:** Between tables, a row is no title if its words resemble a data row or include two
-coordinates. Above the header, a single cell is split at each delimiter, and at spaces only if it
-has two coordinates: `600 quiet` there has the form of the title `2026 exercise`, and is still
-skipped.
+**Fix:** Between tables, a row is no title if its words resemble a data row with a kind or an action.
+Above the header, a single cell is split at each delimiter, and at spaces only if it has a kind and
+two coordinates.
 
-**Cost:** Between two event tables, a title that starts with a number is refused.
+**Open:** Links, messages, tracks and nodes without a kind have no such word, and a looser check
+[refused valid titles](bug-valid-tables-refused.md). Between tables they are skipped with a warning.
+`600 quiet` above the header is skipped too.
 
-**Test:** `test_space_separated_row_is_no_title` and
+**Cost:** A title with exactly the form of a row is refused: `2026 crash drill` between two event
+tables, or `Fire base 39.37 -121.02`.
+
+**Tests:** `test_space_separated_row_is_no_title` and
 `test_row_in_one_cell_above_the_header_is_refused` in tests/scenario/test_misread_input.py.
+`test_space_separated_event_above_the_header_is_refused` and
+`test_space_separated_message_between_tables_is_refused` are expected failures.

@@ -396,6 +396,10 @@ def test_space_separated_row_is_no_title(row, load_nodes):
         ("E2", 30, "000", "antenna_height_m", 30),
         ("E2", 30, "0\N{PRIME}", "antenna_height_m", 9.14),
         ("D2", 121.02, "-0.0000", "longitude", -121.02),
+        ("D2", -121.02, "0.00;0.00-", "longitude", -121.02),
+        ("D2", -121.02, "0.0000\N{RING ABOVE}", "longitude", -121.02),
+        ("D2", -121.02, "0.0000º", "longitude", -121.02),
+        ("D2", 0, "0;-0;\N{EN DASH}??", "longitude", 0),
         ("D2", 121.02, "\N{MINUS SIGN}0.0000", "longitude", -121.02),
         ("D2", -121.02, "0.0000°;-0.0000°", "longitude", -121.02),
         ("D2", -121.02, '0.00"E";-0.00"W"', "longitude", -121.02),
@@ -420,3 +424,54 @@ def test_row_in_one_cell_above_the_header_is_refused(row, load_nodes):
 def test_space_separated_event_above_the_header_is_refused(create_directory):
     with pytest.raises(InputError, match=":1: the row has data"):
         load_scenario(create_directory({"events.csv": "600 quiet\ntime_s,action\n10,heal\n"}))
+
+
+NODES_CSV = "name,kind,lat,lon\nanna,handheld,39.3,-121\n"
+MESSAGES_CSV = "time_s,sender,recipient,text\n5,anna,#all,go\n"
+EVENTS_CSV = "time_s,action,nodes,notes\n10,heal\n"
+
+
+@pytest.mark.parametrize(
+    ("file_name", "template", "title"),
+    [
+        ("nodes.csv", NODES_CSV + '\n"{}"\nname,kind,lat,lon\n', "Updated August 1, 2026"),
+        ("nodes.csv", NODES_CSV + '\n"{}"\nname,kind,lat,lon\n', "Base camp 39.37 -121.02"),
+        ("nodes.csv", '"{}"\n' + NODES_CSV, "Millbrook Valley (39.37, -121.02)"),
+        ("nodes.csv", '"{}"\n' + NODES_CSV, "Millbrook Valley 39.37N 121.02W"),
+        ("links.csv", "from,to,rssi\nridge,anna,-90\n\n{}\nfrom,to,rssi\n", "Measured August 2026"),
+        ("messages.csv", MESSAGES_CSV + "\n{}\n" + MESSAGES_CSV, "2nd shift radio traffic"),
+        ("events.csv", EVENTS_CSV + "\n{}\n" + EVENTS_CSV, "2026 exercise"),
+        ("events.csv", EVENTS_CSV + "\n{}\n" + EVENTS_CSV, "2nd crash drill"),
+    ],
+)
+def test_title_with_numbers_is_skipped(file_name, template, title, create_directory):
+    directory = create_directory({file_name: template.format("North")})
+    expected = load_scenario(directory)
+    (directory / file_name).write_text(template.format(title))
+    assert load_scenario(directory) == expected
+
+
+@pytest.mark.parametrize("line", ["12, 14, 31, 32", "12,14,31,32", "12, E14, E31, E32"])
+def test_message_with_a_list_on_its_second_line_is_read(line, create_directory):
+    text = f"Engines to staging:\n{line}"
+    directory = create_directory({"messages.csv": f'{MESSAGES_CSV}9,anna,#all,"{text}"\n'})
+    assert load_scenario(directory).messages[-1].text == text
+
+
+def test_event_note_with_a_year_on_its_second_line_is_read(create_directory):
+    row = '600,crash,ridge,"Battery fails\n2025, as in the Creek fire"\n'
+    assert len(load_scenario(create_directory({"events.csv": EVENTS_CSV + row})).events) == 2
+
+
+@pytest.mark.parametrize("position", ["39.371º N,121.02º W", "n39.371,w121.02"])
+def test_ditto_marks_after_compass_angles_are_refused(position, create_directory):
+    text = f'name,lat,lon,notes\nanna,{position},"\nben,{position},"\n'
+    with pytest.raises(InputError, match=r":2: .*ditto mark"):
+        load_scenario(create_directory({"nodes.csv": text}) / "nodes.csv")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-spaced-row-read-as-title.md")
+def test_space_separated_message_between_tables_is_refused(create_directory):
+    text = f"{MESSAGES_CSV}\n9 anna #all stop\n{MESSAGES_CSV}"
+    with pytest.raises(InputError, match=":4: "):
+        load_scenario(create_directory({"messages.csv": text}))

@@ -17,6 +17,8 @@ EVENT_SCHEMA = Schema(
     required_column_count=2,
     numeric_columns=("time_s",),
     max_row_count=limits.MAX_EVENT_COUNT,
+    keyword_column="action",
+    keywords=tuple(action.value for action in Action),
 )
 ACTIONS = {action.value: action for action in Action}
 NETWORK_ACTIONS = frozenset({Action.LOSS, Action.QUIET, Action.ACTIVE})

@@ -33,6 +33,8 @@ class Schema:
     synonyms: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
     is_export: bool = False  # A program wrote the header, so other columns are not misspellings.
     max_size_bytes: int = MAX_FILE_SIZE_BYTES  # Of a CSV file.
+    keyword_column: str = ""  # Its `keywords` tell a space-separated data row from a title.
+    keywords: tuple[str, ...] = ()
 
     @property
     def required_columns(self) -> list[str]:

@@ -41,6 +41,8 @@ NODE_SCHEMA = Schema(
     optional_columns=("kind",),  # Its absence is an error unless a kind is assumed.
     numeric_columns=("latitude", "longitude", "antenna_height_m", "tx_power_dbm", "site_height_m"),
     max_row_count=limits.MAX_NODE_COUNT,
+    keyword_column="kind",
+    keywords=tuple(kind.value for kind in NodeKind),
     synonyms={
         "name": (
             *("long_name", "node_name", "radio_name", "callsign", "call_sign"),

@@ -27,6 +27,7 @@ from cellmesh.scenario.numbers import (
     LENGTH_UNITS_M,
     find_decimal_marks,
     list_readings,
+    parse_compass_angle,
 )
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, warn_of_skipped
 
@@ -181,7 +182,10 @@ class Table:
         lines = delimiter.join(
             f'"{cell}"' if "\n" in cell else cell.replace(delimiter, " ") for cell in cells
         ).split("\n")
-        rows = (line.split(delimiter) for line in lines)
+        rows = [line.split(delimiter) for line in lines]
+        # A ditto mark is a whole field, so the value that it opens starts with the field's end.
+        if not any("\n" in cell and cell.lstrip(" ")[0] in f"{delimiter}\r\n" for cell in cells):
+            rows[1:] = [row for row in rows[1:] if not is_free_text(row, header.column_count)]
         return sum(resembles_data_row(self.schema, header.columns, row) for row in rows) > 1
 
     def _remove_title_rows(self) -> list[Location]:
@@ -192,10 +196,8 @@ class Table:
             if sum(bool(cell.strip()) for cell in row.cells) > 1:
                 break
             text = "".join(row.cells)
-            if (
-                is_delimited_data(self.schema, text)
-                or resembles_data_row(self.schema, row.header.columns, text.split())
-                or ("latitude" in row.header.columns and COORDINATE_PAIR_PATTERN.search(text))
+            if is_delimited_data(self.schema, text) or is_space_separated_data(
+                self.schema, row.header.columns, text
             ):
                 break
             if row.line_number > self.rows[index - 1].line_number + 1:
@@ -273,7 +275,9 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
     table = Table(next(earlier_headers, best_grid), schema)
     skipped_locations = []
     for title in list_grids_above(table.grid):
-        if any(
+        text = max(title.header, key=len, default="")
+        has_coordinates = COORDINATE_PAIR_PATTERN.search(text)
+        if (has_coordinates and is_space_separated_data(schema, table.columns, text)) or any(
             resembles_data_row(schema, table.columns, each) for each in list_splits(title.header)
         ):
             table.errors.add_error(
@@ -281,7 +285,7 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
                 f"the row has data, but is above the header on line "
                 f"{table.grid.header_location.line_number}; move the header to the top",
             )
-        elif has_enough_values(schema, title.header):
+        elif has_coordinates or has_enough_values(schema, title.header):
             skipped_locations.append(title.header_location)
     warn_of_skipped(skipped_locations, "row", "above the header")
     return table
@@ -293,8 +297,38 @@ def list_splits(cells: list[str]) -> list[list[str]]:
     if len(texts) != 1:
         return [cells]
     text = texts[0].replace(", ", " ")  # In prose, a space follows each comma.
-    splits = [cells, *(text.split(delimiter) for delimiter in DELIMITERS)]
-    return [*splits, text.split()] if COORDINATE_PAIR_PATTERN.search(text) else splits
+    return [cells, *(text.split(delimiter) for delimiter in DELIMITERS)]
+
+
+def is_free_text(cells: list[str], column_count: int) -> bool:
+    """Return whether a line of a quoted value, split into `cells`, is prose or a number list."""
+    return (
+        len(cells) != column_count
+        or all(cell.startswith(" ") for cell in cells[1:])
+        or not any(map(str.isalpha, "".join(cells)))
+    )
+
+
+def is_space_separated_data(schema: Schema, columns: Mapping[str, Column], text: str) -> bool:
+    """A title has words and numbers too, so `text` also needs one of `schema.keywords`."""
+    words = text.split()
+    if ", " in text or "(" in text:
+        return False
+    column = columns.get(schema.keyword_column)
+    if column is None or column.cell_index >= len(words):
+        return False
+    if "latitude" in columns and COORDINATE_PAIR_PATTERN.search(text):  # The name may have spaces.
+        return any(
+            normalize_keyword(word) in schema.keywords for word in words[column.cell_index :]
+        )
+    has_keyword = normalize_keyword(words[column.cell_index]) in schema.keywords
+    has_number = any(map(PLAIN_NUMBER_PATTERN.fullmatch, words))
+    return has_keyword and has_number and resembles_data_row(schema, columns, words)
+
+
+def is_numeric_cell(text: str) -> bool:
+    is_angle = parse_compass_angle(text, "NS") or parse_compass_angle(text, "EW")
+    return bool(is_angle or NUMERIC_CELL_PATTERN.fullmatch(text))
 
 
 def has_enough_values(schema: Schema, cells: list[str]) -> bool:
@@ -319,7 +353,7 @@ def resembles_data_row(schema: Schema, columns: Mapping[str, Column], cells: lis
     filled_columns = set()
     for name, column in columns.items():
         text = cells[column.cell_index].strip() if column.cell_index < len(cells) else ""
-        if NUMERIC_CELL_PATTERN.fullmatch(text) if name in schema.numeric_columns else text:
+        if is_numeric_cell(text) if name in schema.numeric_columns else text:
             filled_columns.add(name)
     return filled_columns >= set(schema.required_columns) and not filled_columns.isdisjoint(
         (*schema.numeric_columns, "blocked")

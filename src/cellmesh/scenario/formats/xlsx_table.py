@@ -32,11 +32,12 @@ from cellmesh.scenario.table import (
 
 FORMAT_TOKEN_PATTERN = re.compile(
     r"(?P<digit>[0#?]|General)"
-    # Text: quoted, escaped, a currency or plain.
-    r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([- \']|[^\x00-\x7f])'
+    # Text: quoted, escaped, a currency or plain. Substitutes for the degree sign are ignored.
+    r'|"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]|([- \']|[^\x00-\x7f\xba\u02da\u2070])'
     r"|\[[^]]*]|[_*]."  # A colour, a condition or padding.
 )
 FORMAT_CONDITION_PATTERN = re.compile(r"\[([<>=]+)(-?\d+(?:\.\d+)?)]")
+DASHES = "-\N{MINUS SIGN}\N{EN DASH}\N{EM DASH}"
 # By openpyxl's `data_type`.
 CELL_TYPES: dict[str, type[str]] = {"e": ErrorCell, "d": TimestampCell}
 
@@ -64,7 +65,7 @@ def format_number(value: float, number_format: str) -> str:
         if digit:
             texts.append("")
         texts[-1] += "".join(literals)
-    if len(texts) == 1:
+    if len(texts) == 1 or (value == 0 and not "".join(texts).strip(f"{DASHES} ")):
         return format_value(value)
     prefix, unit = texts[0], texts[-1].strip()
     digits = format_value(value)
@@ -72,7 +73,7 @@ def format_number(value: float, number_format: str) -> str:
         if re.sub("[°º ]", "", prefix + unit).upper() in ("N", "S", "E", "W", "-S", "-W"):
             prefix, digits = prefix.replace("-", ""), format_value(-value)
         else:
-            prefix, unit = "", unit.rstrip(")")
+            prefix, unit = "", unit.strip(f"{DASHES}) ")
     elif value >= 0 and "." not in FORMAT_TOKEN_PATTERN.sub("", section):  # As in `"E-"00`.
         digits = digits.zfill(sum(digit == "0" for digit, *_ in tokens))
     return f"{prefix}{digits} {unit}".strip()
