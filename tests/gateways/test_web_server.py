@@ -241,11 +241,26 @@ def test_log_has_cells_that_arrive_with_the_gone_report(gateway, stub_node):
 def test_log_has_a_status_that_arrives_after_the_gone_report(gateway, stub_node):
     view = create_view(1, "ana", sequence=2, status="need help")
     stub_node.views[1] = gone_view = remove_cells(view, "gone", 1)
-    late_cells = LateCells(msgspec.structs.replace(gone_view, status=view.status))
-    for change in (gone_view, late_cells, gone_view):
+    late_view = msgspec.structs.replace(gone_view, late_cells=LateCells(status=view.status))
+    for change in (gone_view, late_view):
         stub_node.publish_change("nodes", change)
     wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == "need help")
     assert read_page_radios(gateway)["ana"]["state"] == "gone"
+
+
+def test_log_keeps_a_late_status_when_the_node_dies(gateway, stub_node):
+    def publish_and_stop():
+        stub_node.publish_change("nodes", late_view)
+        stub_node.stop()
+
+    view = create_view(1, "ana", sequence=2, status="need help")
+    late_view = msgspec.structs.replace(
+        remove_cells(view, "gone", 1), late_cells=LateCells(status=view.status)
+    )
+    stub_node.handle_list_request = publish_and_stop  # That poll gets no response.
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+    (path,) = (stub_node.data_directory / "gateways").glob("*.sqlite")
+    assert SightingLog(path).sightings[1].status == "need help"
 
 
 def test_position_that_no_poll_has_shown_keeps_its_fix_time(stub_node):

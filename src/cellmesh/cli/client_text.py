@@ -9,7 +9,6 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
-    LateCells,
     MeshStatus,
     NodeView,
     SentMessage,
@@ -63,9 +62,9 @@ def format_processes(status: MeshStatus) -> str:
 def format_change(change: Change) -> str:
     match change:
         case NodeView():
-            line = "  ".join(format_node_row(change)).rstrip()
-        case LateCells(node):
-            line = "  ".join(format_node_row(node)).rstrip() + "  (arrived after the gone report)"
+            line = "  ".join(format_node_row(change.apply_late_cells())).rstrip()
+            if change.late_cells:
+                line += "  (arrived after the gone report)"
         case InboxMessage():
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  "

@@ -7,6 +7,7 @@ Timestamps are real Unix times, read on the node's machine.
 from typing import Generic, Literal, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 API_VERSION = 1
 MAX_SENT_MESSAGE_COUNT = 1000  # A node lists only this many of its newest messages.
@@ -41,7 +42,16 @@ class Cell(Struct, Generic[T], frozen=True):
     age_s: float | None  # An upper bound on the time since the write; None if unknown.
 
 
-class NodeView(Struct, frozen=True, tag="node"):
+class LateCells(Struct, frozen=True):
+    """Cells that arrived after their owner's gone report. They have no ages."""
+
+    display_name: Cell[str] | None = None
+    position: Cell[Position] | None = None
+    telemetry: Cell[Telemetry] | None = None
+    status: Cell[str] | None = None
+
+
+class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     """One owner as the connected node sees it. A cell that is not readable is None."""
 
     address: int
@@ -54,12 +64,13 @@ class NodeView(Struct, frozen=True, tag="node"):
     position: Cell[Position] | None
     telemetry: Cell[Telemetry] | None
     status: Cell[str] | None
+    late_cells: LateCells | None = None  # Only in a subscription, and only for a gone owner.
 
-
-class LateCells(Struct, frozen=True, tag="late_cells"):
-    """Cells that arrived after their owner's gone report. No read returns them."""
-
-    node: NodeView  # It is gone, and has only those cells, without ages.
+    def apply_late_cells(self) -> "NodeView":
+        """Return the view with `late_cells`, if any, as its cells."""
+        if self.late_cells is None:
+            return self
+        return replace(self, late_cells=None, **asdict(self.late_cells))
 
 
 class NodeInfo(Struct, frozen=True):
@@ -137,7 +148,8 @@ class InboxGap(Struct, frozen=True, tag="gap"):
 
 
 InboxItem = InboxMessage | InboxGap
-Change = NodeView | LateCells | InboxMessage | InboxGap | SentMessage | CellWrite
+# Released clients fail on any other type, so API version 1 can gain only fields.
+Change = NodeView | InboxMessage | InboxGap | SentMessage | CellWrite
 
 
 class NodeProcess(Struct, frozen=True):

@@ -18,7 +18,6 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
-    LateCells,
     NodeInfo,
     NodeView,
     Topic,
@@ -169,7 +168,7 @@ class NodeFollower(ABC):
                 with contextlib.suppress(UnavailableError):
                     while change := subscription.read_change(0):
                         if isinstance(change, NodeView):
-                            self.handle_streamed_view(change)
+                            self.handle_streamed_view(change.apply_late_cells())
                 raise
 
     def _handle_changes(self, node: NodeClient, info: NodeInfo, subscription: Subscription) -> None:
@@ -182,12 +181,9 @@ class NodeFollower(ABC):
             if self._stop_event.is_set():
                 return
             if isinstance(change, NodeView):
-                self.handle_streamed_view(change)
+                self.handle_streamed_view(change.apply_late_cells())
                 self._track_view(node, change, readable_views)
-            if isinstance(change, LateCells):  # The owner's gone view follows.
-                earlier_view = readable_views.get(change.node.address, change.node)
-                readable_views[change.node.address] = _copy_cells(change.node, earlier_view)
-            elif change is not None:
+            if change is not None:
                 self.handle_change(node, change)
                 if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
                     return
@@ -202,6 +198,10 @@ class NodeFollower(ABC):
     def _track_view(
         self, node: NodeClient, view: NodeView, readable_views: dict[int, NodeView]
     ) -> None:
+        if view.late_cells:
+            late_view = view.apply_late_cells()
+            earlier_view = readable_views.get(view.address, late_view)
+            readable_views[view.address] = _copy_cells(late_view, earlier_view)
         if view.state == "alive":
             readable_views[view.address] = view
         elif view.state == "gone" and (final_view := readable_views.pop(view.address, None)):

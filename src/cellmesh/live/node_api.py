@@ -286,8 +286,9 @@ class NodeApi:
                 yield views.create_final_view(view, copies)
             late_copies = subscriber.late_copies.pop(view.address, None)
             if late_copies and view.state == OwnerState.GONE:
-                yield views.create_late_cells(view, late_copies.values())
-            yield view
+                yield views.add_late_cells(view, late_copies.values())
+            else:
+                yield view
 
     def _observe_effects(self, time_us: int, effects: events.Effects) -> None:
         for copy in effects.shown_copies:

@@ -67,14 +67,17 @@ def convert_owner(owner: OwnerView) -> NodeView:
     )
 
 
+def _convert_copies(copies: Iterable[CellCopy]) -> dict[str, Any]:
+    return {CELL_NAMES[copy.kind]: _convert_cell(CellView(copy, None)) for copy in copies}
+
+
 def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
     """Return `view` as it was just before its owner was gone. The cells' ages are unknown."""
-    cells = {CELL_NAMES[copy.kind]: _convert_cell(CellView(copy, None)) for copy in copies}
-    return msgspec.structs.replace(view, state=OwnerState.ALIVE, **cells)
+    return msgspec.structs.replace(view, state=OwnerState.ALIVE, **_convert_copies(copies))
 
 
-def create_late_cells(view: NodeView, copies: Iterable[CellCopy]) -> LateCells:
-    return LateCells(msgspec.structs.replace(create_final_view(view, copies), state=view.state))
+def add_late_cells(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
+    return msgspec.structs.replace(view, late_cells=LateCells(**_convert_copies(copies)))
 
 
 def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:
