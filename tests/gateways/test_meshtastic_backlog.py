@@ -404,3 +404,14 @@ def test_unanswered_packet_of_an_earlier_command_prevents_no_label(stub_node):
             assert read_entry(client) == "send one engine"
             time.sleep(MIN_READER_DURATION_S)
         assert read_backlog(gateway, stub_node) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-removes-earlier-label.md"
+)
+def test_restore_that_loses_the_last_read_entry_keeps_the_other_labels(stub_node):
+    for text in ("in the backup", "after the backup"):
+        stub_node.deliver_message(1, "base", text)
+    with start_gateway(stub_node) as gateway:
+        stub_node.inbox = stub_node.inbox[:1]
+        assert read_all_texts(gateway, stub_node) == ["[earlier] in the backup"]

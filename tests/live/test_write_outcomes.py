@@ -264,6 +264,16 @@ def test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file(live_me
     assert resumed.exit_code == 2 or "after the rollback" in resumed.output
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-copy-refuses-later-cursors.md"
+)
+def test_cursor_alone_is_accepted_for_an_entry_from_after_a_copy(live_mesh, tmp_path):
+    create_backup(live_mesh, tmp_path / "copy")
+    restore_backup(live_mesh, tmp_path / "copy")
+    deliver_text(live_mesh, "ana", "after the copy")
+    assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 1)] == [0, 0]
+
+
 def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
