@@ -98,7 +98,7 @@ def _print_coverage(index: RecordIndex) -> None:
         "inbox entries": len(items),
         "gap notices": sum(not gap.is_reset for gap in gaps),
         "reset notices": sum(gap.is_reset for gap in gaps),
-        "late deliveries": sum(message.is_late for message in deliveries),
+        "late deliveries": sum(each.is_late or each.is_order_unknown for each in deliveries),
         "deliveries of unknown age": sum(message.delay_s is None for message in deliveries),
     }
     print(f"{header.scenario}, seed {header.seed}, speed {header.speed:g}")

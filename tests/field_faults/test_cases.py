@@ -19,6 +19,7 @@ from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
+from tests.support.inbox_events import get_lateness
 
 CASES_DIRECTORY = Path(__file__).parents[1] / "cases"
 
@@ -54,7 +55,7 @@ def describe_inbox(mesh):
     """Return (text, is_late) for each message of "reader", and the type of each notice."""
     events = (entry.event for entry in mesh.read_inbox("reader"))
     return [
-        (event.text, event.is_late) if isinstance(event, MessageDelivered) else type(event)
+        (event.text, get_lateness(event)) if isinstance(event, MessageDelivered) else type(event)
         for event in events
     ]
 

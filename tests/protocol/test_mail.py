@@ -19,6 +19,7 @@ from cellmesh.protocol.entries import Receipt, WalkIn
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
+from tests.support.inbox_events import describe_delivery
 from tests.support.protocol_stack import ProtocolStack
 
 
@@ -27,7 +28,7 @@ def describe_events(events):
     descriptions = []
     for event in events:
         if isinstance(event, MessageDelivered):
-            descriptions.append(event.text + " (late)" * event.is_late)
+            descriptions.append(describe_delivery(event))
         elif isinstance(event, GapNoticed):
             descriptions.append((event.first_number, event.last_number))
         elif isinstance(event, HistoryReset):

@@ -11,6 +11,7 @@ from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
 from tests.support.inbox import read_texts
+from tests.support.inbox_events import get_lateness
 
 
 def restart_node(mesh, node, *disk_actions):
@@ -34,7 +35,7 @@ def assert_ordered_or_announced(mesh, reader):
     entries = describe_inbox(mesh, reader)
     assert "reset" in entries[: entries.index("second")]
     assert sorted(entry for entry in entries if entry != "reset") == ["first", "second"]
-    assert mesh.read_inbox(reader)[-1].event.is_late == (entries[-1] == "first")
+    assert get_lateness(mesh.read_inbox(reader)[-1].event) == (entries[-1] == "first")
     assert mesh.finish().violations == []
 
 
@@ -112,7 +113,7 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["gap", "later", "earlier"], 120)
     gap, later, earlier = (entry.event for entry in mesh.read_inbox("ben"))
     assert gap == GapNoticed(1, "ana", earlier_id.session_id, 1, earlier_id.number)
-    assert (later.is_late, earlier.is_late) == (False, True)
+    assert (get_lateness(later), get_lateness(earlier)) == (False, True)
     assert mesh.finish().violations == []
 
 
@@ -181,7 +182,7 @@ def test_message_waits_for_its_predecessor_from_a_restarted_holder(start_mesh):
     mesh.apply_action("crash", ["ana"])
     mesh.apply_action("start", ["cho"])
     mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["first", "later"], 60)
-    assert not any(entry.event.is_late for entry in mesh.read_inbox("ben"))
+    assert [get_lateness(entry.event) for entry in mesh.read_inbox("ben")] == [False, False]
     assert mesh.finish().violations == []
 
 
@@ -200,7 +201,7 @@ def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
     mesh.apply_action("start", ["cho"])
     assert mesh.finish().violations == []
     assert describe_inbox(mesh, "ben") == ["gap", "gap", "last", "through cho"]
-    assert [entry.event.is_late for entry in mesh.read_inbox("ben")[2:]] == [False, True]
+    assert [get_lateness(entry.event) for entry in mesh.read_inbox("ben")[2:]] == [False, True]
 
 
 def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):
