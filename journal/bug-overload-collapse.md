@@ -25,7 +25,8 @@ gave 0.786 to 0.870. Listing where each missing message was showed that nine ten
 7. **Receipts spread less far than their messages,** so relays exchanged delivered messages: up to 43% of the turns. A relay
    that holds the message now forwards the receipt like a message, and about six relays in range repeat an undelivered one.
 8. **Requests bypassed admission** in frames that had been planned for a lost row, and requests beside a row counted as load.
-   The probability stayed at its minimum, so on `wide` a reader that knew of a missing message did not ask for it.
+   The probability stayed at its minimum, so on `wide` a reader that knew of a missing message did not ask for it. Such
+   a request now needs admission only while the windows are congested: `wide` seed 1 went from 0.99990 to 0.99998.
 9. **Requests for a restarted owner's session were left to parity,** which cannot replace a session. On `churn`, a wiped
    repeater learned of its old session after 3,000 s. Such requests are now answered.
 
@@ -43,7 +44,9 @@ Whole runs of `surge`, seed 2. Each row includes those above it.
 With 1 to 3 alone, 53 messages waited at their senders after 1,800 s, against 11 with 6.
 
 **Cost.** Under overload, messages and liveness leave the rows about a tenth of the turns, so positions are staler than
-in `5bce3e4`.
+in `5bce3e4`. The shortened `millbrook` of `make gate` has a position p95 of 283 s instead of 236, and a message p99 of
+44 s instead of 49. That came with fixes 4, 5, 7 and 9 and the weights for overdue rows, which were not measured apart. Both
+baselines are set again.
 
 ## Tests
 

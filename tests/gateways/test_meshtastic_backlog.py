@@ -50,12 +50,17 @@ def read_entry(client):
     return text
 
 
-def read_backlog(gateway, stub_node):
+def read_all_texts(gateway, stub_node):
     """Return the texts that a new client gets before a new inbox entry."""
     marker = f"marker {len(stub_node.inbox)}"
     stub_node.deliver_message(1, "#all", marker)
     with open_reader(gateway) as client:
         return list(iter(lambda: read_entry(client), marker))
+
+
+def read_backlog(gateway, stub_node):
+    """Return the texts that no client has consumed."""
+    return [text for text in read_all_texts(gateway, stub_node) if not text.startswith("[earlier]")]
 
 
 def test_texts_reach_next_client_after_official_cli_hangs_and_is_killed(stub_node):
@@ -86,6 +91,7 @@ def test_read_texts_are_consumed_and_others_survive_gateway_restart(stub_node):
     with start_gateway(stub_node) as gateway:
         stub_node.deliver_message(1, "#all", "while no client was connected")
         with open_reader(gateway) as client:
+            assert read_entry(client) == "[earlier] before the first gateway"
             assert read_entry(client) == "while no client was connected"
             time.sleep(MIN_READER_DURATION_S)
         assert read_backlog(gateway, stub_node) == []  # Too short to consume its marker.
@@ -115,11 +121,11 @@ def test_client_that_waits_for_acknowledgement_consumes_nothing(stub_node):
         assert read_backlog(gateway, stub_node) == ["not printed"]
 
 
-def test_phone_app_consumes_only_texts_before_its_last_frame(stub_node):
+def test_client_without_nodes_consumes_only_texts_before_its_last_frame(stub_node):
     with start_gateway(stub_node) as gateway:
-        with open_reader(gateway, (69420, 69421)) as client:
-            stub_node.deliver_message(1, "#all", "read by the app")
-            assert read_entry(client) == "read by the app"
+        with open_reader(gateway, (69420,)) as client:
+            stub_node.deliver_message(1, "#all", "read by the client")
+            assert read_entry(client) == "read by the client"
             time.sleep(MIN_READER_DURATION_S)
             client.send_message(heartbeat={})
             assert next(client.messages).HasField("queueStatus")
@@ -211,11 +217,11 @@ def test_client_that_waited_for_a_nak_consumes_nothing(stub_node):
 
 
 @pytest.mark.parametrize(
-    ("config_ids", "expected_backlog"),
-    [((5,), ["hello"]), ((69420,), ["hello"]), ((69420, 69421), [])],
+    "config_ids",
+    [(5,), (69420,), (69420, 69421)],
     ids=["cli", "cli_without_nodes", "phone_app"],
 )
-def test_only_a_phone_app_consumes_texts_after_a_setting(stub_node, config_ids, expected_backlog):
+def test_client_consumes_nothing_after_a_setting(stub_node, config_ids):
     with start_gateway(stub_node) as gateway:
         with open_reader(gateway, config_ids) as client:
             client.send_packet(**create_admin_packet(reboot_seconds=1))
@@ -225,7 +231,18 @@ def test_only_a_phone_app_consumes_texts_after_a_setting(stub_node, config_ids, 
             time.sleep(MIN_READER_DURATION_S + 0.5)
             client.send_message(heartbeat={})
             assert next(client.messages).HasField("queueStatus")
-        assert read_backlog(gateway, stub_node) == expected_backlog
+        assert read_backlog(gateway, stub_node) == ["hello"]
+
+
+def test_client_that_leaves_just_after_a_late_setting_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "not printed"
+            time.sleep(MIN_READER_DURATION_S)
+            client.send_packet(**create_admin_packet(reboot_seconds=1))
+            client.read_routing()
+        assert read_backlog(gateway, stub_node) == ["not printed"]
 
 
 def test_client_that_reconnects_gets_its_acknowledgement_and_consumes_nothing(stub_node):
@@ -257,8 +274,8 @@ def test_phone_that_is_lost_in_its_first_stage_consumes_nothing(stub_node):
 
 def test_heartbeat_that_crosses_a_text_does_not_consume_it(stub_node):
     with start_gateway(stub_node) as gateway:
-        with open_reader(gateway, (69420, 69421)) as client:
-            stub_node.deliver_message(1, "#all", "read by the app")
+        with open_reader(gateway, (69420,)) as client:
+            stub_node.deliver_message(1, "#all", "read by the client")
             read_entry(client)
             time.sleep(MIN_READER_DURATION_S)
             for text in ("in flight", "also in flight"):
@@ -298,18 +315,13 @@ def test_restore_before_the_first_read_skips_nothing(tmp_path, has_released_file
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a slow `--nodes` sends the same bytes as a listener")
-def test_node_list_that_stays_connected_consumes_nothing(stub_node):
+def test_node_list_that_stays_connected_withholds_no_text(stub_node):
     with start_gateway(stub_node) as gateway:
         stub_node.deliver_message(1, "base", "not printed")
         run_meshtastic_cli(gateway, "--nodes", "--wait-to-disconnect", "15")
-        assert read_backlog(gateway, stub_node) == ["not printed"]
+        assert read_all_texts(gateway, stub_node) == ["[earlier] not printed"]
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-phone-consumes-unread-texts.md"
-)
 def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
     with start_gateway(stub_node) as gateway:
         with open_reader(gateway, (69420, 69421)) as client:
@@ -319,3 +331,76 @@ def test_heartbeat_that_a_tunnel_has_delayed_consumes_nothing(stub_node):
             client.send_message(heartbeat={})  # The app sent it before the text.
             read_remaining_data(client)
         assert read_backlog(gateway, stub_node) == ["read by the port forwarder"]
+
+
+@pytest.mark.parametrize("config_ids", [(5,), (69420, 69421)], ids=["cli", "phone_app"])
+def test_consumed_texts_reach_every_later_client_with_a_label(stub_node, config_ids):
+    with NodeClient(stub_node.data_directory, stub_node.name) as node:
+        node.send_message("ben", "pull back")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            expected_texts = [f"[earlier] {read_entry(client)}" for _ in range(2)]
+            time.sleep(MIN_READER_DURATION_S)
+        stub_node.deliver_message(1, "base", "unread")
+        with open_reader(gateway, config_ids) as client:
+            for text in (*expected_texts, "unread"):
+                assert read_entry(client) == text
+
+
+def test_client_gets_its_acknowledgement_after_a_dropped_connection(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(b"call", to=BEN)
+            read_remaining_data(client)
+        stub_node.set_message_state(0, "delivered")
+        stub_node.deliver_message(1, "#all", "after the receipt")
+        with open_reader(gateway) as client:
+            packet = client.read_until(lambda message: message.HasField("packet"))[-1].packet
+        assert (packet.decoded.portnum, packet.decoded.request_id) == (PortNum.ROUTING_APP, 77)
+
+
+def test_client_that_leaves_while_the_gateway_is_paused_consumes_nothing(stub_node):
+    with start_gateway(stub_node) as gateway:
+        stub_node.deliver_message(1, "base", "not printed")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "not printed"
+            client.send_packet(b"x" * 201)  # Its NAK renews the deadline.
+            client.read_routing()
+            gateway.process.send_signal(signal.SIGSTOP)
+        time.sleep(READER_DURATION_S)
+        gateway.process.send_signal(signal.SIGCONT)
+        assert read_backlog(gateway, stub_node) == ["not printed"]
+
+
+def test_client_that_has_read_less_removes_no_label(stub_node):
+    stub_node.deliver_message(1, "base", "before the first gateway")
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway, (69420,)) as client:
+            read_entry(client)
+            time.sleep(MIN_READER_DURATION_S - 1)  # Too soon after the text to prove its read.
+            client.send_message(heartbeat={})
+            read_remaining_data(client)
+        assert read_backlog(gateway, stub_node) == []
+
+
+def test_unread_text_of_a_restored_inbox_has_no_label(stub_node):
+    stub_node.deliver_message(1, "base", "only in the backup")
+    backup, stub_node.inbox = stub_node.inbox, []
+    stub_node.deliver_message(1, "base", "before the first gateway")
+    with start_gateway(stub_node) as gateway:
+        stub_node.inbox = backup
+        assert read_backlog(gateway, stub_node) == ["only in the backup"]
+
+
+def test_unanswered_packet_of_an_earlier_command_prevents_no_label(stub_node):
+    with start_gateway(stub_node) as gateway:
+        with open_reader(gateway) as client:
+            client.send_packet(b"call", to=BEN)
+            read_remaining_data(client)
+        stub_node.deliver_message(1, "base", "send one engine")
+        with open_reader(gateway) as client:
+            assert read_entry(client) == "send one engine"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == []

@@ -157,6 +157,18 @@ def test_states_of_writes_survive_restarts(live_mesh):
         assert ana.wait_for_cell(position, TIMEOUT_S).state == "acknowledged"
 
 
+def test_write_that_a_periodic_fix_replaced_is_superseded_after_a_crash(live_mesh):
+    live_mesh.run_drill("partition", "ana")
+    for _ in range(3):  # Any other sync before the crash stores the record of the fix.
+        with live_mesh.connect("ana") as ana:
+            write = ana.set_position(39.38, -121.03)
+            ana.release_cell("position")
+            wait_until(lambda: ana.get_node("ana").position.value.latitude < 39.375)
+        restart_node(live_mesh, "ana")
+        with live_mesh.connect("ana") as ana:
+            assert ana.get_cell_state(write) == "superseded"
+
+
 def test_writes_topic_reports_a_superseded_write(live_mesh):
     live_mesh.run_drill("partition", "ana")
     with live_mesh.connect("ana") as ana, ana.subscribe(["writes"]) as changes:
@@ -220,14 +232,12 @@ def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
         for command in ("inbox", "watch"):
             result = run_after_cursor(live_mesh, command, 1)
             assert (result.exit_code, "read again from 0" in result.output) == (2, True)
+            assert "up to max_reused_cursor=1 needs --after-received-at" in result.output
         restart_node(live_mesh, "ben")
     deliver_text(live_mesh, "cho", "beyond the first disk")
     assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 2)] == [0, 0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
-)
 def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     deliver_text(live_mesh, "ana", "before the restore")
@@ -238,7 +248,22 @@ def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_m
     assert resumed.exit_code == 2 or "after the restore" in resumed.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-after-wipe.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
+)
+def test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file(live_mesh, tmp_path):
+    live_mesh.stop()
+    live_mesh.data_directory.rename(tmp_path / "snapshot")
+    shutil.copytree(tmp_path / "snapshot", live_mesh.data_directory)
+    live_mesh.start()
+    deliver_text(live_mesh, "ana", "before the rollback")
+    run_after_cursor(live_mesh, "inbox", 0)
+    restore_backup(live_mesh, tmp_path / "snapshot")
+    deliver_text(live_mesh, "cho", "after the rollback")
+    resumed = run_after_cursor(live_mesh, "inbox", 1)
+    assert resumed.exit_code == 2 or "after the rollback" in resumed.output
+
+
 def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:

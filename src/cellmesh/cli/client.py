@@ -82,10 +82,20 @@ def open_writer(data_directory: Path, node_name: str, check_command: str) -> Ite
 
 def validate_cursor(client: NodeClient, cursor: int | None, received_at: float | None) -> None:
     """Refuse a `cursor` that may be of a replaced inbox. With `received_at`, the node decides."""
-    if cursor and received_at is None and cursor <= client.get_info().max_reused_cursor:
+    if not cursor or received_at is not None:
+        return
+    info = client.get_info()
+    if info.restored_cursor is not None and cursor > info.restored_cursor:
+        raise InputError(
+            f"the data directory was restored or copied, or had a recursive chmod or chown, at "
+            f"cursor={info.restored_cursor}; every later cursor needs --after-received-at"
+        )
+    if cursor <= info.max_reused_cursor:
         raise InputError(
             f"--after {cursor} may be a cursor of the node's replaced disk; "
-            "add --after-received-at, or read again from 0"
+            f"every cursor up to max_reused_cursor={info.max_reused_cursor} needs "
+            "--after-received-at with that entry's received_at; "
+            "if you have not stored it, read again from 0 with --json, which prints it"
         )
 
 

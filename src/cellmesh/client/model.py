@@ -56,6 +56,12 @@ class NodeView(Struct, frozen=True, tag="node"):
     status: Cell[str] | None
 
 
+class LateCells(Struct, frozen=True, tag="late_cells"):
+    """Cells that arrived after their owner's gone report. No read returns them."""
+
+    node: NodeView  # It is gone, and has only those cells, without ages.
+
+
 class NodeInfo(Struct, frozen=True):
     """The connected node itself."""
 
@@ -73,6 +79,7 @@ class NodeInfo(Struct, frozen=True):
     # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
     frame_lateness_counts: dict[int, int]
     max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
+    restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):
@@ -130,7 +137,7 @@ class InboxGap(Struct, frozen=True, tag="gap"):
 
 
 InboxItem = InboxMessage | InboxGap
-Change = NodeView | InboxMessage | InboxGap | SentMessage | CellWrite
+Change = NodeView | LateCells | InboxMessage | InboxGap | SentMessage | CellWrite
 
 
 class NodeProcess(Struct, frozen=True):

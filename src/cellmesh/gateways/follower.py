@@ -18,6 +18,7 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
+    LateCells,
     NodeInfo,
     NodeView,
     Topic,
@@ -103,9 +104,8 @@ class NodeFollower(ABC):
     def is_started(self) -> bool:
         return self._thread.ident is not None
 
-    def get_start_position(self) -> InboxPosition:
+    def handle_start(self) -> None:  # noqa: B027
         """Called once, after `start_delay_s`."""
-        return INBOX_START
 
     @abstractmethod
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
@@ -135,7 +135,7 @@ class NodeFollower(ABC):
 
     def _follow_node(self) -> None:
         self._stop_event.wait(self._start_delay_s)
-        self.inbox_position = self.get_start_position()
+        self.handle_start()
         while not self._stop_event.is_set():
             try:
                 with self.locator.connect() as node:
@@ -184,7 +184,10 @@ class NodeFollower(ABC):
             if isinstance(change, NodeView):
                 self.handle_streamed_view(change)
                 self._track_view(node, change, readable_views)
-            if change is not None:
+            if isinstance(change, LateCells):  # The owner's gone view follows.
+                earlier_view = readable_views.get(change.node.address, change.node)
+                readable_views[change.node.address] = _copy_cells(change.node, earlier_view)
+            elif change is not None:
                 self.handle_change(node, change)
                 if self._stop_event.is_set():  # `handle_change` may have dropped the entry.
                     return

@@ -32,6 +32,15 @@ FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest n
 MAX_NOTIFICATION_SIZE_BYTES = 400
 MAX_TEXT_SIZE_BYTES = 233
 NOTICE_PREFIX = "[cellmesh]"
+EARLIER_PREFIX = "[earlier]"  # Of a text that a listener got, or that precedes the first gateway.
+# Applied in order to a warning, until the text is within `MAX_TEXT_SIZE_BYTES`.
+WARNING_ABBREVIATIONS = (
+    ("send time unknown", "send time?"),
+    ("order unknown", "order?"),
+    (" h ", "h"),
+    (" min", "min"),
+    ("delayed ", "+"),
+)
 # The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
 # the last component as a build hash.
 FIRMWARE_VERSION = "2.7.4.cellmesh"
@@ -149,13 +158,13 @@ class Translator:
             self.encode_node_info(view),  # Position packets do not refresh `last_heard`.
         ]
 
-    def encode_inbox_item(self, item: InboxItem) -> bytes:
+    def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> bytes:
         recipient, channel_index = self.node_number, 0
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
             warning = describe_delay(item)
-            text = f"[{warning}] {item.text}" if warning else item.text
+            text = _prepend_warning(item.text, warning, is_earlier) if warning else item.text
             if item.recipient in self._info.channels:
                 recipient = BROADCAST_NODE_NUMBER
                 channel_index = self._info.channels.index(item.recipient)
@@ -163,22 +172,25 @@ class Translator:
             get_node_number(item.sender_address),
             recipient,
             PortNumber.TEXT_MESSAGE_APP,
-            text.encode(),
+            _encode_text(text, is_earlier),
             channel_index=channel_index,
             # Equal each time that the entry is forwarded, so a client can detect the repetition.
             packet_id=zlib.crc32(get_inbox_key(item).encode()),
             timestamp=item.received_at,
         )
 
-    def encode_expiry_notice(self, message: SentMessage, recipient_address: int) -> bytes:
+    def encode_expiry_notice(
+        self, message: SentMessage, recipient_address: int, is_earlier: bool = False
+    ) -> bytes:
         """The notice comes from the recipient, so that apps show it in that conversation."""
         text = f"{NOTICE_PREFIX} No receipt, and your radio has stopped trying: {message.text}"
         return _encode_packet(
             get_node_number(recipient_address),
             self.node_number,
             PortNumber.TEXT_MESSAGE_APP,
-            truncate_text(text, MAX_TEXT_SIZE_BYTES).encode(),
+            _encode_text(text, is_earlier),
             packet_id=zlib.crc32(f"expired/{message.message_id}".encode()),
+            timestamp=message.sent_at if is_earlier else None,  # The node stores no expiry time.
         )
 
     def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
@@ -239,6 +251,19 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
         "device_metrics": {"battery_level": max(1, view.telemetry.value.battery_percent)},
         "environment_metrics": {"temperature": view.telemetry.value.temperature_c},
     }
+
+
+def _prepend_warning(text: str, warning: str, is_earlier: bool) -> str:
+    max_size_bytes = MAX_TEXT_SIZE_BYTES - len(_encode_text("", is_earlier))
+    for phrase, abbreviation in WARNING_ABBREVIATIONS:
+        if len(f"[{warning}] {text}".encode()) > max_size_bytes:
+            warning = warning.replace(phrase, abbreviation)
+    return f"[{warning}] {text}"
+
+
+def _encode_text(text: str, is_earlier: bool) -> bytes:
+    text = f"{EARLIER_PREFIX} {text}" if is_earlier else text
+    return truncate_text(text, MAX_TEXT_SIZE_BYTES).encode()
 
 
 def _encode_packet(

@@ -4,14 +4,14 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import NodeView
+from cellmesh.client.model import NodeView, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -40,50 +40,114 @@ class Sighting(Struct):
     battery_percent: int | None = None
     temperature_c: int | None = None
     status: str | None = None
+    # Mesh seconds to add to an age, for the time that passed at a higher speed than the present.
+    heard_offset_s: float = 0
+    fix_offset_s: float = 0
+    # The timestamp precedes a reboot, in which the clock may have gone back by an unknown step.
+    is_heard_age_minimum: bool = False
+    is_fix_age_minimum: bool = False
+    # Real seconds that reboots subtracted from a timestamp. A forward step of the clock adds them.
+    heard_shift_s: float = 0
+    fix_shift_s: float = 0
+    status_version: Version | None = None
+
+    def compute_heard_age_s(self, now: float, speed: float) -> float:
+        """Return mesh seconds, or 0 if `heard_at` is unknown."""
+        return (now - self.heard_at) * speed + self.heard_offset_s if self.heard_at else 0
 
 
 def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s: float) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
-
-    def merge_age(timestamp: float | None, age_s: float) -> float:
-        return _merge_timestamps(timestamp, convert_age_to_timestamp(age_s, speed, request_time_s))
-
     sighting = msgspec.structs.replace(
         previous, kind=view.kind, channels=view.channels, state=view.state
     )
+    has_new_evidence = False
     if view.last_heard_s is not None:
-        sighting.heard_at = merge_age(previous.heard_at, view.last_heard_s)
-    is_recent = view.last_heard_s is not None and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
-    has_new_evidence = is_recent and sighting.heard_at != previous.heard_at
+        heard_at = convert_age_to_timestamp(view.last_heard_s, speed, request_time_s)
+        is_later = _is_later(heard_at, previous.heard_at)
+        has_new_evidence = is_later and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
+        if is_later or previous.is_heard_age_minimum:
+            sighting.heard_at, sighting.heard_shift_s = heard_at, 0
+            sighting.heard_offset_s, sighting.is_heard_age_minimum = 0, False
     if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
     # After its boot, a node shows an owner as alive before it can vouch for every cell.
     if view.display_name:
         sighting.display_name = view.display_name.value
     if view.status:
-        sighting.status = view.status.value
+        sighting.status, sighting.status_version = view.status.value, view.status.version
     if view.position:
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
             sighting.fix_at = None
         if view.position.age_s is not None:
-            sighting.fix_at = merge_age(sighting.fix_at, view.position.age_s)
+            fix_at = convert_age_to_timestamp(view.position.age_s, speed, request_time_s)
+            if _is_later(fix_at, sighting.fix_at) or previous.is_fix_age_minimum:
+                sighting.fix_at, sighting.fix_shift_s = fix_at, 0
+                sighting.fix_offset_s, sighting.is_fix_age_minimum = 0, False
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
     return sighting
 
 
-def _merge_timestamps(previous: float | None, timestamp: float) -> float:
-    """Return the later timestamp: an age is an upper bound, and is looser after a restart."""
-    if previous is None:
-        return timestamp
-    return timestamp if timestamp > previous + MAX_REQUEST_LATENCY_S else previous
+def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:
+    """Return whether the node's status is from a backup that precedes the logged status.
+
+    A boot raises the epoch unless the disk was replaced. A status written since has an age.
+    """
+    status, logged_version = own_view.status, previous.status_version
+    if status is None or logged_version is None or status.age_s is not None:
+        return False
+    is_other_session = status.version.session_id != logged_version.session_id
+    return is_other_session and status.version.epoch <= logged_version.epoch
 
 
-def _convert_timestamps(sighting: Sighting, convert: Callable[[float], float | None]) -> Sighting:
-    heard_at, fix_at = (each and convert(each) for each in (sighting.heard_at, sighting.fix_at))
+def _is_later(timestamp: float, previous: float | None) -> bool:
+    """The later timestamp is kept: an age is an upper bound, and is looser after a restart."""
+    return previous is None or timestamp > previous + MAX_REQUEST_LATENCY_S
+
+
+def _shift_timestamps(sighting: Sighting, step_s: float) -> Sighting:
+    heard_at, fix_at = (each and each + step_s for each in (sighting.heard_at, sighting.fix_at))
     return msgspec.structs.replace(sighting, heard_at=heard_at, fix_at=fix_at)
+
+
+def _apply_reboot_step(sighting: Sighting, step_s: float) -> Sighting:
+    """Add `step_s` to each timestamp. A positive step only reverts earlier negative ones."""
+    heard_step_s = min(step_s, sighting.heard_shift_s)
+    fix_step_s = min(step_s, sighting.fix_shift_s)
+    return msgspec.structs.replace(
+        sighting,
+        heard_at=sighting.heard_at and sighting.heard_at + heard_step_s,
+        fix_at=sighting.fix_at and sighting.fix_at + fix_step_s,
+        heard_shift_s=sighting.heard_shift_s - heard_step_s,
+        fix_shift_s=sighting.fix_shift_s - fix_step_s,
+    )
+
+
+def _add_age_offsets(sighting: Sighting, speed_decrease: float) -> Sighting:
+    now = time.time()
+    heard_s, fix_s = (now - (each or now) for each in (sighting.heard_at, sighting.fix_at))
+    return msgspec.structs.replace(
+        sighting,
+        heard_offset_s=sighting.heard_offset_s + heard_s * speed_decrease,
+        fix_offset_s=sighting.fix_offset_s + fix_s * speed_decrease,
+    )
+
+
+def _adjust_for_reboot(sightings: dict[int, Sighting], stored_at: float) -> dict[int, Sighting]:
+    """The clock has gone back by at least as much as the log is ahead of it."""
+    timestamps = (
+        value or 0 for each in sightings.values() for value in (each.heard_at, each.fix_at)
+    )
+    step_s = time.time() - max([stored_at, *timestamps])
+    return {
+        address: msgspec.structs.replace(
+            _apply_reboot_step(sighting, step_s), is_heard_age_minimum=True, is_fix_age_minimum=True
+        )
+        for address, sighting in sightings.items()
+    }
 
 
 def _read_clock_offset_s() -> float:
@@ -101,8 +165,9 @@ def _read_boot_id() -> str | None:
 class SightingLog:
     """One thread records. Any thread may read `speed` and `sightings`, which is never mutated."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, own_address: int | None = None) -> None:
         self._path = path
+        self._own_address = own_address
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -120,31 +185,31 @@ class SightingLog:
         clock_offset_s = _read_clock_offset_s()
         if self._boot_id and settings.get("boot_id") == self._boot_id:
             clock_offset_s = settings.get("clock_offset_s", clock_offset_s)
-        else:  # A timestamp in the future is from before the clock was set back by an unknown step.
-            sightings = {
-                address: _convert_timestamps(
-                    sighting, lambda timestamp: timestamp if timestamp <= time.time() else None
-                )
-                for address, sighting in sightings.items()
-            }
+        else:
+            sightings = _adjust_for_reboot(sightings, settings.get("stored_at", 0))
         self._state = sightings, clock_offset_s
 
     @property
     def sightings(self) -> dict[int, Sighting]:
-        """By address. Ages continue if the clock is set back; a step forward only adds to them."""
+        """By address. Ages continue if the clock is set back, or corrected after a reboot."""
         sightings, clock_offset_s = self._state
         step_s = _read_clock_offset_s() - clock_offset_s
-        if step_s > -MIN_CLOCK_STEP_S:
+        if abs(step_s) < MIN_CLOCK_STEP_S:
             return sightings
-        return {
-            address: _convert_timestamps(sighting, lambda timestamp: timestamp + step_s)
-            for address, sighting in sightings.items()
-        }
+        apply_step = _shift_timestamps if step_s < 0 else _apply_reboot_step
+        return {address: apply_step(sighting, step_s) for address, sighting in sightings.items()}
 
     def record_views(
-        self, views: list[NodeView], speed: float, request_time_s: float | None = None
+        self,
+        views: list[NodeView],
+        speed: float,
+        request_time_s: float | None = None,
+        uptime_s: float = 0,
     ) -> None:
-        """The ages count from `request_time_s`, of `time.monotonic`; by default from now."""
+        """The ages count from `request_time_s`, of `time.monotonic`; by default from now.
+
+        `uptime_s` is the node's, in mesh seconds.
+        """
         # A restarted node does not list a walk-in radio until it hears from it again.
         sightings = {
             address: sighting
@@ -152,7 +217,18 @@ class SightingLog:
             else msgspec.structs.replace(sighting, state="catching_up")
             for address, sighting in self.sightings.items()
         }
+        if speed < self.speed:  # After an increase, the ages are still upper bounds.
+            sightings = {
+                address: _add_age_offsets(sighting, self.speed - speed)
+                for address, sighting in sightings.items()
+            }
+            self._state = sightings.copy(), _read_clock_offset_s()  # Before readers see `speed`.
         self.speed = speed
+        for address in sightings.keys() - {view.address for view in views}:
+            # Before its boot, the node may have heard the radio later than the log says.
+            age_s = sightings[address].compute_heard_age_s(time.time(), speed) or uptime_s
+            if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
+                sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
         self._merge_views(sightings, views, request_time_s or time.monotonic())
         self.store_changes()
 
@@ -172,9 +248,17 @@ class SightingLog:
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
     ) -> None:
+        states = {address: sighting.state for address, sighting in sightings.items()}
+        states |= {view.address: view.state for view in views}
+        # In contact, the node's status is what others read, so the log must not hide it.
+        is_isolated = all(states[each] != "alive" for each in states if each != self._own_address)
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            sightings[view.address] = merge_view(previous, view, self.speed, request_time_s)
+            is_restored = view.address == self._own_address and _has_restored_status(previous, view)
+            newer_view = (
+                msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
+            )
+            sightings[view.address] = merge_view(previous, newer_view, self.speed, request_time_s)
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
 
@@ -210,6 +294,8 @@ class SightingLog:
             settings = {"speed": self.speed, "boot_id": self._boot_id}
             if abs(clock_offset_s - stored_settings.get("clock_offset_s", 0)) >= MIN_CLOCK_STEP_S:
                 settings["clock_offset_s"] = clock_offset_s
+            if changed_rows:
+                settings["stored_at"] = time.time()
             changed_settings = settings.items() - stored_settings.items()
             database.executemany("REPLACE INTO settings VALUES (?, ?)", changed_settings)
 
