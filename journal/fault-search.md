@@ -146,7 +146,7 @@ before its own restart. The one late gone report of the run at `97ca41b` is not 
 
 ### Wrong answers of seeds from 4000000
 
-Each row is one search of fresh `tiny` seeds, stopped by hand and counted to its last failure.
+Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped by hand, and are counted to their last failure.
 
 | First seed | Commit | Seeds | Failed | Messages | Cells |
 |---|---|---|---|---|---|
@@ -154,6 +154,8 @@ Each row is one search of fresh `tiny` seeds, stopped by hand and counted to its
 | 4010000 | `b99e3a5` | 1,642 | 66 | 4010595, 4012037 | 4012071 |
 | 4020000 | `eb33d81` | 2,566 | 91 | 4020646 | 4020034, 4020927 |
 | 4030000 | `ca0e0e7` | 1,896 | 59 | 4031590 | 4030053 |
+| 4040000 | `5324ed2` | 900 | 30 | 4040410, 4041110 | |
+| 4050000 | `cd7f921` | 2,599 | 78 | 4052100 | |
 
 | Seeds | Cause | State |
 |---|---|---|
@@ -161,7 +163,9 @@ Each row is one search of fresh `tiny` seeds, stopped by hand and counted to its
 | 4000587 | [An old wipe of the sender](bug-gap-notice-after-old-wipe.md) | Fixed |
 | 4031590 | [A restart of the reader](bug-gap-notice-after-reader-restart.md) | Fixed |
 | 4020646, 4210604 | [The only holder is a weak radio](bug-gap-notice-for-silent-holder.md), which needs minutes for the fragments of one message | Open |
-| 4010595, 4012037, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | Open |
+| 4041110 | The sender restarted every 6 s, and so sent no frame for 768 s | Open |
+| 4040410 | Two holders at the end of a chain of radios had not offered the message 413 s after the heal | Open |
+| 4010595, 4012037, 4052100, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | Open |
 | 920720 | At `ca0e0e7` it only misses convergence | Not traced |
 
 A shorter wait would turn the row of 4010595 into that of 4020646, so it was not tried.
