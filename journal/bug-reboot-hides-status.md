@@ -23,7 +23,8 @@ the write must also be above the session on its disk.
 takes 3 bytes.
 
 **Limit.** If a reader has missed two boots of a dead owner, and every holder has restarted, nothing proves the order. The
-reader keeps the older status.
+reader keeps the older status. [One boot](bug-republished-status-not-shown.md) is enough if the status was set before it. An
+[equal epoch](bug-equal-epoch-hides-status.md) can still hide an acknowledged status.
 
 **Tests.** `test_status_is_shown_if_a_later_session_never_republishes_it`,
 `test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts`, whose case of two boots is an expected failure, and

@@ -2,11 +2,11 @@
 
 import pytest
 
-from cellmesh.node.writes import StatusWrite
+from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.cells.rows import STATUS, Form
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import CellAcknowledged, OwnerGone
-from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.entries import CellWrite, Session
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.wire.frames import Update
@@ -211,3 +211,85 @@ def test_earlier_session_is_not_shown_below_the_epoch_from_before_the_boot(ana, 
     ben.merge_entries(write)
     assert ben.state.replica.get_state(address) is OwnerState.ALIVE
     assert STATUS not in ben.state.replica.get_cells(address, ben.now_us)
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+@pytest.mark.parametrize("partition", [["ben"], ["ana", "cho"]], ids=["reader", "owner"])
+def test_evidence_that_withdraws_a_gone_report_brings_the_last_cells(
+    start_mesh, partition, has_moved
+):
+    mesh = start_mesh(duration_s=2100)
+    position = mesh.write_cell("ana", PositionWrite(45.001, -120.001))
+    mesh.write_cell("ana", StatusWrite("all clear"))
+    mesh.advance(60)
+    mesh.apply_action("partition", partition)
+    mesh.advance(600)
+    if has_moved:
+        position = mesh.write_cell("ana", PositionWrite(45.003, -120.002))
+    copies = position, mesh.write_cell("ana", StatusWrite(LAST_STATUS))
+    mesh.advance(90)
+    mesh.apply_action("crash", ["ana"])
+    wait_until_gone(mesh, 300)
+    mesh.apply_action("heal")
+    mesh.advance(180)
+    assert tuple(mesh.read_cell("ben", "ana", copy.kind) for copy in copies) == copies
+    assert mesh.finish().violations == []
+
+
+def test_second_gone_report_passes_on_a_status_that_no_row_vouched_for(ana, ben):
+    address, replica = ana.session.owner, ben.state.replica
+    expected = ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    ben.merge_entries(ana.session)
+    replica.note_evidence([address], 60 * SECOND_US, 60 * SECOND_US)
+    ben.now_us = 1000 * SECOND_US
+    replica.expire_owners(ben.now_us)
+    replica.note_evidence([address], 600 * SECOND_US, ben.now_us)
+    ben.merge_entries(ana.state.store.get_entry(("cell", address, STATUS)), created_us=0)
+    assert replica.get_state(address) is OwnerState.CATCHING_UP
+    replica.expire_owners(1500 * SECOND_US)
+    assert replica.get_state(address) is OwnerState.GONE
+    assert expected in ben.context.effects.shown_copies
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-republished-status-not-shown.md"
+)
+def test_republished_status_is_shown_after_its_holder_restarts(ana, ben):
+    address = ana.session.owner
+    key = ("cell", address, STATUS)
+    ana.state.owner.write_cell(0, STATUS, "all clear")
+    ben.merge_entries(ana.state.store.get_entry(key), created_us=0)
+    ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    ben.now_us = 300 * SECOND_US
+    ben.merge_entries(ana.boot_successor().state.store.get_entry(key), created_us=DISTANT_PAST_US)
+    assert ben.state.replica.get_cells(address, ben.now_us)[STATUS].copy.value == LAST_STATUS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-equal-epoch-hides-status.md"
+)
+def test_status_under_the_epoch_of_a_lost_session_is_shown_if_acknowledged(ana, ben):
+    address = ana.session.owner
+    lost = Session(address, ana.session.epoch, ana.session.session_id - 1)
+    ben.merge_entries(CellWrite(lost, STATUS, 1, "all clear", 1), created_us=0)
+    copy = ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    ben.merge_entries(ana.state.store.get_entry(("cell", address, STATUS)), created_us=0)
+    for key in (ana.session.key, ("cell", address, STATUS)):
+        ana.state.acknowledge_entry(ben.state.store.get_entry(key))
+    shown = ben.state.replica.get_cells(address, ben.now_us)[STATUS].copy
+    assert shown == copy or CellAcknowledged(copy) not in ana.take_events()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restarted-holder-omits-position.md"
+)
+def test_last_position_is_shown_after_its_holders_restart(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("partition", ["ben"])
+    copy = mesh.write_cell("ana", PositionWrite(45.003, -120.002))
+    mesh.wait_until(lambda: mesh.read_cell("ridge", "ana", copy.kind) == copy, 120)
+    mesh.apply_action("crash", ["ana", "ridge", "cho"])
+    mesh.apply_action("start", ["ridge", "cho"])
+    mesh.apply_action("heal")
+    mesh.advance(500)
+    assert mesh.read_cell("ben", "ana", copy.kind) == copy

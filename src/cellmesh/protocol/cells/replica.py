@@ -7,7 +7,7 @@ The node holds the session with the highest epoch, but shows a cell of it only i
   Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs.
   A text cell that names that session as its parent proves the same;
 - the cell was current at some time since this node's boot, so it is not older than what the node
-  showed before, and since the owner last timed out; and
+  showed before, and since the owner's last timeout (`_get_required_cell_us`); and
 - the node knows of no later write, which the owner's disk may have lost.
 """
 
@@ -243,7 +243,10 @@ class Replica:
         next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
             if (expiry_us := self._get_expiry_us(address)) <= now_us:
+                was_gone = (record := self.records[address]) and record.required_cell_us
                 self._report_gone(address, now_us)
+                if record and was_gone:
+                    self._report_late_cells(record)
                 continue
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
@@ -357,10 +360,23 @@ class Replica:
             shown = self._shown_rows.get_cell(record.session.owner, kind)
             if cell.sequence < max(lost_stamp, 0 if shown is None else shown.get_min_stamp(cell)):
                 return False
-        since_us = 0 if is_late else record.required_cell_us
+        since_us = 0 if is_late else self._get_required_cell_us(record, kind)
         return record.written_us[kind] >= since_us or (
             record.full_row_us >= since_us and self._has_text_cells(record, (kind,))
         )
+
+    def _get_required_cell_us(self, record: OwnerRecord, kind: int) -> int:
+        """Return the time since which the held cell must have been current.
+
+        An owner that died before the gone report has no later row. The start of the timeout is
+        then enough. So it is for any cell that is new to this node's clients.
+        """
+        shown, report_us = record.shown_cells.get(kind), record.required_cell_us
+        is_new = shown is None or shown[:2] != (record.session, record.cells[kind])
+        is_silent = self.heard_us[record.session.owner] < report_us
+        if (is_new or is_silent) and self._has_text_cells(record, (kind,)):
+            return max(0, report_us - GONE_TIMEOUT_US + 1)
+        return report_us
 
     def _may_show_earlier_write(
         self, record: OwnerRecord, write: CellWrite, created_us: int
