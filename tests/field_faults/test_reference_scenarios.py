@@ -7,6 +7,7 @@ import pytest
 
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.scaling import scale_messages
 from cellmesh.simulation.runner import run_scenario
 from cellmesh.simulation.setup import RunSetup
 
@@ -29,7 +30,9 @@ def test_telemetry_of_millbrook_is_not_starved(tmp_path):
 
 
 def test_surge_gets_its_messages_through(tmp_path):
-    assert run_reference(tmp_path, "surge", 4500, seed=2)["message_delivery_ratio"] > 0.999
+    scenario = truncate_scenario(scale_messages(load_scenario("millbrook"), 3), 3000)
+    summary = run_scenario(RunSetup(scenario), tmp_path / "run").summary
+    assert summary["message_delivery_ratio"] > 0.999
 
 
 @expect_failure("false-gone")
@@ -57,6 +60,10 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
 
 
 @expect_failure("slow-convergence")
+def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
+    assert run_reference(tmp_path, "thousand", 1000)["message_delivery_ratio"] == 1
+
+
 @pytest.mark.parametrize("case", [("thousand", 1200, 3), ("churn", 4500, 2)], ids=str)
 def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path, case):
     assert run_reference(tmp_path, *case)["message_delivery_ratio"] == 1
