@@ -10,4 +10,5 @@ The round has four. One that was cut off before it handed in does not count.
 
 | Session | Date | Work |
 |---|---|---|
-| 1 | 2027-01-09 | All `bug-*.md` files so far. It includes the work of one try that was cut off. |
+| 1 | 2027-01-09 | The bugs known at `5bce3e4`, and the first testers' finds. It includes the work of one try that was cut off. |
+| 2 | 2027-01-09 | The collapse under overload, a dead radio's last values, and the finds of six more testers. |

@@ -55,23 +55,26 @@ present figures.
 
 ## Gain and cost of all the protocol's fixes
 
-Whole runs, worst of seeds 1 to 3, before (`526bfea`) and after (`c375938`).
+Whole runs, worst of seeds 1 to 3: before (`526bfea`), with fixes 1 to 5 (`c375938`), and with all of them and those of the
+[collapse under overload](bug-overload-collapse.md) (`f82124d`).
 
 | Scenario | False gone | Delivered | Position p95 (s) |
 |---|---|---|---|
-| `millbrook` | 647 to 0 | 1 to 1 | 209 to 330 |
-| `settle` | 5,099 to 0 | 1 to 1 | |
-| `wide` | 8,558 to 0 | 0.99986 to 0.99975 | 790 to 1,007 |
-| `churn` | 11,983 to 45 | 0.99694 to 0.99979 | 1,172 to 2,815 |
-| `implosion` | 9,701 to 1,037 | 1 to 1 | |
-| `thousand` | 1,295,570 to 1,081 | 0.99998 to 0.99996 | 2,596 to 3,636 |
-| `surge` | 212,681 to 37,974 | **0.95341 to 0.83492** | 2,239 to 4,147 |
+| `millbrook` | 647, 0, 0 | 1, 1, 1 | 209, 330, 382 |
+| `settle` | 5,099, 0, 0 | 1, 1, 1 | |
+| `wide` | 8,558, 0, 0 | 0.99986, 0.99975, 0.99998 | 790, 1,007, 991 |
+| `churn` | 11,983, 45, 102 | 0.99694, 0.99979, 1 | 1,172, 2,815, 2,902 |
+| `implosion` | 9,701, 1,037, 414 | 1, 1, 1 | |
+| `thousand` | 1,295,570, 1,081, **5,454** | 0.99998, 0.99996, 0.99998 | 2,596, 3,636, 2,857 |
+| `surge` | 212,681, 37,974, 204 | 0.95341, 0.83492, 0.99998 | 2,239, 4,147, 2,678 |
 
-**The loss on `surge` is an untraced regression.** The runs of 2,400 s, which delivered 0.998, ended too early to show
-it. The likely cause is that liveness sets precede messages and grow under overload; admission of requests is another
-candidate. Measure whole runs of `surge` before the next change.
+The rise on `thousand` is one seed, on which about 500 readers reported nine owners gone just after 900 s. It is not traced. The other
+seeds have 1,159 and 508, and an earlier commit with the same fixes had 1,086 on that seed. Nearly all fall between 900 and 1,300 s.
 
 ## What remains
+
+On `implosion`, one truck drives among the other partition's repeaters. It hears distant ones of its own, which do not hear it, and tries
+one after another as its parent for ten minutes before it names a radio. Fix 7 did not remove that report.
 
 On `thousand`, a cycle takes 251 s and the cold start over 25 minutes, so one lost report exceeds the budget.
 On `churn`, the remaining reports are at a few readers. A dead owner and one whose frames are all lost look

@@ -21,9 +21,9 @@ report takes another 2.2 laps. On `district` that is 37 + 76 + 29 s, and a lap o
 On `millbrook` the cycle alone takes 183 s. The last rows are 640 times 55 bits, and a turn reaches 69% of the nodes,
 so each is sent about nine times: 317 kbit. All turns together carry about 1.3 kbit/s, so that takes over 240 s.
 
-Messages share those turns. On `churn`, wiped nodes fetch their history, messages take a third of the turns, and
-up to 2 deliveries in 10,000 are still missing after 300 s of quiet; on `thousand` (1,800 s), 5 in 1,000.
+Messages share those turns. After 300 s of quiet, one seed in three of `surge`, `wide` and `thousand` lacks
+about 2 deliveries in 100,000; `thousand` ended at 1,000 s lacks 24.
 The checker finds none of them lost.
 
 Tests: `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
-`test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet`.
+`test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet`.
