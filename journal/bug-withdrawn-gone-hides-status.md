@@ -9,9 +9,9 @@ gone report. The reader said `catching_up`, with no cells, for ten minutes, and 
 **Cause.** After a gone report, a cell had to be written or vouched for since that report. An owner that died before it has no such
 proof. Its evidence was recent enough to withdraw the report, and late cells went to subscribers only for gone owners.
 
-**Fix.** Proof from the 15 minutes before the report is enough for a text cell that is new to the reader, and for a hidden cell of an owner
-with no evidence since the report. A text cell must not be older than the held row says. A second gone report passes on the text cells
-that are still unshown. A [new position stays unshown](bug-withdrawn-gone-hides-position.md).
+**Fix.** Proof from the 15 minutes before the report is enough for a cell that is new to the reader, and for any cell of an owner
+with no evidence since the report. A text cell must not be older than the held row says. A second gone report passes on the cells
+that are still unshown.
 
 Accepting that proof for every cell was rejected: an old row would make a returning owner's replaced cells readable again.
 

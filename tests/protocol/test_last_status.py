@@ -3,7 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, STATUS, Form
+from cellmesh.protocol.cells.rows import STATUS, Form
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import CellAcknowledged, OwnerGone
 from cellmesh.protocol.entries import CellWrite, Session
@@ -213,26 +213,10 @@ def test_earlier_session_is_not_shown_below_the_epoch_from_before_the_boot(ana, 
     assert STATUS not in ben.state.replica.get_cells(address, ben.now_us)
 
 
-@pytest.mark.parametrize(
-    ("has_moved", "kind"),
-    [
-        (False, STATUS),
-        (False, POSITION),
-        (True, STATUS),
-        pytest.param(
-            True,
-            POSITION,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-withdrawn-gone-hides-position.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_moved", [False, True])
 @pytest.mark.parametrize("partition", [["ben"], ["ana", "cho"]], ids=["reader", "owner"])
 def test_evidence_that_withdraws_a_gone_report_brings_the_last_cells(
-    start_mesh, partition, has_moved, kind
+    start_mesh, partition, has_moved
 ):
     mesh = start_mesh(duration_s=2100)
     position = mesh.write_cell("ana", PositionWrite(45.001, -120.001))
@@ -242,13 +226,13 @@ def test_evidence_that_withdraws_a_gone_report_brings_the_last_cells(
     mesh.advance(600)
     if has_moved:
         position = mesh.write_cell("ana", PositionWrite(45.003, -120.002))
-    copies = {POSITION: position, STATUS: mesh.write_cell("ana", StatusWrite(LAST_STATUS))}
+    copies = position, mesh.write_cell("ana", StatusWrite(LAST_STATUS))
     mesh.advance(90)
     mesh.apply_action("crash", ["ana"])
     wait_until_gone(mesh, 300)
     mesh.apply_action("heal")
     mesh.advance(180)
-    assert mesh.read_cell("ben", "ana", kind) == copies[kind]
+    assert tuple(mesh.read_cell("ben", "ana", copy.kind) for copy in copies) == copies
     assert mesh.finish().violations == []
 
 

@@ -246,7 +246,7 @@ class Replica:
                 was_gone = (record := self.records[address]) and record.required_cell_us
                 self._report_gone(address, now_us)
                 if record and was_gone:
-                    self._report_late_cells(record, TEXT_KINDS)
+                    self._report_late_cells(record)
                 continue
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
@@ -369,13 +369,12 @@ class Replica:
         """Return the time since which the held cell must have been current.
 
         An owner that died before the gone report has no later row. The start of the timeout is
-        then enough for a hidden cell. It is always enough for a new text cell.
+        then enough. So it is for any cell that is new to this node's clients.
         """
         shown, report_us = record.shown_cells.get(kind), record.required_cell_us
         is_new = shown is None or shown[:2] != (record.session, record.cells[kind])
         is_silent = self.heard_us[record.session.owner] < report_us
-        accepts_earlier_proof = kind in TEXT_KINDS if is_new else is_silent
-        if accepts_earlier_proof and self._has_text_cells(record, (kind,)):
+        if (is_new or is_silent) and self._has_text_cells(record, (kind,)):
             return max(0, report_us - GONE_TIMEOUT_US + 1)
         return report_us
 
@@ -481,11 +480,11 @@ class Replica:
             self._late_addresses.add(address)
             self.next_expiry_us = min(self.next_expiry_us, now_us)
 
-    def _report_late_cells(self, record: OwnerRecord, kinds: Sequence[int] = CELL_KINDS) -> None:
+    def _report_late_cells(self, record: OwnerRecord) -> None:
         """Pass on the cells that arrived after a gone report. Their owner stays gone."""
         session, late_kinds = record.session, []
-        for kind in kinds:
-            cell, shown = record.cells[kind], record.shown_cells.get(kind)
+        for kind, cell in enumerate(record.cells):
+            shown = record.shown_cells.get(kind)
             is_new = shown is None or shown[:2] != (session, cell)
             if cell is not None and is_new and self._may_show(record, kind, is_late=True):
                 self._store_shown_cell(record, kind, session, cell, record.written_us[kind])
