@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 from audit import record
 from audit.record import Outcome, Recorder
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
-from cellmesh.client.model import CellName, CellWrite, LateCells, NodeView, SentMessage, Topic
+from cellmesh.client.model import CellName, CellWrite, NodeView, SentMessage, Topic
 
 T = TypeVar("T")
 
@@ -112,7 +112,7 @@ class RecordingClient:
             try:
                 while not stop_event.is_set():
                     change = subscription.read_change(_STOP_POLL_INTERVAL_S)
-                    if change and not isinstance(change, LateCells):
+                    if change:
                         self._recorder.add_event(self._convert_change(change, subscribed_s))
             except UnavailableError:
                 self._recorder.add_event(record.Disconnect(self.name, self._recorder.get_time_s()))

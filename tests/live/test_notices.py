@@ -120,11 +120,9 @@ def test_subscriber_gets_a_late_status_without_a_return_of_its_owner(mesh):
         ana.send_message("ben", "emit last status and gone")
         with ana.subscribe(["nodes"]) as subscription:
             ana.send_message("ben", "emit late status")
-            change = next(
-                each for each in subscription if getattr(each, "node", each).name == "ben"
-            )
+            change = next(each for each in subscription if each.name == "ben")
         assert ana.get_node("ben").status is None
-    assert (change.node.state, change.node.status.value) == ("gone", "need help")
+    assert (change.state, change.late_cells.status.value) == ("gone", "need help")
 
 
 def test_large_epoch_passes_through_api(mesh):
