@@ -420,7 +420,6 @@ def test_row_in_one_cell_above_the_header_is_refused(row, load_nodes):
         load_nodes([[row], HEADER, RADIO])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-spaced-row-read-as-title.md")
 def test_space_separated_event_above_the_header_is_refused(create_directory):
     with pytest.raises(InputError, match=":1: the row has data"):
         load_scenario(create_directory({"events.csv": "600 quiet\ntime_s,action\n10,heal\n"}))
@@ -470,8 +469,58 @@ def test_ditto_marks_after_compass_angles_are_refused(position, create_directory
         load_scenario(create_directory({"nodes.csv": text}) / "nodes.csv")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-spaced-row-read-as-title.md")
 def test_space_separated_message_between_tables_is_refused(create_directory):
     text = f"{MESSAGES_CSV}\n9 anna #all stop\n{MESSAGES_CSV}"
     with pytest.raises(InputError, match=":4: "):
         load_scenario(create_directory({"messages.csv": text}))
+
+
+SPACED_NODES_CSV = NODES_CSV + "Ben Lee,handheld,39.31,-121\n"
+TABLES = {
+    "events.csv": "time_s,action,nodes,value,notes\n10,heal\n",
+    "messages.csv": MESSAGES_CSV,
+    "links.csv": "from,to,rssi,blocked,notes\nanna,Ben Lee,-90\n",
+    "tracks.csv": "name,time_s,lat,lon\nanna,5,39.3,-121\n",
+}
+TITLE_LAYOUTS = ["{title}\n{table}", "{table}\n{title}\n{table}"]
+
+
+@pytest.mark.parametrize("layout", TITLE_LAYOUTS)
+@pytest.mark.parametrize(
+    ("file_name", "row"),
+    [
+        ("events.csv", "600 loss 0.3"),
+        ("events.csv", '600 partition anna "Ben Lee"'),
+        ("events.csv", "600 status Ben Lee on scene (north)"),
+        ("messages.csv", "9 s Ben Lee anna pull back" + " now" * 40),
+        ("links.csv", "Ben Lee anna -95 dBm"),
+        ("links.csv", "anna ben lee yes"),
+        ("tracks.csv", "Ben Lee 60 39.32 -121.01"),
+    ],
+)
+def test_space_separated_row_with_node_names_is_refused(file_name, row, layout, create_directory):
+    text = layout.format(title=row, table=TABLES[file_name])
+    line_number = text.splitlines().index(row) + 1
+    with pytest.raises(InputError, match=f"{file_name}:{line_number}: "):
+        load_scenario(create_directory({"nodes.csv": SPACED_NODES_CSV, file_name: text}))
+
+
+@pytest.mark.parametrize(
+    ("file_name", "title"),
+    [
+        ("events.csv", "2026 crash drill"),
+        ("events.csv", "2nd partition"),
+        ("messages.csv", "2026 anna radio traffic"),
+        ("messages.csv", "anna #all messages"),
+        ("links.csv", "anna Ben Lee survey"),
+        ("links.csv", "anna to Ben Lee 2026"),
+        ("tracks.csv", "anna 2026"),
+        ("tracks.csv", "anna 1 August 2026"),
+        ("tracks.csv", "anna 2026-08-01 08:00 - 17:00"),
+    ],
+)
+def test_title_with_node_names_above_the_header_is_skipped(file_name, title, create_directory):
+    directory = create_directory({"nodes.csv": SPACED_NODES_CSV, file_name: TABLES[file_name]})
+    expected = load_scenario(directory)
+    (directory / file_name).write_text(f"{title}\n{TABLES[file_name]}")
+    assert load_scenario(directory) == expected

@@ -10,6 +10,7 @@ from cellmesh.scenario.lifecycle import InvalidTransitionError, NodeLifecycle, N
 from cellmesh.scenario.model import Action, Event
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import quote_value
+from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
 EVENT_SCHEMA = Schema(
@@ -76,6 +77,7 @@ def parse_event(row: Row, lookup: NodeLookup) -> Event | None:
 
 def read_events(path: Path, lookup: NodeLookup) -> tuple[Event, ...]:
     table = read_table(path, EVENT_SCHEMA)
+    refuse_spaced_rows(table, lookup)
     entries = [(row, event) for row in table.rows if (event := parse_event(row, lookup))]
     table.errors.raise_errors()  # An invalid row would make valid transitions after it fail.
     entries.sort(key=lambda entry: entry[1].time_s)

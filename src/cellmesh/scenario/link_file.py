@@ -10,6 +10,7 @@ from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.model import Link, RadioConfig
 from cellmesh.scenario.names import NodeLookup
+from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
 MEASUREMENT_RANGES = {"path_loss_db": (0, 250), "rssi_dbm": (-160, -10), "snr_db": (-32, 32)}
@@ -53,6 +54,7 @@ def parse_path_loss_db(row: Row, tx_power_dbm: int, radio: RadioConfig) -> float
 def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link, ...]:
     """Path loss is reciprocal, so a pair gets the mean of its rows in both directions."""
     table = read_table(path, LINK_SCHEMA)
+    refuse_spaced_rows(table, lookup)
     errors = table.errors
     losses_db: defaultdict[tuple[int, int], list[float]] = defaultdict(list)
     for row in table.rows:

@@ -8,6 +8,7 @@ from cellmesh.scenario.header import Schema
 from cellmesh.scenario.model import Message
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import format_suggestion, quote_value
+from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
 MESSAGE_SCHEMA = Schema(
@@ -38,6 +39,7 @@ def read_messages(path: Path, lookup: NodeLookup) -> tuple[Message, ...]:
     channels = {channel for node in lookup.nodes for channel in node.channels}
     messages = []
     table = read_table(path, MESSAGE_SCHEMA)
+    refuse_spaced_rows(table, lookup)
     try_call = table.errors.try_call
     for row in table.rows:
         time_s = try_call(0, row.parse_number, "time_s", 0, limits.MAX_TIME_S)

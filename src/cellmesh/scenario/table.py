@@ -116,6 +116,7 @@ class Table:
         self.schema = schema
         self.errors = ErrorLog()
         header = self._index_header(grid.header_location, grid.header)
+        self.first_header = header
         self.columns = header.columns  # Those of the first header.
         # The first pass keeps no rows, so that an oversized file is refused quickly.
         data_rows = (row for row in self._iterate_rows() if not self._is_header(row[1]))
@@ -124,10 +125,10 @@ class Table:
                 f"the file exceeds the limit of {schema.max_row_count:,} rows"
             )
         self.rows: list[Row] = []
-        title_locations = []
+        self.title_rows: list[Row] = []  # Skipped, above any header.
         for line_number, cells in self._iterate_rows():
             if self._is_header(cells):
-                title_locations += self._remove_title_rows()
+                self.title_rows += self._remove_title_rows()
                 if cells != header.cells:
                     header = self._index_header(self.locate_line(line_number), cells)
             elif self._has_merged_fields(header, cells):
@@ -144,6 +145,7 @@ class Table:
                 )
             else:
                 self.rows.append(Row(self, header, line_number, cells))
+        title_locations = [row.location for row in self.title_rows]
         warn_of_skipped(title_locations, "row", "of a title between tables")
         if grid.sheet_title:
             self._validate_workbook_cells()
@@ -188,7 +190,7 @@ class Table:
             rows[1:] = [row for row in rows[1:] if not is_free_text(row, header.column_count)]
         return sum(resembles_data_row(self.schema, header.columns, row) for row in rows) > 1
 
-    def _remove_title_rows(self) -> list[Location]:
+    def _remove_title_rows(self) -> list["Row"]:
         """Remove the last rows if they follow a blank row and have one cell each."""
         start_index = len(self.rows)
         for index in range(len(self.rows) - 1, 0, -1):
@@ -202,9 +204,9 @@ class Table:
                 break
             if row.line_number > self.rows[index - 1].line_number + 1:
                 start_index = index
-        locations = [row.location for row in self.rows[start_index:]]
+        title_rows = self.rows[start_index:]
         del self.rows[start_index:]
-        return locations
+        return title_rows
 
     def _is_header(self, cells: list[str]) -> bool:
         return cells == self.grid.header or is_header(self.schema, cells)
@@ -285,8 +287,12 @@ def select_table(path: Path, grids: Sequence[Grid], schemas: Sequence[Schema]) -
                 f"the row has data, but is above the header on line "
                 f"{table.grid.header_location.line_number}; move the header to the top",
             )
-        elif has_coordinates or has_enough_values(schema, title.header):
+            continue
+        if has_coordinates or has_enough_values(schema, title.header):
             skipped_locations.append(title.header_location)
+        if title.delimiter == table.grid.delimiter:
+            line_number = title.header_location.line_number
+            table.title_rows.append(Row(table, table.first_header, line_number, title.header))
     warn_of_skipped(skipped_locations, "row", "above the header")
     return table
 

@@ -23,6 +23,7 @@ from cellmesh.scenario.recordings import (
     skip_unset_clock,
 )
 from cellmesh.scenario.source import warn_of_skipped
+from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
 TRACK_SCHEMA = Schema(
@@ -51,6 +52,7 @@ def parse_time_s(row: Row) -> float:
 
 def read_track_table(path: Path, lookup: NodeLookup) -> TrackFile:
     table = read_table(path, TRACK_SCHEMA, POSITION_LOG_SCHEMA)
+    refuse_spaced_rows(table, lookup)
     errors = table.errors
     file_node_index = lookup.find_index(path.stem)
     headers = {row.header.location: row.header.columns for row in table.rows}
