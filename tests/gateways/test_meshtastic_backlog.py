@@ -29,6 +29,10 @@ from tests.support.live_mesh import (
 from tests.support.meshtastic_client import BASE, BEN, Error, create_admin_packet, open_client
 
 READER_DURATION_S = MIN_READER_DURATION_S + TIMER_INTERVAL_S
+# As beee6b0 encodes `meshtastic-ADDRESS.json`.
+RELEASED_STATE = (
+    '{"position":["580bcbadbca1f983",2,1799475891.25],"expired_message_ids":[],"format_version":1}'
+)
 
 
 def start_gateway(stub_node):
@@ -406,12 +410,42 @@ def test_unanswered_packet_of_an_earlier_command_prevents_no_label(stub_node):
         assert read_backlog(gateway, stub_node) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-removes-earlier-label.md"
-)
 def test_restore_that_loses_the_last_read_entry_keeps_the_other_labels(stub_node):
     for text in ("in the backup", "after the backup"):
         stub_node.deliver_message(1, "base", text)
     with start_gateway(stub_node) as gateway:
+        stub_node.inbox = stub_node.inbox[:1]
+        assert read_all_texts(gateway, stub_node) == ["[earlier] in the backup"]
+
+
+def test_only_read_texts_have_a_label_after_each_of_two_restores(stub_node):
+    with start_gateway(stub_node) as gateway:
+        for text in ("in both backups", "unread"):
+            stub_node.deliver_message(1, "base", text)
+        first_backup, stub_node.inbox = stub_node.inbox, stub_node.inbox[:1]
+        for text in ("in the second backup", "in no backup"):
+            stub_node.deliver_message(1, "base", text)
+        second_backup = stub_node.inbox[:2]
+        with open_reader(gateway) as client:
+            assert [read_entry(client) for _ in range(3)][-1] == "in no backup"
+            time.sleep(MIN_READER_DURATION_S)
+        assert read_backlog(gateway, stub_node) == []
+    stub_node.inbox = first_backup
+    with start_gateway(stub_node) as gateway:
+        assert read_all_texts(gateway, stub_node) == ["[earlier] in both backups", "unread"]
+        stub_node.inbox = second_backup
+        assert read_backlog(gateway, stub_node) == []
+
+
+def test_state_file_without_entry_ids_keeps_its_labels_across_a_restore(stub_node):
+    for text in ("in the backup", "after the backup"):
+        stub_node.deliver_message(1, "base", text)
+    state = json.loads(RELEASED_STATE)
+    state["position"][2] = stub_node.inbox[1].received_at
+    (stub_node.data_directory / "gateways").mkdir()
+    (stub_node.data_directory / "gateways" / "meshtastic-0.json").write_text(json.dumps(state))
+    stub_node.deliver_message(1, "base", "unread")
+    with start_gateway(stub_node) as gateway:
+        assert read_backlog(gateway, stub_node) == ["unread"]
         stub_node.inbox = stub_node.inbox[:1]
         assert read_all_texts(gateway, stub_node) == ["[earlier] in the backup"]

@@ -14,10 +14,14 @@ from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 
+EntryId = tuple[int, float]  # An inbox entry's `cursor` and `received_at`.
+
 
 class ReadState(msgspec.Struct, frozen=True):
     position: InboxPosition = INBOX_START  # Of the last entry that was read.
     expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
+    # Of every read entry. They still apply if a restore loses the entry at `position`.
+    entry_ids: frozenset[EntryId] = frozenset()
     format_version: Literal[1] = 1
 
     def verify_cursor(self, node: NodeClient) -> int:
@@ -46,6 +50,19 @@ class Backlog:
         if position.cursor and position.received_at is None:  # As earlier releases stored it.
             position = _read_start_position(locator, position)
             self.set_state(msgspec.structs.replace(self.read_state, position=position))
+        if position.cursor > len(self.read_state.entry_ids):
+            self._add_entries_before_position()
+
+    def _add_entries_before_position(self) -> None:
+        with (
+            contextlib.suppress(UnavailableError, RequestRefusedError),
+            self._locator.connect() as node,
+        ):
+            state = self.read_state
+            entry_ids = [(item.cursor, item.received_at) for item in node.read_inbox()]
+            if state.position[1:] in entry_ids:
+                read_ids = state.entry_ids.union(entry_ids[: state.position.cursor])
+                self.set_state(msgspec.structs.replace(state, entry_ids=read_ids))
 
     def set_state(self, state: ReadState) -> None:
         with self._lock:
@@ -57,7 +74,8 @@ class Backlog:
         stored, position = self.read_state, state.position
         if position.cursor == 0 or position.inbox_id == stored.position.inbox_id:
             position = max(position, stored.position, key=lambda each: each.cursor)
-        self.set_state(ReadState(position, stored.expired_message_ids | state.expired_message_ids))
+        message_ids = stored.expired_message_ids | state.expired_message_ids
+        self.set_state(ReadState(position, message_ids, stored.entry_ids | state.entry_ids))
 
     def replace_missing_file(self) -> None:
         """After a restore of the data directory, the next gateway must not act as the first."""

@@ -23,7 +23,7 @@ from cellmesh.gateways.follower import (
     NodeFollower,
     NodeLocator,
 )
-from cellmesh.gateways.meshtastic.backlog import Backlog, ReadState
+from cellmesh.gateways.meshtastic.backlog import Backlog, EntryId, ReadState
 from cellmesh.gateways.meshtastic.commands import (
     PacketRefusedError,
     Write,
@@ -68,6 +68,7 @@ class Session(NodeFollower):
         self._backlog = backlog
         self._initial_read_state = ReadState()
         self._max_earlier_cursor = 0
+        self._forwarded_entry_ids: list[EntryId] = []  # In the order of their forwarding.
         self._waiting_clients = waiting_clients
         self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
         self._connection = connection
@@ -140,7 +141,12 @@ class Session(NodeFollower):
                 if isinstance(change, SentMessage):
                     self._report_expiry(node, change)
             elif isinstance(change, InboxItem):
-                is_earlier = change.cursor <= self._max_earlier_cursor
+                entry_id = (change.cursor, change.received_at)
+                self._forwarded_entry_ids.append(entry_id)
+                is_earlier = (
+                    change.cursor <= self._max_earlier_cursor
+                    or entry_id in self._initial_read_state.entry_ids
+                )
                 payload = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
                 self._forward_text(node, payload, change.sender_address, sent_at)
@@ -159,7 +165,15 @@ class Session(NodeFollower):
         if (read_state := self._read_tracker.read_state) is not None:
             with self._backlog.closing_lock:
                 if not self._connection.wait_for_reset():
-                    self._backlog.merge_state(read_state)
+                    self._backlog.merge_state(self._add_entry_ids(read_state))
+
+    def _add_entry_ids(self, state: ReadState) -> ReadState:
+        """Return `state` with the entries that were forwarded up to its position."""
+        for count, entry_id in enumerate(self._forwarded_entry_ids, 1):
+            if entry_id == state.position[1:]:
+                entry_ids = frozenset(self._forwarded_entry_ids[:count])
+                return msgspec.structs.replace(state, entry_ids=entry_ids)
+        return state
 
     def _list_own_packets(self) -> list[UnacknowledgedPacket]:
         return [each for each in self._unacknowledged_packets if each not in self._retained_packets]
