@@ -26,12 +26,11 @@ record changes if one of these shows another owner:
 | The sender of the own messages, or the recipient of a direct message in the inbox | Those of `dd29bf4` with such a message |
 | An `inbox_id` that another node's watermark has | A mesh that has run since its upgrade from `dd29bf4` |
 | A record format from before the mesh was created | Meshes with `first_record_format` in `mesh.json` |
+| Direct messages to or from the node, and walk-ins' public keys, none of which fits this mesh's keys | Those with such a message, or with a walk-in of the same machine |
 
-**Test:** `tests/live/test_backup.py`, each test with `refused` in its name.
+**Test:** `tests/live/test_backup.py`, each test with `refused` or `another_mesh` in its name.
 
-**Open:** A database without any of these is accepted. Such a
-database holds no key and no `mesh_id`. Unless it has a direct message or a walk-in's public key, the
-same address of two meshes of one scenario can store the same bytes, so no check can tell them apart.
-Those two cases are not checked. Refusing every unproven backup would refuse a node's own, which must
-open. `test_earlier_backup_of_the_same_address_is_refused_by_another_earlier_mesh` is an expected
-failure.
+**Impossible:** A database without any of these is accepted. Nothing in it depends on a key or on the
+`mesh_id`, so the same address of two meshes of one scenario can store the same bytes, and no check can
+tell them apart. Refusing every unproven backup would refuse a node's own, which must
+open. `test_earlier_backup_without_any_key_is_refused_by_another_mesh` is an expected failure.

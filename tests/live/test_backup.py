@@ -1,5 +1,6 @@
 """The backup and restore procedures of docs/live-mesh.md."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -8,6 +9,8 @@ import tarfile
 import pytest
 
 from cellmesh.client import UnavailableError
+from cellmesh.protocol.effects import StoreRecord
+from cellmesh.storage.sqlite import SqliteStore
 from tests.compatibility.test_stored_data import ARCHIVE_PATHS
 from tests.storage.test_damaged_copies import read_files, write_files
 from tests.support.live_mesh import NODES_CSV, LiveMesh, wait_until, write_test_scenario
@@ -160,11 +163,45 @@ def test_backup_of_a_release_before_the_mesh_is_refused(live_mesh, tmp_path):
     assert_backup_refused(live_mesh, backup_directory, "is from another mesh")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
-)
 def test_earlier_backup_of_the_same_address_is_refused_by_another_earlier_mesh(tmp_path):
     extract_release(tmp_path, "dd29bf4")
     backup_directory = extract_release(tmp_path / "other", "5bce3e4") / "1"
+    with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
+        assert_backup_refused(mesh, backup_directory, "is from another mesh")
+
+
+MESSAGE_PREFIXES = ("entry/", "entries/message/")
+WALK_IN_PREFIXES = ("member/", "entries/member/")
+
+
+@pytest.mark.parametrize(
+    ("release", "omitted_prefixes"),
+    [
+        ("dd29bf4", MESSAGE_PREFIXES),
+        ("dd29bf4", WALK_IN_PREFIXES),
+        ("5bce3e4", MESSAGE_PREFIXES),
+        ("5bce3e4", WALK_IN_PREFIXES),
+    ],
+)
+def test_walk_in_or_direct_message_alone_identifies_another_mesh(
+    tmp_path, release, omitted_prefixes
+):
+    assert_partial_backup_refused(tmp_path, release, omitted_prefixes)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
+)
+def test_earlier_backup_without_any_key_is_refused_by_another_mesh(tmp_path):
+    assert_partial_backup_refused(tmp_path, "dd29bf4", MESSAGE_PREFIXES + WALK_IN_PREFIXES)
+
+
+def assert_partial_backup_refused(tmp_path, release, omitted_prefixes):
+    extract_release(tmp_path, "5bce3e4" if release == "dd29bf4" else "dd29bf4")
+    backup_directory = extract_release(tmp_path / "other", release) / "1"
+    with contextlib.closing(SqliteStore(backup_directory)) as store:
+        keys = [key for key in store.open() if key.startswith(omitted_prefixes)]
+        store.write([StoreRecord(key, None) for key in keys])
+        store.sync()
     with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
         assert_backup_refused(mesh, backup_directory, "is from another mesh")

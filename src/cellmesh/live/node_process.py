@@ -78,7 +78,7 @@ async def run_node(
 
     disable_wakeup_preemption()
     store_directory = directory.get_store_directory(address)
-    identity = StoreIdentity(store_directory, assignment.manifest, address)
+    identity = StoreIdentity(store_directory, assignment.manifest, assignment.keys, address)
     store = NodeStore(
         store_directory, mesh_clock.speed, measure_lateness_s, identity.verify_contents
     )

@@ -12,6 +12,8 @@ import msgspec
 from cellmesh.client.directory import Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.inbox_watermark import read_watermark_inbox_id
+from cellmesh.live.keys import MeshKeys
+from cellmesh.live.store_keys import has_foreign_keys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.cells.owner import SESSION_KEY
 from cellmesh.protocol.effects import MessageDelivered
@@ -32,7 +34,10 @@ class _Identity(msgspec.Struct, frozen=True):
 
 
 class StoreIdentity:
-    def __init__(self, store_directory: Path, manifest: Manifest, address: int) -> None:
+    def __init__(
+        self, store_directory: Path, manifest: Manifest, keys: MeshKeys, address: int
+    ) -> None:
+        self._keys = keys
         self._path = store_directory / IDENTITY_NAME
         self._manifest = manifest
         self._identity = _Identity(
@@ -73,6 +78,8 @@ class StoreIdentity:
                 raise StoreError(
                     f"{directory} is the database of node {owner_name!r}, not of {name!r}"
                 )
+        if has_foreign_keys(records, self._keys, self._identity.address):
+            raise StoreError(f"{directory} is from another mesh: its records have other keys")
 
     def _iterate_owner_names(
         self, store: Store, records: dict[str, bytes], inbox_id: str
