@@ -1,16 +1,24 @@
-# After a copy, `--after` alone is refused for every later cursor (open)
+# After a copy, `--after` alone is refused for every later cursor (fixed for `chmod`)
 
 **Found by:** an independent tester (a model), of the fixes.
 
 **Symptom:** After a copy of the data directory, or a recursive `chmod` or `chown`, `inbox --after N`
-exits with 2 for every entry that arrives later, even after a read from 0 (3 of 3). 7be78c5 accepts
+exited with 2 for every entry that arrived later, even after a read from 0 (3 of 3). 7be78c5 accepts
 those cursors. The error names the workaround, `--after-received-at`.
 
-**Cause:** A copy cannot be told from a restored backup, whose lost successor may have shown any number
-of further entries. So `restored_cursor` is never cleared.
+**Cause:** The node took any new change time of its marker file for a restore.
 
-**Options:** Clearing it after a read from 0 would let a second script skip entries without an error.
-So would removing the check. Both are worse than the refusal.
+**Fix:** The watermark also has the marker's inode number, birth time and modification time. `chmod`
+and `chown` keep all three, and no copy keeps the birth time. Where Linux's `statx` gives no birth time, and
+for a marker that beee6b0 wrote, the change time still decides.
 
-**Test:** `test_cursor_alone_is_accepted_for_an_entry_from_after_a_copy` in
-tests/live/test_write_outcomes.py is an expected failure.
+**Impossible for a real copy:** Copy A to B, and start B. Alternatively, run A first, show a script cursor
+N, and then start B. B has the same files in both cases, and gets the same `--after N`. The first case
+needs it accepted. In the second, that skips entries, and nothing in B bounds N. A read from 0 does
+not decide it, because it may come from another script. Cursors that jump after a copy would, but clients rely on
+consecutive ones. The refusal is the safe answer.
+
+**Tests:** `test_recursive_change_of_permissions_is_no_restore` and
+`test_restore_with_a_hard_link_to_the_marker_is_detected` in tests/live/test_copy_marker.py.
+`test_cursor_alone_is_accepted_for_an_entry_from_after_a_copy` in tests/live/test_write_outcomes.py is
+an expected failure.

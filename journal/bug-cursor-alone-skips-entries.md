@@ -1,4 +1,4 @@
-# `inbox --after` skips entries of a replaced inbox (partly open)
+# `inbox --after` skips entries of a replaced inbox (in part impossible)
 
 - **Found by:** independent tester (a model), clients.
 - **Symptom:** Once a wiped inbox has grown past a script's cursor, `inbox --after` and `watch
@@ -11,18 +11,22 @@
   an empty file, which is created anew at each of its writes, and which no copy can preserve. After a
   mismatch the node takes a new `inbox_id`, and the commands refuse a cursor alone above the restored
   inbox's size.
+- **Restore of an earlier release's directory:** It has no marker. If its watermark, or without one its
+  database, was born after its last modification, it is a copy by `cp -a`, `tar` or `rsync -a`, and the
+  commands refuse the same cursors. `inbox_id` stays, since an upgrade must keep it.
 - **Options:** Continuing the numbers after a wipe would break the rule that cursors count from 1.
   Refusing in the API would break the clients that rightly check `inbox_id` instead.
 - **Cost:** After a wipe, a script that passes a cursor alone must read from 0 until the new inbox is
-  longer than the replaced one. After a copy of the whole directory, a move to another disk or a
-  recursive `chown`, it needs `--after-received-at` for good: nothing records how far the lost inbox
+  longer than the replaced one. After a copy of the whole directory or a move to another disk,
+  it needs `--after-received-at` for good: nothing records how far the lost inbox
   went. Each write of the watermark takes four syncs instead of two.
 - **Test:** `test_commands_refuse_a_cursor_of_a_replaced_inbox`,
   `test_cursor_alone_skips_nothing_in_a_replaced_inbox` and
   `test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory` in
   `tests/live/test_write_outcomes.py`; `tests/live/test_copy_marker.py`.
-- **Open:** The rollback of a filesystem or machine snapshot returns every byte and every change time,
+- **Impossible:** The rollback of a filesystem or machine snapshot returns every byte and every file time,
   so the node reads exactly what it reads after a restart. The request is the same too. A program must
-  therefore refuse a cursor alone after every restart, or accept it after a rollback. The same holds
-  for a whole directory from an earlier release, which has no marker.
+  therefore refuse a cursor alone after every restart, or accept it after a rollback.
   `test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file` is an expected failure.
+- **Not detected either:** a copy of an earlier release's directory that has new modification times
+  (`cp -r`), or is on a filesystem without birth times.

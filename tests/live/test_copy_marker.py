@@ -1,7 +1,10 @@
 """A node tells a copy of its data directory from the original."""
 
 import contextlib
+import json
+import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -9,6 +12,8 @@ from cellmesh.live import inbox_watermark
 from cellmesh.live.node_store import NodeStore
 from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.values import MessageId
+from cellmesh.storage.birth_time import read_birth_time_ns
+from tests.live.test_backup import extract_release
 
 
 def boot_store(directory, entry_count=0):
@@ -61,3 +66,50 @@ def test_crash_before_the_watermark_is_written_is_no_restore(tmp_path, monkeypat
         patch.setattr(inbox_watermark, "write_private_file", interrupt_write)
         boot_store(tmp_path, 1)
     assert boot_store(tmp_path) == (inbox_id, None)
+
+
+@pytest.fixture
+def birth_time_directory(tmp_path):
+    output = subprocess.run(["stat", "-c", "%W", tmp_path], capture_output=True, text=True).stdout
+    if not output.strip().isdigit() or not int(output):
+        pytest.skip("the filesystem has no birth times")
+    assert read_birth_time_ns(tmp_path) // 10**9 == int(output)
+    return tmp_path
+
+
+@pytest.mark.parametrize("command", [("chmod", "go-rwx"), ("chown", str(os.getuid()))])
+def test_recursive_change_of_permissions_is_no_restore(birth_time_directory, command):
+    inbox_id, _ = boot_store(birth_time_directory, 1)
+    for _ in range(3):  # The first may fall in the clock tick of the marker's creation.
+        subprocess.run([command[0], "-R", command[1], birth_time_directory], check=True)
+    assert boot_store(birth_time_directory, 1) == (inbox_id, None)
+
+
+def test_restore_with_a_hard_link_to_the_marker_is_detected(tmp_path):
+    def copy_or_link_file(source, destination):
+        (os.link if "copy-marker" in source else shutil.copy2)(source, destination)
+
+    boot_store(tmp_path / "mesh", 2)
+    shutil.copytree(tmp_path / "mesh", tmp_path / "backup", copy_function=copy_or_link_file)
+    boot_store(tmp_path / "mesh", 1)
+    assert boot_store(tmp_path / "backup")[1] == 2
+
+
+@pytest.mark.parametrize("omitted_field", ["file_id", "marker"])
+def test_upgrade_in_place_is_no_restore(tmp_path, omitted_field):
+    """No archive preserves these file times, so the earlier watermark is derived from a new one."""
+    inbox_id, _ = boot_store(tmp_path, 1)
+    path = tmp_path / "0.inbox-watermark"
+    watermark = json.loads(path.read_text())
+    del (watermark if omitted_field == "marker" else watermark["marker"])[omitted_field]
+    path.write_text(json.dumps(watermark))
+    assert boot_store(tmp_path, 1) == (inbox_id, None)
+
+
+@pytest.mark.parametrize("release", ["dd29bf4", "5bce3e4", "7be78c5"])
+def test_restore_of_a_directory_without_a_marker_is_detected(birth_time_directory, release):
+    directory = extract_release(birth_time_directory, release) / "1"
+    for _ in range(2):
+        with contextlib.closing(NodeStore(directory)) as store:
+            store.open()
+            assert store.get_restored_cursor() == store.get_inbox_size() > 0

@@ -3,14 +3,22 @@
 A database cannot tell that it was replaced by an older copy. See journal/inbox-identity.md.
 """
 
+import os
 from collections.abc import Container
 from pathlib import Path
 
 import msgspec
 
 from cellmesh.errors import InputError
-from cellmesh.live.copy_marker import CopyMarker, create_marker, is_marker_intact, remove_marker
+from cellmesh.live.copy_marker import (
+    CopyMarker,
+    create_marker,
+    is_file_copied,
+    is_marker_intact,
+    remove_marker,
+)
 from cellmesh.storage.files import write_private_file
+from cellmesh.storage.sqlite import DATABASE_NAME
 from cellmesh.storage.store import Store, StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
@@ -44,6 +52,7 @@ def read_watermark_inbox_id(store_directory: Path) -> str | None:
 
 class InboxWatermark:
     def __init__(self, store: Store, store_directory: Path) -> None:
+        """Call before `store` is opened, which modifies its files."""
         self._store = store
         self._store_directory = store_directory
         self._path = _get_path(store_directory)
@@ -52,6 +61,10 @@ class InboxWatermark:
         # The lowest cursor to which the watermark itself went back. Any higher one may be reused.
         self.restored_cursor: int | None = None
         self._is_copy = False  # Of the stored watermark.
+        # Earlier releases wrote no marker, and the earliest no watermark.
+        self._is_unmarked_copy = is_file_copied(
+            self._path if os.path.exists(self._path) else store_directory / DATABASE_NAME
+        )
 
     def is_inbox_intact(self, inbox_id: str, sent_message_ids: Container[str]) -> bool:
         """Return whether the store has every entry and idempotency key that clients rely on."""
@@ -61,6 +74,8 @@ class InboxWatermark:
             if marker := self._stored.marker:
                 self._is_copy = not is_marker_intact(self._store_directory, marker)
         except FileNotFoundError:
+            if self._is_unmarked_copy:
+                self.restored_cursor = self._store.get_inbox_size()
             return True
         except (msgspec.DecodeError, UnicodeDecodeError):
             return False
@@ -75,7 +90,7 @@ class InboxWatermark:
         has_keys = keyed_message_id is None or keyed_message_id in sent_message_ids
         if not has_entries:
             self.max_reused_cursor = max(self.max_reused_cursor, cursor)
-        if self._is_copy:
+        if self._is_copy or (self._is_unmarked_copy and not marker):
             cursors = (self._store.get_inbox_size(), self.restored_cursor)
             self.restored_cursor = min(each for each in cursors if each is not None)
         return has_entries and has_keys and not self._is_copy

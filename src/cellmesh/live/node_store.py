@@ -62,6 +62,7 @@ class NodeStore(SqliteStore):
         self._verify_contents = verify_contents
 
     def open(self) -> dict[str, bytes]:
+        self._watermark = InboxWatermark(self, self._directory)
         records = super().open()
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
         self._verify_contents(self, records, self.settings.inbox_id)
@@ -77,7 +78,6 @@ class NodeStore(SqliteStore):
                 self.sent_messages[message.message_id] = message
                 self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
         self._keyed_message_id = self._find_keyed_message_id()
-        self._watermark = InboxWatermark(self, self._directory)
         if not self._watermark.is_inbox_intact(self.settings.inbox_id, self.sent_messages):
             _logger.warning(
                 "%s was wiped or replaced, or is a copy; its inbox_id changes", self._directory
