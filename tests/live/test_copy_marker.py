@@ -113,3 +113,13 @@ def test_restore_of_a_directory_without_a_marker_is_detected(birth_time_director
         with contextlib.closing(NodeStore(directory)) as store:
             store.open()
             assert store.get_restored_cursor() == store.get_inbox_size() > 0
+
+
+@pytest.mark.parametrize("release", ["5bce3e4", "7be78c5"])
+def test_restore_of_the_first_backup_after_an_upgrade_changes_the_inbox_id(tmp_path, release):
+    directory = extract_release(tmp_path, release)
+    (directory / "0.inbox-watermark").touch()  # As in a directory that is no copy.
+    inbox_id, restored_cursor = boot_store(directory)
+    assert restored_cursor is None
+    shutil.copytree(directory, tmp_path / "backup")
+    assert boot_store(tmp_path / "backup")[0] != inbox_id

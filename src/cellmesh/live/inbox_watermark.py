@@ -98,7 +98,7 @@ class InboxWatermark:
     def record_cursor(self, inbox_id: str, cursor: int, keyed_message_id: str | None) -> None:
         """Call before a client learns of `cursor`, and before the message is transmitted."""
         watermark = self._create_watermark(inbox_id, cursor, keyed_message_id)
-        if watermark != self._stored:
+        if watermark != self._stored or watermark.marker is None:
             previous_marker = watermark.marker
             try:
                 marker = create_marker(self._store_directory, previous_marker)
