@@ -30,3 +30,23 @@ def test_logged_ages_are_not_understated(
     with open_node_page(browser, stub_node.data_directory, "base") as page:
         row = page.locator("#radio-list li", has_text="ana")
         expect(row).to_contain_text(re.compile(expected_pattern))
+
+
+def test_only_a_minimum_age_is_rounded_down(browser, stub_node):
+    script = """async (cases) => {
+        const path = new URL("format.js", document.querySelector("script[type=module]").src);
+        const { formatHeardAge } = await import(path);
+        return cases.map(([heardAgeS, is_heard_age_minimum]) =>
+            formatHeardAge({ heardAgeS, is_heard_age_minimum }));
+    }"""
+    cases = [
+        (4.2, False, "5 s ago"),
+        (59.5, False, "1 min ago"),
+        (111, False, "2 min ago"),
+        (3599, False, "1 h 0 min ago"),
+        (71 * 3600, False, "3 days ago"),
+        (111, True, "at least 1 min ago"),
+        (71 * 3600, True, "at least 2 days ago"),
+    ]
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        assert page.evaluate(script, cases) == [expected for *_, expected in cases]

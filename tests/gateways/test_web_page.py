@@ -32,8 +32,8 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
         page.get_by_label("Overdue when not heard for").select_option("5 min")
         expect(page.locator("#radio-list li")).to_have_text(
             [
-                re.compile(r"anaGoneHeard 16 min ago · fix .*Last seen at 39\.41000, -121\.02000"),
-                re.compile(r"benOverdueHeard 6 min ago"),
+                re.compile(r"anaGoneHeard 17 min ago · fix .*Last seen at 39\.41000, -121\.02000"),
+                re.compile(r"benOverdueHeard 7 min ago"),
             ]
         )
         page.get_by_role("button", name="low on battery").click()
@@ -123,7 +123,7 @@ def test_search_map_and_export_with_1000_radios(browser, tmp_path):
         page.evaluate("new Promise(requestAnimationFrame)")
         expect(page.locator("#details")).to_be_hidden()
         page.mouse.move(x + 91, y + 61)
-        expect(page.locator("#tooltip")).to_contain_text("radio-42\nFix 42 min ago")
+        expect(page.locator("#tooltip")).to_contain_text("radio-42\nFix 43 min ago")
         page.mouse.click(x + 90, y + 60)
         expect(page.locator("#details-fields")).to_contain_text("39.01000, -120.98000")
 

@@ -6,16 +6,19 @@ const dateTimeFormat = new Intl.DateTimeFormat(undefined, {
   timeStyle: "short",
 });
 
-export function formatDuration(durationS) {
-  if (durationS < 60) return `${Math.floor(durationS)} s`;
-  const minutes = Math.floor(durationS / 60);
+// An age is an upper bound, so `round` is `Math.floor` only for a lower bound.
+export function formatDuration(durationS, round = Math.ceil) {
+  if (round(durationS) < 60) return `${round(durationS)} s`;
+  const minutes = round(durationS / 60);
   if (minutes < 60) return `${minutes} min`;
   if (minutes < 48 * 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
-  return `${Math.floor(minutes / (24 * 60))} days`;
+  return `${round(minutes / (24 * 60))} days`;
 }
 
-const formatAge = (ageS, isMinimum) =>
-  ageS === null ? "unknown" : `${isMinimum ? "at least " : ""}${formatDuration(ageS)} ago`;
+function formatAge(ageS, isMinimum) {
+  if (ageS === null) return "unknown";
+  return `${isMinimum ? `at least ${formatDuration(ageS, Math.floor)}` : formatDuration(ageS)} ago`;
+}
 
 export const formatHeardAge = (radio) => formatAge(radio.heardAgeS, radio.is_heard_age_minimum);
 export const formatFixAge = (radio) => formatAge(radio.fixAgeS, radio.is_fix_age_minimum);

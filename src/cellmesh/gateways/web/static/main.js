@@ -49,7 +49,7 @@ function describeOutage({ connection_error, silence_s, partial_outage }) {
   }
   if (silence_s !== null) {
     return (
-      `Cut off: your radio has heard no other for ${formatDuration(silence_s)}. ` +
+      `Cut off: your radio has heard no other for ${formatDuration(silence_s, Math.floor)}. ` +
       "Showing the last known state; your messages wait."
     );
   }
