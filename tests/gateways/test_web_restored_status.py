@@ -1,5 +1,7 @@
 """The status that the page shows for its own radio after a restore of that radio."""
 
+import shutil
+
 from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, restore_node_afterwards, wait_until
 
@@ -25,3 +27,42 @@ def test_restored_status_does_not_replace_the_logged_one(tmp_path):
             assert read_page_radios(gateway)["ana"]["status"] == "need help"
             ana.set_status("all clear")  # A new write is shown, even with the restored text.
         wait_for_field("status", "all clear")
+
+
+def test_backup_from_the_session_of_the_logged_status_does_not_replace_it(tmp_path):
+    with LiveMesh(tmp_path) as mesh, run_gateway("web", mesh.data_directory, "ana") as gateway:
+        directory = mesh.data_directory / "nodes" / "1"
+        with mesh.connect("ana") as ana:
+            ana.set_status("all clear")
+            shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+            ana.set_status("need help")
+        wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == "need help")
+        mesh.run_drill("partition", "ana")
+        mesh.run_drill("kill", "ana")
+        shutil.rmtree(directory)
+        (tmp_path / "backup").rename(directory)
+        for percent in (3, 4):  # Each boot raises the epoch.
+            mesh.run_drill("start", "ana")
+            with mesh.connect("ana") as ana:
+                ana.set_telemetry(percent, 20)
+            wait_until(
+                lambda expected=percent: (
+                    read_page_radios(gateway)["ana"]["battery_percent"] == expected
+                )
+            )
+            assert read_page_radios(gateway)["ana"]["status"] == "need help"
+            mesh.run_drill("kill", "ana")
+
+
+def test_status_from_while_the_gateway_was_off_replaces_the_logged_one(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        for text in ("all clear", "need help"):
+            with mesh.connect("ana") as ana:
+                ana.set_status(text)
+            mesh.run_drill("kill", "ana")
+            mesh.run_drill("start", "ana")
+            with run_gateway("web", mesh.data_directory, "ana") as gateway:
+                wait_until(
+                    lambda expected=text: read_page_radios(gateway)["ana"]["status"] == expected
+                )
