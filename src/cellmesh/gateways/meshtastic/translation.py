@@ -70,6 +70,7 @@ class Translator:
     def __init__(self, address: int, short_names: Sequence[str]) -> None:
         self._short_names = short_names  # By address.
         self.node_number = get_node_number(address)
+        self.legacy_packet_keys: dict[str, str] = {}  # By inbox key.
         self._request_time_s = time.monotonic()
 
     def set_info(self, info: NodeInfo) -> None:
@@ -159,7 +160,7 @@ class Translator:
         ]
 
     def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> bytes:
-        recipient, channel_index = self.node_number, 0
+        key, recipient, channel_index = get_inbox_key(item), self.node_number, 0
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
@@ -175,7 +176,7 @@ class Translator:
             _encode_text(text, is_earlier),
             channel_index=channel_index,
             # Equal each time that the entry is forwarded, so a client can detect the repetition.
-            packet_id=zlib.crc32(get_inbox_key(item).encode()),
+            packet_id=zlib.crc32(self.legacy_packet_keys.get(key, key).encode()),
             timestamp=item.received_at,
         )
 
