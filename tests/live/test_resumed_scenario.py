@@ -181,3 +181,22 @@ def test_scenario_matches_a_copy_with_the_default_sensitivity_of_an_earlier_rele
     (source / "scenario.toml").write_text(f"{settings}sensitivity_dbm = -120\n")
     with pytest.raises(InputError, match="differs"):
         load_mesh(directory, request)
+
+
+def test_stored_scenario_opens_although_later_input_rules_refuse_it(tmp_path):
+    nodes = "name,kind,latitude,longitude\nridge,repeater,{},0\nana,handheld,0.001,0\n"
+    source = write_test_scenario(tmp_path / "scenario", nodes=nodes.format(0.002))
+    with LiveMesh(tmp_path, source) as mesh:
+        pass
+    text, directory = "Bring:\n2 ax,hose,pump,water", mesh.data_directory / "scenario"
+    for name, contents in {  # dd29bf4 accepted and stored these.
+        "nodes.csv": nodes.format(0),
+        "tracks.csv": "name,time_s,latitude,longitude\nana,0,0.001,0\nana,900,0,0\n",
+        "messages.csv": f'time_s,sender,recipient,text\n900,ana,#all,"{text}"\n',
+        "events.csv": f'time_s,action,nodes,value\n900,status,ana,"{text}"\n',
+    }.items():
+        (directory / name).write_text(contents)
+    request = MeshRequest(None, None, {}, None)
+    scenario = load_mesh(DataDirectory(mesh.data_directory), request).scenario
+    assert (scenario.messages[0].text, scenario.events[0].value) == (text, text)
+    assert scenario.nodes[1].track[-1] == (900, 0, 0)

@@ -17,7 +17,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
-from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
 from cellmesh.scenario.writing import write_scenario
 from cellmesh.simulation.provisioning import create_radio_settings, provision_scenario
@@ -184,7 +184,9 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     ):
         if requested not in (None, stored):
             raise InputError(f"{directory.path} was created with {flag} {stored}, not {requested}")
-    scenario = replace(load_scenario(directory.path / SCENARIO_NAME), name=manifest.scenario)
+    scenario = replace(
+        load_written_scenario(directory.path / SCENARIO_NAME), name=manifest.scenario
+    )
     source = request.scenario_source
     if source is not None and not _is_same_scenario(scenario, load_scenario(source)):
         raise InputError(

@@ -1,6 +1,7 @@
 """Parsing of `events.csv`."""
 
 import csv
+from dataclasses import replace
 from pathlib import Path
 
 from cellmesh.scenario import limits
@@ -75,8 +76,8 @@ def parse_event(row: Row, lookup: NodeLookup) -> Event | None:
     return Event(time_s, action, nodes, errors.try_call(None, parse_value, row, action))
 
 
-def read_events(path: Path, lookup: NodeLookup) -> tuple[Event, ...]:
-    table = read_table(path, EVENT_SCHEMA)
+def read_events(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tuple[Event, ...]:
+    table = read_table(path, replace(EVENT_SCHEMA, is_stored=is_stored))
     refuse_spaced_rows(table, lookup)
     entries = [(row, event) for row in table.rows if (event := parse_event(row, lookup))]
     table.errors.raise_errors()  # An invalid row would make valid transitions after it fail.

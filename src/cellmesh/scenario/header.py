@@ -32,6 +32,7 @@ class Schema:
     # Column -> other names, in order of preference. They apply only if the column is absent.
     synonyms: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
     is_export: bool = False  # A program wrote the header, so other columns are not misspellings.
+    is_stored: bool = False  # cellmesh wrote the file, so it has no ditto marks.
     max_size_bytes: int = MAX_FILE_SIZE_BYTES  # Of a CSV file.
     keyword_column: str = ""  # Its `keywords` tell a space-separated data row from a title.
     keywords: tuple[str, ...] = ()

@@ -54,10 +54,13 @@ def load_scenario(source: str | Path | None = None, duration_s: float | None = N
     return Scenario(decode_file_name(path.stem), settings, tuple(read_nodes(path)))
 
 
-def load_written_scenario(directory: Path) -> Scenario:
-    """Load what `write_scenario` wrote, without repeating the warnings about its content."""
+def load_written_scenario(directory: Path, is_stored: bool = True) -> Scenario:
+    """Load what `write_scenario` wrote, without repeating the warnings about its content.
+
+    `is_stored` accepts what earlier releases did: the position 0,0, and text that resembles rows.
+    """
     try:
-        scenario, _ = read_files(directory.name, find_files(directory), None)
+        scenario, _ = read_files(directory.name, find_files(directory), None, is_stored)
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
     return truncate_scenario(scenario, scenario.settings.duration_s)
@@ -68,7 +71,9 @@ def decode_file_name(name: str) -> str:
     return os.fsencode(name).decode(errors="replace")
 
 
-def read_files(name: str, files: ScenarioFiles, duration_s: float | None) -> tuple[Scenario, bool]:
+def read_files(
+    name: str, files: ScenarioFiles, duration_s: float | None, is_stored: bool = False
+) -> tuple[Scenario, bool]:
     """Raise the errors of all files together. The other files need a valid node list.
 
     Also return whether `duration_s` shortens the scenario.
@@ -82,14 +87,15 @@ def read_files(name: str, files: ScenarioFiles, duration_s: float | None) -> tup
     is_shortened = duration_s < scenario.settings.duration_s
     scenario = replace(scenario, settings=replace(scenario.settings, duration_s=duration_s))
     with errors.capture_error():
-        lookup = NodeLookup(read_nodes(paths["nodes"]))
+        lookup = NodeLookup(read_nodes(paths["nodes"], is_stored))
         readers: dict[str, Callable[[Path, NodeLookup], Any]] = {
             "links": partial(read_links, radio=scenario.settings.radio),
-            "messages": read_messages,
-            "events": read_events,
+            "messages": partial(read_messages, is_stored=is_stored),
+            "events": partial(read_events, is_stored=is_stored),
         }
         with errors.capture_error():
-            scenario = replace(scenario, nodes=read_tracks(files.track_paths, lookup, duration_s))
+            nodes = read_tracks(files.track_paths, lookup, duration_s, is_stored)
+            scenario = replace(scenario, nodes=nodes)
         for stem, read_rows in readers.items():
             if stem in paths:
                 with errors.capture_error():

@@ -1,5 +1,6 @@
 """Parsing of `messages.csv`."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from cellmesh.scenario import limits
@@ -35,10 +36,10 @@ def parse_recipient(row: Row, sender: int, lookup: NodeLookup, channels: set[str
     return lookup.nodes[index].name
 
 
-def read_messages(path: Path, lookup: NodeLookup) -> tuple[Message, ...]:
+def read_messages(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tuple[Message, ...]:
     channels = {channel for node in lookup.nodes for channel in node.channels}
     messages = []
-    table = read_table(path, MESSAGE_SCHEMA)
+    table = read_table(path, replace(MESSAGE_SCHEMA, is_stored=is_stored))
     refuse_spaced_rows(table, lookup)
     try_call = table.errors.try_call
     for row in table.rows:

@@ -151,7 +151,9 @@ def remove_distant_nodes(entries: list[NodeEntry]) -> list[LocatedError]:
     return errors
 
 
-def read_node_entries(path: Path, default_kind: NodeKind | None) -> list[NodeEntry]:
+def read_node_entries(
+    path: Path, default_kind: NodeKind | None, is_stored: bool = False
+) -> list[NodeEntry]:
     table, is_spreadsheet = read_node_table(path, NODE_SCHEMA)
     assumed_kind = default_kind or (None if is_spreadsheet else NodeKind.HANDHELD)
     entries, without_fix, without_kind = [], [], []
@@ -165,7 +167,7 @@ def read_node_entries(path: Path, default_kind: NodeKind | None) -> list[NodeEnt
                 f"duplicate name {node.name!r}, "
                 f"first on {row.location.item_noun or 'line'} {first_row.line_number}",
             )
-        if node.coordinates == NO_FIX:
+        if node.coordinates == NO_FIX and not is_stored:
             without_fix.append(row.location)
             continue
         entries.append(NodeEntry(row.location, node))
@@ -192,8 +194,8 @@ def read_node_entries(path: Path, default_kind: NodeKind | None) -> list[NodeEnt
     return entries
 
 
-def read_nodes(path: Path) -> list[Node]:
-    return [entry.node for entry in read_node_entries(path, None)]
+def read_nodes(path: Path, is_stored: bool = False) -> list[Node]:
+    return [entry.node for entry in read_node_entries(path, None, is_stored)]
 
 
 def merge_node_lists(paths: Sequence[Path], default_kind: NodeKind | None) -> list[Node]:

@@ -175,7 +175,7 @@ class Table:
 
     def _has_merged_fields(self, header: Header, cells: list[str]) -> bool:
         """Return whether CSV quoting has paired two double quotes of different fields."""
-        if not (delimiter := self.grid.delimiter):
+        if self.schema.is_stored or not (delimiter := self.grid.delimiter):
             return False
         if len(cells) < header.column_count and delimiter in (cell.strip(" ") for cell in cells):
             return True

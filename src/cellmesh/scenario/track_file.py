@@ -88,10 +88,10 @@ class TrackBuilder:
         self._recorded_entries: list[WaypointEntry] = []  # With Unix times.
         self.waypoint_count = 0
 
-    def add_file(self, file: TrackFile) -> None:
+    def add_file(self, file: TrackFile, is_stored: bool) -> None:
         without_fix = []
         for entry in file.entries:
-            if entry.waypoint[1:] == NO_FIX:
+            if entry.waypoint[1:] == NO_FIX and not is_stored:
                 without_fix.append(entry.location)
             else:
                 file.errors.try_call(None, self._add_entry, entry, file.has_unix_times)
@@ -133,14 +133,16 @@ class TrackBuilder:
             )
 
 
-def read_tracks(paths: Iterable[Path], lookup: NodeLookup, duration_s: float) -> tuple[Node, ...]:
+def read_tracks(
+    paths: Iterable[Path], lookup: NodeLookup, duration_s: float, is_stored: bool = False
+) -> tuple[Node, ...]:
     """Return the nodes of `lookup` with their tracks."""
     builder = TrackBuilder(lookup.nodes)
     errors = FileErrors()
     for path in paths:
         read_file = read_gpx_file if path.suffix.lower() == ".gpx" else read_track_table
         with errors.capture_error():
-            builder.add_file(read_file(path, lookup))
+            builder.add_file(read_file(path, lookup), is_stored)
         if builder.waypoint_count > limits.MAX_WAYPOINT_COUNT:
             raise InputError(
                 f"{path}: the tracks exceed the limit of {limits.MAX_WAYPOINT_COUNT:,} waypoints"

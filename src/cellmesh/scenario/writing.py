@@ -126,7 +126,7 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
     except OSError as error:
         raise InputError(f"{error.filename or directory}: {error.strerror}") from error
     try:
-        load_written_scenario(directory)
+        load_written_scenario(directory, is_stored=False)  # It may become a command's SCENARIO.
     except InputError as error:
         for path in directory.iterdir():
             path.unlink()
