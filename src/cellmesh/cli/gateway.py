@@ -9,6 +9,7 @@ import click
 
 from cellmesh.cli.live_options import data_directory_option, node_option
 from cellmesh.gateways.follower import locate_node
+from cellmesh.live.log_handler import NonBlockingHandler
 
 PORT_RANGE = click.IntRange(0, 65535)
 PORT_HELP = "0 selects a free port."
@@ -17,7 +18,9 @@ PORT_HELP = "0 selects a free port."
 @click.group()
 def gateway_command() -> None:
     """Serve a live node to Meshtastic clients or to a browser."""
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+    logging.basicConfig(
+        format="%(asctime)s %(message)s", datefmt="%H:%M:%S", handlers=[NonBlockingHandler()]
+    )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
