@@ -105,3 +105,12 @@ def test_invalid_map_path_is_refused(name, expected, tmp_path):
     result = run_coverage(tmp_path, REPEATERS, "--map", tmp_path / name)
     assert result.exit_code == 2
     assert expected in result.output
+
+
+def test_backbone_starts_with_a_blocked_link_if_no_other_joins_the_repeaters():
+    blocked_links = (Link(0, 2, math.inf), Link(1, 2, math.inf))
+    links = list_repeater_links(replace(create_layout(REPEATERS), links=blocked_links), [1])
+    assert [(each.second, each.source) for each in links if each.is_backbone] == [
+        (EAST, "blocked"),
+        (MIDDLE, "model"),
+    ]

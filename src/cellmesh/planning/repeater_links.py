@@ -41,12 +41,12 @@ def compute_margins_db(scenario: Scenario, nodes: Sequence[int]) -> Floats:
 
 
 def find_spanning_pairs(margins_db: Floats) -> set[tuple[int, int]]:
-    """Return a maximum spanning forest, by Kruskal's algorithm. No blocked pair is in it."""
+    """Return a maximum spanning tree, by Kruskal's algorithm. Blocked pairs are chosen last."""
     labels = np.arange(len(margins_db))
     pairs = itertools.combinations(range(len(margins_db)), 2)
     spanning_pairs = set()
     for first, second in sorted(pairs, key=lambda pair: -margins_db[pair]):
-        if labels[first] != labels[second] and math.isfinite(margins_db[first, second]):
+        if labels[first] != labels[second]:
             labels[labels == labels[second]] = labels[first]
             spanning_pairs.add((first, second))
     return spanning_pairs
