@@ -71,6 +71,8 @@ export class Composer {
       this.#sendMessage();
     });
     this.#fillForm(this.#draft.value);
+    // Disabled until now, because the draft replaces any earlier input.
+    getElement("recipient").disabled = getElement("text").disabled = false;
   }
 
   renderRecipients(radios) {
