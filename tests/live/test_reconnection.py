@@ -233,3 +233,13 @@ def test_host_with_other_code_of_the_same_version_is_refused(create_mesh, tmp_pa
             wait_until(lambda: process.poll() is not None or mesh.get_process("ana").pid)
             assert process.poll() == 2
             assert "the launcher runs cellmesh" in process.stderr.read()
+
+
+def test_only_a_replacement_host_refuses_a_cursor_alone(create_mesh, tmp_path):
+    with create_mesh() as mesh:
+        for name, expected_cursor in (("share", None), ("share", None), ("replacement", 0)):
+            with start_host(mesh, tmp_path / name):
+                wait_for_state(mesh, "running")
+                with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
+                    assert ana.get_info().restored_cursor == expected_cursor
+            wait_for_state(mesh, "unreachable")

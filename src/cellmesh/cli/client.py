@@ -87,7 +87,7 @@ def validate_cursor(client: NodeClient, cursor: int | None, received_at: float |
     info = client.get_info()
     if info.restored_cursor is not None and cursor > info.restored_cursor:
         raise InputError(
-            f"the data directory may have been restored or copied at "
+            f"the data directory may have been restored, copied or replaced at "
             f"cursor={info.restored_cursor}; every later cursor needs --after-received-at"
         )
     if cursor <= info.max_reused_cursor:

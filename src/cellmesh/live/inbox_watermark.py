@@ -17,12 +17,13 @@ from cellmesh.live.copy_marker import (
     is_marker_intact,
     remove_marker,
 )
-from cellmesh.storage.files import write_private_file
+from cellmesh.storage.files import create_private_directory, write_private_file
 from cellmesh.storage.sqlite import DATABASE_NAME
 from cellmesh.storage.store import Store, StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
+LOST_WATERMARKS_NAME = "lost-watermarks"
 
 
 class _Watermark(msgspec.Struct, frozen=True):
@@ -38,6 +39,12 @@ class _Watermark(msgspec.Struct, frozen=True):
 
 def _get_path(store_directory: Path) -> Path:
     return store_directory.with_name(f"{store_directory.name}.inbox-watermark")
+
+
+def mark_watermarks_lost(nodes_directory: Path) -> None:
+    """Record that another machine ran these nodes, and may have shown clients any cursor."""
+    create_private_directory(nodes_directory)
+    write_private_file(nodes_directory / LOST_WATERMARKS_NAME, b"")
 
 
 def read_watermark_inbox_id(store_directory: Path) -> str | None:
@@ -60,6 +67,8 @@ class InboxWatermark:
         self.max_reused_cursor = 0  # The highest that clients were shown of any replaced inbox.
         # The lowest cursor to which the watermark itself went back. Any higher one may be reused.
         self.restored_cursor: int | None = None
+        if os.path.exists(store_directory.with_name(LOST_WATERMARKS_NAME)):
+            self.restored_cursor = 0
         self._is_copy = False  # Of the stored watermark.
         # Earlier releases wrote no marker, and the earliest no watermark.
         self._is_unmarked_copy = is_file_copied(

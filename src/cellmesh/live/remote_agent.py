@@ -14,6 +14,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.agent import Agent
 from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.clock import MeshClock
+from cellmesh.live.inbox_watermark import mark_watermarks_lost
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.program_version import compute_program_version
@@ -181,6 +182,8 @@ class RemoteAgent:
         if assignment.manifest != self._manifest:
             path = self._directory.manifest_path
             try:
+                if self._manifest is None and assignment.was_share_hosted:
+                    mark_watermarks_lost(self._directory.get_store_directory(0).parent)
                 write_private_file(path, msgspec.json.encode(assignment.manifest))
             except OSError as error:  # The transport would take it for a lost connection.
                 raise InputError(f"cannot write {path}: {error.strerror}") from error

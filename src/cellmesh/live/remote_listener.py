@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
-from cellmesh.client.directory import Manifest
+from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.live.accepting import accept_stream
 from cellmesh.live.agent import STOP_TIMEOUT_S
 from cellmesh.live.clock import MeshClock
@@ -18,6 +20,7 @@ from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.remote_agent import RECONNECT_DELAY_S
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.simulation.transport import start_live_connection
+from cellmesh.storage.files import write_private_file
 
 MAX_HANDSHAKE_COUNT = 64  # A further connection ends the oldest handshake.
 # An agent that is restarting its nodes, or is between two attempts, connects within this time.
@@ -35,6 +38,7 @@ class _Claim(NamedTuple):
 class RemoteListener:
     def __init__(
         self,
+        directory: DataDirectory,
         manifest: Manifest,
         router: Router,
         clock: MeshClock,
@@ -42,6 +46,7 @@ class RemoteListener:
     ) -> None:
         # Unless this is set when the listener is cancelled, the agents keep their nodes running.
         self.is_stop_requested = False
+        self._directory = directory
         self._manifest = manifest
         self._router = router
         self._program_version = compute_program_version()
@@ -108,6 +113,7 @@ class RemoteListener:
                 session.link.send_message(Pong(message.sent_at_s, self._clock.read_us()))
                 if message.is_synchronized and session.nodes and not is_attached:
                     is_attached = True
+                    self._mark_share_hosted(share)
                     self._router.attach_agent(session).add_done_callback(log_action_errors)
                     _logger.info("%s hosts %d nodes", host, len(session.nodes))
             else:
@@ -149,7 +155,19 @@ class RemoteListener:
         assignment = self._create_assignment(join.share, session.nodes)
         # Nodes that ran through another claim restart, because their sessions are superseded.
         assignment.launch_id += f"/{claim_number}"
+        assignment.was_share_hosted = os.path.exists(self._get_hosted_path(join.share))
         session.link.send_message(assignment)
+
+    def _get_hosted_path(self, share: int) -> Path:
+        return self._directory.path / f"share-{share}.hosted"
+
+    def _mark_share_hosted(self, share: int) -> None:
+        path = self._get_hosted_path(share)
+        try:
+            if not path.exists():
+                write_private_file(path, b"")
+        except OSError as error:
+            _logger.warning("cannot write %s: %s", path, error.strerror)
 
     def _find_join_error(self, join: Join) -> str | None:
         if join.program_version != self._program_version:
