@@ -6,11 +6,12 @@ from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.interface import OwnerState
 from tests.protocol.test_last_status import list_entry_types
 from tests.support.frame_loss import drop_frames
+from tests.support.small_mesh import wait_for_non_relay
 
 
 def test_notice_is_repeated_without_repair(start_mesh, monkeypatch):
     mesh = start_mesh()
-    reader = next(each for each in ("ben", "cho") if mesh.get_node(each)._gossip.relay is None)
+    reader = wait_for_non_relay(mesh, ("ben", "cho"))
     monkeypatch.setattr(Repair, "receive_digest", lambda *arguments: None)
     loss_end_us = mesh.now_us + 70 * SECOND_US
     drop_frames(

@@ -38,3 +38,13 @@ def start_mesh(tmp_path_factory):
         return mesh
 
     return start
+
+
+def wait_for_non_relay(mesh, names):
+    """Return the first of `names` that does not relay. A cold start leaves leases of 4 minutes."""
+
+    def find_non_relay():
+        return next((name for name in names if mesh.get_node(name)._gossip.relay is None), None)
+
+    mesh.wait_until(find_non_relay, SETTLING_TIME_S)
+    return find_non_relay()

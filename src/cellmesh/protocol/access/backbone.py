@@ -22,6 +22,10 @@ MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
 RECRUIT_LAPS = 2  # A recruited radio has had its first turn by then.
 RECRUIT_FAILURE_COUNT = 2  # Added if it has not. Each counts as 1 dB below a good margin.
+SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
+INTERFERENCE_DB_PER_CYCLE = 6  # The capture threshold: an unechoed report was that much too weak.
+MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its margin.
+INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
 RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
@@ -45,6 +49,9 @@ class Backbone:
         self._recruiting_us = DISTANT_PAST_US  # The last advertisement outside a turn.
         self._recruited_parent: Neighbour | None = None  # Named then, and not heard in a turn yet.
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
+        self._interference_db = 0.0  # Estimated, at the relays, above their sensitivity.
+        self._is_unheard = False  # Two reports or more have had no echo.
+        self.hears_repeater = False
         self.route: Route | None = None
         self.is_relay = context.is_repeater
 
@@ -58,6 +65,10 @@ class Backbone:
 
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
+
+    def may_recruit_without_offer(self) -> bool:
+        """In range of a repeater, the neighbours of a weak radio are mostly as weak."""
+        return self.has_radio_parent() and not (self.is_relay or self.hears_repeater)
 
     def has_idle_parent(self, now_us: int) -> bool:
         return (parent := self.get_parent()) is not None and not self._is_relaying(parent, now_us)
@@ -84,6 +95,15 @@ class Backbone:
             parent.failure_count += RECRUIT_FAILURE_COUNT
             for neighbour in self._neighbours.values() if is_cut_off else ():
                 neighbour.route = None
+
+    def estimate_interference(self, unheard_cycle_count: float) -> None:
+        """Raise the margin that all links need. A report without an echo has failed at every relay.
+
+        The estimate outlasts the next echo, or the radio would return to the relays that missed it.
+        """
+        sample_db = min(INTERFERENCE_DB_PER_CYCLE * (unheard_cycle_count - 1), MAX_INTERFERENCE_DB)
+        self._interference_db = max(sample_db, INTERFERENCE_DECAY * self._interference_db)
+        self._is_unheard = sample_db >= INTERFERENCE_DB_PER_CYCLE
 
     def list_peers(self, now_us: int) -> set[int]:
         """Return the relays among this node's parent and children, and its few good links.
@@ -144,7 +164,8 @@ class Backbone:
         if parent is None or self.needs_recruitment(now_us):
             return self.needs_recruitment(now_us)
         is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
-        return is_weak and now_us > self._advertised_us + LEASE_LAPS * self._grid.turn_interval_us
+        lap_count = RECRUIT_LAPS if self._is_unheard else LEASE_LAPS  # An offer may have been lost.
+        return is_weak and now_us > self._advertised_us + lap_count * self._grid.turn_interval_us
 
     def needs_recruitment(self, now_us: int) -> bool:
         """Return whether to name a parent that does not relay or soon stops, or to look for one."""
@@ -183,8 +204,12 @@ class Backbone:
         for neighbour in neighbours.values():
             if neighbour is not self.get_parent():
                 neighbour.failure_count *= 1 - 1 / LEASE_LAPS
-        scored_routes = (self._score_route(*neighbour, now_us) for neighbour in neighbours.items())
-        _, _, route = min(filter(None, scored_routes), default=(0, 0, None))
+        self.hears_repeater = not neighbours.keys().isdisjoint(grid.repeaters)
+        route = self._find_best_route(neighbours, None, now_us)
+        if route is not None and route.parent is not None and self.may_recruit_without_offer():
+            # Offers are often lost. A radio that has made none is taken to have the same parent.
+            cost = route.cost - self._compute_link_cost(neighbours[route.parent]) + HOP_COST
+            route = self._find_best_route(neighbours, route._replace(cost=cost), now_us)
         hears_relay = any(self._is_relaying(each, now_us) for each in neighbours.values())
         if route is None:
             self._is_root = self.is_relay or not hears_relay
@@ -217,16 +242,27 @@ class Backbone:
     def _compute_link_cost(self, neighbour: Neighbour) -> int:
         """The cost follows the margin in the weaker direction."""
         margin_db, power_dbm = neighbour.margin_db, self._context.provisioning.max_tx_power_dbm
+        margin_db -= self._interference_db
         if neighbour.route is not None:
             margin_db -= max(0, neighbour.route.tx_power_dbm - power_dbm)
         shortfall_db = max(0, GOOD_MARGIN_DB - margin_db) + neighbour.failure_count
         return HOP_COST + round(min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db)
 
+    def _find_best_route(
+        self, neighbours: dict[int, Neighbour], default_route: Route | None, now_us: int
+    ) -> Route | None:
+        """`default_route` stands for the route of each neighbour that has advertised none."""
+        scored_routes = (
+            self._score_route(address, neighbour.route or default_route, now_us)
+            for address, neighbour in neighbours.items()
+        )
+        return min(filter(None, scored_routes), default=(0, 0, None))[2]
+
     def _score_route(
-        self, address: int, neighbour: Neighbour, now_us: int
+        self, address: int, route: Route | None, now_us: int
     ) -> tuple[int, int, Route] | None:
         """Return (root rank, score, this node's route through the neighbour), if it has one."""
-        route, context = neighbour.route, self._context
+        neighbour, context = self._neighbours[address], self._context
         if route is None or route.root_rank == self._rank:
             return None
         if route.parent == context.address and route.cost:
@@ -244,7 +280,8 @@ class Backbone:
         if cost > MAX_COST:
             return None
         score -= HYSTERESIS_COST * (neighbour is self.get_parent())
-        if not self._is_relaying(neighbour, now_us):
+        is_silent = neighbour.turn_us < now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
+        if not self._is_relaying(neighbour, now_us) or (is_silent and not self.is_relay):
             score += RECRUIT_COST
         power_dbm = context.provisioning.max_tx_power_dbm
         return route.root_rank, score, Route(route.root_rank, tick, cost, address, power_dbm)

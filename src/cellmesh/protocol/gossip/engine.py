@@ -223,7 +223,10 @@ class Gossip:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
-            self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
+            if self._is_local_turn(sender):
+                self.uplink.voucher.note_neighbour(sender)
+            else:
+                self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
             self.uplink.admission.note_turn(Congestion in map(type, frame.items))
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
@@ -239,7 +242,8 @@ class Gossip:
             is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
             self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
-            if sender in neighbours or self._backbone.is_root or is_cut_off:
+            needs_candidates = self._backbone.is_root or self._backbone.may_recruit_without_offer()
+            if sender in neighbours or needs_candidates or is_cut_off:
                 neighbours.note_frame(sender, margin_db, now_us)
             if self.relay is not None:
                 demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
@@ -249,6 +253,10 @@ class Gossip:
             self.relay.note_sender(sender, demand, now_us)
         return Reception(origin, exposure, demand)
 
+    def _is_local_turn(self, sender: int) -> bool:
+        """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
+        return self._backbone.hears_repeater and sender not in self.grid.initial_colours
+
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
@@ -257,12 +265,15 @@ class Gossip:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
         if frame.origin.is_turn:
-            uplink.voucher.note_set(item)
+            if not (is_local := self._is_local_turn(frame.origin.sender)):
+                uplink.voucher.note_set(item)
             if item.mask >> self._context.address & 1:
-                uplink.reporter.note_evidence(tick)
+                uplink.reporter.note_evidence(tick, is_local)
             elif uplink.reporter.count_unheard_cycles(now_us) >= 1:
                 if lag := dict(item.exceptions).get(self._context.address):
-                    uplink.reporter.note_evidence(tick - lag * LIVENESS_STEP_US // TICK_US)
+                    uplink.reporter.note_evidence(
+                        tick - lag * LIVENESS_STEP_US // TICK_US, is_local
+                    )
                 uplink.note_exceptions(item, frame.origin.time_us)
 
     def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:
@@ -601,7 +612,8 @@ class Gossip:
     def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
         state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
         if origin.is_turn:
-            self.uplink.voucher.note_rows(rows)
+            if not (is_local := self._is_local_turn(origin.sender)):
+                self.uplink.voucher.note_rows(rows)
             owners = [row.address for row in rows if row.form]
             self.uplink.reporter.relayed_row_count += len(owners)
             is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
@@ -615,7 +627,7 @@ class Gossip:
                     state.merge_entry(session, DISTANT_PAST_US, now_us)
             for row in rows:
                 if row.address == self._context.address:
-                    self.uplink.reporter.note_echo(row)
+                    self.uplink.reporter.note_echo(row, is_local)
                     if is_bound and row.form:  # The check omits the sessions of heartbeats.
                         state.acknowledge_row(row)
         else:

@@ -32,6 +32,7 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._session = state.owner.session
         self._echoed_tick = -1
+        self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._announced_us = 0  # When the relays last seemed to lack a predecessor's session.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -90,8 +91,9 @@ class Reporter:
         return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
 
     def get_unheard_us(self, now_us: int) -> int:
-        """Return the age of the newest evidence of this owner that a relay has sent."""
-        return min(self._count_unheard_ticks(now_us) * TICK_US, now_us)
+        """Return the age of the newest evidence of this owner that distant readers can have."""
+        tick_count = self._count_unheard_ticks(now_us) + self._echoed_tick - self._propagated_tick
+        return min(tick_count * TICK_US, now_us)
 
     def is_expiring(self, now_us: int) -> bool:
         """Return whether half of the gone timeout has passed without an echo."""
@@ -113,9 +115,11 @@ class Reporter:
         is_due = self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
         return is_due and self._have_turns_had_room(1, now_us)
 
-    def note_evidence(self, tick: int) -> None:
-        """Take a relay's evidence of this owner."""
+    def note_evidence(self, tick: int, is_local: bool) -> None:
+        """Take a relay's evidence of this owner. If `is_local`, the repeaters may lack it."""
         self._echoed_tick = max(self._echoed_tick, tick)
+        if not is_local:
+            self._propagated_tick = max(self._propagated_tick, tick)
 
     def note_announcement(self, owner: int, now_us: int) -> None:
         if 0 < self._address - owner <= PREDECESSOR_COUNT:
@@ -144,10 +148,15 @@ class Reporter:
                 rows.append(fix if is_new and has_fixes else Row(address, Form.HEARTBEAT, row.tick))
         return tuple(rows)
 
-    def note_echo(self, row: Row) -> None:
-        self.note_evidence(row.tick)
+    def note_echo(self, row: Row, is_local: bool = False) -> None:
+        self.note_evidence(row.tick, is_local)
         if row.form is not Form.HEARTBEAT:
-            self._unechoed_count = self.relayed_row_count = self._announced_row_count = 0
+            # A repeat of an earlier row proves the session, but is no echo of the last report.
+            if self.unechoed_row is None or row.tick >= self.unechoed_row.tick - (
+                row.form is Form.FIX
+            ):
+                self.relayed_row_count = 0
+            self._unechoed_count, self._announced_row_count = 0, self.relayed_row_count
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
                 self._partial_echo_count, self._is_full_row_lost = 0, False

@@ -4,7 +4,7 @@ Beside its report slot and its entries, a radio sends only as many frames as it 
 one in each cycle and one for each answered request, so a failing channel carries no more traffic.
 """
 
-from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
 from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
@@ -15,7 +15,7 @@ from cellmesh.protocol.entries import Receipt, Session, SessionEnd
 from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
-from cellmesh.protocol.gossip.vouching import Voucher
+from cellmesh.protocol.gossip.vouching import MAX_SET_COUNT, Voucher
 from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
@@ -43,11 +43,10 @@ WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the
 WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
-EVIDENCE_RETRY_US = LIVENESS_STEP_US
+EVIDENCE_RETRY_US = LIVENESS_STEP_US // 2  # A distant repeater captures about one in five.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
-SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
 SILENCE_FAILURE_COUNT = 3  # Added for such a silence. The link then costs more than a radio's.
 
 
@@ -177,6 +176,8 @@ class Uplink:
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
         # All radios of a repeater would become roots at once, so they wait for its restart.
         is_cut_off = turn_us < since_us and self._backbone.has_radio_parent()
+        if not self._context.is_repeater:
+            self._backbone.estimate_interference(self.reporter.count_unheard_cycles(now_us))
         self._backbone.review_recruitment(is_cut_off, now_us)
         if parent is None or not (is_cut_off or self.window.has_due_entries(False, now_us)):
             return
@@ -409,9 +410,10 @@ class Uplink:
                 or backbone.needs_advertisement(now_us)
             ):
                 self._add_route(body, now_us)
-            self._needs_route = False
             self._add_row(body, now_us)
-            self.voucher.add_sets(body, 0, now_us)
+            # Of a group of unheard radios, the one frame that gets through has to renew them all.
+            self.voucher.add_sets(body, 0, now_us, None if self._needs_route else MAX_SET_COUNT)
+            self._needs_route = False
             self._parity_requests.add_request(body, 0, now_us)
             self._repair.add_requests(body)
             self._repair.unanswered_count = 0

@@ -57,7 +57,13 @@ class Voucher:
             if relayed_us + LIVENESS_STEP_US < self._heard_us[address]:
                 self._relayed_us[address] = relayed_us
 
-    def add_sets(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+    def add_sets(
+        self,
+        body: FrameBody,
+        reserved_bits: int,
+        now_us: int,
+        max_count: int | None = MAX_SET_COUNT,
+    ) -> None:
         """Add a set of one owner for the neighbours whose relayed evidence is the oldest."""
         addresses = [
             address
@@ -68,6 +74,6 @@ class Voucher:
         # The jitter keeps the neighbours of several such owners from all choosing the same one.
         rng = self._context.rng
         addresses.sort(key=lambda each: self._relayed_us[each] + rng.random() * MIN_GAIN_US)
-        for address in addresses[:MAX_SET_COUNT]:
+        for address in addresses[:max_count]:
             step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
             body.add_item(LivenessSet(step, range(address, address + 1), ()), None, reserved_bits)
