@@ -333,3 +333,22 @@ def test_restarted_reader_waits_for_a_sender_that_it_may_have_just_heard(ana, be
     expected_us = get_deadline_us(ben, blocked, 0)
     ben = ben.boot_successor()
     assert GapTimer(ben.grid, ben.state).get_deadline_us(blocked, 0) == expected_us
+
+
+@pytest.mark.parametrize("change", [None, "relay restarts", "whole topic matches"])
+def test_outdated_digest_does_not_renew_the_wait(ana, ben, ridge, change):
+    missing, blocked = (ana.send_message("ben", text) for text in "ab")
+    ben.merge_entries(blocked, ridge.session, ana.boot_successor({}).boot_successor().session)
+    repair, topic, relay = create_repair(ben), Scope(ben.session.owner), ridge.session.owner
+    digest = Digest(topic._replace(depth=1), missing.fingerprint ^ blocked.fingerprint, False)
+    repair.receive_digest(digest, relay, 1, 0, ben.now_us)
+    if change == "relay restarts":
+        ben.merge_entries(ridge.boot_successor().session)
+    elif change:
+        repair.receive_digest(Digest(topic, blocked.fingerprint, False), relay, 1, 0, ben.now_us)
+    now_us = 60 * SECOND_US
+    repair.retry_requests(now_us)
+    is_renewed = (
+        repair.gap_timer.get_deadline_us(blocked, 0) >= now_us + repair.gap_timer.timeout_us
+    )
+    assert is_renewed == (change is None)

@@ -135,7 +135,7 @@ class Repair:
         """Repeat lost requests. The next digest of an old bucket may be many minutes away."""
         self.has_requests()
         timeout_us, unsolved_scopes = self._retry_timeout_us, self._list_unsolved_scopes(now_us)
-        if any(scope.topic in self._state.inbox.recipient_names for scope in unsolved_scopes):
+        if self._has_relay_with_unknown_mail():
             self.gap_timer.note_unknown_entries(now_us)
         open_scopes = {*self._sent_requests, *filterfalse(self._is_large, unsolved_scopes)}
         for scope, (since_us, retry_count) in list(self._retries.items()):
@@ -183,6 +183,9 @@ class Repair:
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
         if value == store.compute_digest(scope):
+            for part, relay in list(self._unsolved_digests):
+                if relay == sender and scope in part.list_ancestors():
+                    del self._unsolved_digests[part, relay]
             self._note_match(digest, exposure, demand, now_us)
             return
         is_subscribed = self.is_subscribed(scope)
@@ -351,6 +354,10 @@ class Repair:
         topics = self._state.inbox.recipient_names
         return self.has_requests() and any(each.topic in topics for each in self._requests)
 
+    def get_match_us(self, topic: int) -> int:
+        """Return when a relay last showed the same entries in `topic`."""
+        return self._matched_us.get(topic, DISTANT_PAST_US)
+
     def review_blocked_messages(self, now_us: int) -> None:
         """Request what blocks a message. Give it up once a relay lacks it too, or none is heard."""
         inbox = self._state.inbox
@@ -373,6 +380,16 @@ class Repair:
         }
         return {scope for scope, _ in self._unsolved_digests}
 
+    def _has_relay_with_unknown_mail(self) -> bool:
+        """A relay that has restarted since its unsolved digest may have lost that disk."""
+        return any(
+            scope.topic in self._state.inbox.recipient_names
+            and not (
+                (record := self._state.replica.records[relay]) and record.learned_us > heard_us
+            )
+            for (scope, relay), (_, heard_us) in self._unsolved_digests.items()
+        )
+
     def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
         """Request what the sender's first blocked message needs; return whether to give it up."""
         inbox = self._state.inbox
@@ -393,7 +410,7 @@ class Repair:
             due_us = since_us
         if now_us >= due_us:
             topics, since_us = set(inbox.recipient_names), due_us
-        topics = {key for key in topics if self._matched_us.get(key, DISTANT_PAST_US) < since_us}
+        topics = {key for key in topics if self.get_match_us(key) < since_us}
         # A renewed request for the whole topic would go ahead of those for its parts, for ever.
         for topic in sorted(topics - {scope.topic for scope in self._requests if scope.depth}):
             self.request_scope(Scope(topic))
