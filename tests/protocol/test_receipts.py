@@ -3,8 +3,10 @@
 import pytest
 
 from cellmesh.protocol.entries import Receipt
-from cellmesh.protocol.store import Scope
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.store import RECEIPT_RING_SIZE, Scope
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.inbox import read_texts
 from tests.support.inbox_events import deliver_messages, skip_gap
 
 
@@ -18,9 +20,9 @@ def send_acknowledged_messages(sender, recipient, count):
 
 @pytest.fixture
 def distant_messages(ana):
-    """Return a direct message to "ben", and one to "cho" that is more than a ring later."""
+    """Return a direct message to "ben", and one to "cho" that is over a ring of receipts later."""
     (old,) = send_acknowledged_messages(ana, "ben", 1)
-    send_acknowledged_messages(ana, "#all", RING_SIZE)
+    send_acknowledged_messages(ana, "#all", RECEIPT_RING_SIZE)
     return old, ana.send_message("cho", "text")
 
 
@@ -91,3 +93,22 @@ def test_holder_of_an_evicted_message_is_answered_with_the_newest(ana, cho, ridg
     ridge.merge_entries(old)
     cho.merge_entries(*ridge.state.new_entries)
     assert old.key not in cho.state.unacknowledged_entries
+
+
+def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(start_mesh):
+    mesh = start_mesh(duration_s=3000)
+    mesh.apply_action("partition", ["ben"])
+    ids = [mesh.send_message("ana", "ben", "early") for _ in range(4)]
+    mesh.wait_until(lambda: WriteState.PENDING not in map(mesh.get_message_state, ids), 180)
+    mesh.apply_action("heal")
+    mesh.apply_action("partition", ["ana"])
+    ids += [mesh.send_message("ana", "ben", "later") for _ in range(RING_SIZE)]
+    mesh.advance(300)
+    assert read_texts(mesh, "ben") == ["early"] * 4
+    ana, ben, ridge = (mesh.get_node(name)._state for name in ("ana", "ben", "ridge"))
+    for message in map(ana.store.get_message, ids[4:]):  # The upload precedes any receipt's repair.
+        ben.merge_entry(message, 0, 0)
+        for entry in (message, ben.store.get_receipt(message.id)):
+            ridge.merge_entry(entry, 0, 0)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: set(map(mesh.get_message_state, ids)) == {WriteState.DELIVERED}, 1500)

@@ -71,8 +71,8 @@ def test_channel_traffic_evicts_no_message_of_another_recipient_sender_or_sessio
     assert [store.get_message(message.id) for message in others] == others
 
 
-def test_receipts_are_evicted_with_their_messages(ridge):
-    messages = create_messages(RING_SIZE + 5, recipient=7)
+def test_receipts_are_evicted_a_ring_after_their_messages(ridge):
+    messages = create_messages(2 * RING_SIZE + 5, recipient=7)
     store = fill_store(ridge, [entry for each in messages for entry in (each, Receipt(each.id))])
     assert [each for each in messages if store.get_receipt(each.id)] == messages[5:]
     assert store.list_undelivered_messages() == []

@@ -9,6 +9,7 @@ from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Update
 from tests.support.detached_node import DetachedNode
 from tests.support.inbox import read_texts
+from tests.support.inbox_events import skip_gap
 from tests.support.protocol_stack import ProtocolStack
 
 
@@ -50,3 +51,13 @@ def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(star
     mesh.apply_action("heal")
     mesh.apply_action("start", holders)
     mesh.wait_until(lambda: read_texts(mesh, "fay") == ["help"], 120)
+
+
+def test_key_of_a_delivered_message_survives_a_restart_of_the_reader(ben, provisionings):
+    dee = ProtocolStack(provisionings["dee"])
+    ben.merge_entries(dee.send_message("ben", "with the key"))
+    assert skip_gap(ben, dee) == ["with the key"]
+    ben = ben.boot_successor()
+    dee.state.acknowledge_entry(WalkIn(dee.context.member))
+    ben.merge_entries(dee.send_message("ben", "without the key"))
+    assert skip_gap(ben, dee) == ["without the key"]

@@ -25,6 +25,7 @@ from cellmesh.protocol.entries import (
     Link,
     LostSession,
     Message,
+    MessageRequest,
     Receipt,
     Session,
     SessionEnd,
@@ -41,7 +42,13 @@ from cellmesh.protocol.store import (
     Scope,
     get_bucket_depth,
 )
-from cellmesh.protocol.values import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C, MessageId, pack_telemetry
+from cellmesh.protocol.values import (
+    MAX_TEMPERATURE_C,
+    MIN_TEMPERATURE_C,
+    RING_SIZE,
+    MessageId,
+    pack_telemetry,
+)
 from cellmesh.protocol.wire import frames
 from cellmesh.protocol.wire.frame_codec import ENTRY_HASH_BITS, MAX_FIELD_BITS, FrameBody
 from cellmesh.protocol.wire.reed_solomon import LOCATOR_MODULUS, get_value_modulus
@@ -178,6 +185,18 @@ class ItemGenerator:
     def _draw_receipt(self):
         session = self._draw_session()
         return Receipt(MessageId(session.owner, session.session_id, 1 + self._draw_integer()))
+
+    def _draw_message_request(self):
+        session, first_number = self._draw_session(), 1 + self._draw_integer()
+        offsets = self._draw_tuple(lambda: self._draw_integer(RING_SIZE - 1), 1)
+        return MessageRequest(
+            self._draw_address(),
+            session.owner,
+            session.session_id,
+            tuple(sorted({first_number + offset for offset in offsets})),
+            self._draw_tick(),
+            self._rng.random() < 0.5,
+        )
 
     def _draw_walk_in(self):
         rng = self._rng

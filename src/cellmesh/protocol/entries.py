@@ -139,6 +139,9 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     session_id: int
     number: int
 
+    def get_message_id(self, sender: int) -> MessageId:
+        return MessageId(sender, self.session_id, self.number)
+
 
 class Message(SessionEntry, frozen=True, tag=3):
     number: int
@@ -185,6 +188,32 @@ class Receipt(BaseEntry, frozen=True, tag=4):
         return ("receipt", *self.id)
 
 
+class MessageRequest(BaseEntry, frozen=True, tag=8):
+    """The messages of one session that `owner` lacks. It is in no digest and on no disk.
+
+    If `owner` is their sender, it lacks their receipts.
+    """
+
+    owner: int
+    sender: int
+    session_id: int
+    numbers: tuple[int, ...]  # Ascending, not empty, and within one ring.
+    tick: int  # Of the request, also in its answer.
+    is_answer: bool = False  # Another node holds `numbers`, and is sending them.
+
+    @property
+    def message_ids(self) -> list[MessageId]:
+        return [MessageId(self.sender, self.session_id, number) for number in self.numbers]
+
+    @cached_property
+    def key(self) -> Key:
+        return ("request", self.owner, self.sender, self.session_id)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return (self.tick, self.is_answer)
+
+
 class WalkIn(BaseEntry, frozen=True, tag=5):
     """The public identity of a node that is not on the roster."""
 
@@ -215,7 +244,8 @@ class Site(BaseEntry, frozen=True, tag=6):
         return (self.revision, *self.point)
 
 
-Entry = Site | Session | CellWrite | SessionEnd | LostSession | Message | Receipt | WalkIn
+StoredEntry = Site | Session | CellWrite | SessionEnd | LostSession | Message | Receipt | WalkIn
+Entry = StoredEntry | MessageRequest
 
 
 @lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.

@@ -6,7 +6,17 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, Site, WalkIn
+from cellmesh.protocol.entries import (
+    Entry,
+    Key,
+    Message,
+    MessageRequest,
+    Receipt,
+    Session,
+    Site,
+    StoredEntry,
+    WalkIn,
+)
 from cellmesh.protocol.mail.recipients import FIRST_HASHED_CODE, get_channel_code, is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import RING_SIZE, MessageId
@@ -22,7 +32,10 @@ NUMBER_BITS = 10  # Separates the entries of one owner; a ring needs 7.
 INDEX_BITS = ADDRESS_BITS + NUMBER_BITS
 # Buckets of 16 owners have about as many entries as one digest can identify.
 BUCKET_DEPTH = ADDRESS_BITS - 4
+# A sender that is cut off with a ring of acknowledged messages can send one more ring.
+RECEIPT_RING_SIZE = 2 * RING_SIZE
 MAX_FORMER_ENTRY_COUNT = 8  # For each bucket.
+MAX_HELD_REQUEST_COUNT = 256  # No relay still sends one that so many have followed.
 
 
 class Scope(NamedTuple):
@@ -89,7 +102,8 @@ class EntryStore:
         self.buckets: dict[Scope, Bucket] = {}
         self.change_count = 0
         self._streams: dict[Key, tuple[int, ...]] = {}  # Numbers, by `_get_stream_key`.
-        entries = [entry for _, entry in context.load_records(ENTRY_KEY_PREFIX, Entry)]
+        self._request_keys: dict[Key, None] = {}  # In order of reception.
+        entries = [entry for _, entry in context.load_records(ENTRY_KEY_PREFIX, StoredEntry)]
         for entry in sorted(entries, key=_get_number):  # Nearly the order of reception.
             self._index_entry(_hold_entry(entry, DISTANT_PAST_US, 0))
 
@@ -147,6 +161,8 @@ class EntryStore:
 
     def add_entry(self, entry: Entry, created_us: int, now_us: int) -> list[Key]:
         """Store an entry that `is_new`; return the keys of the entries that it evicts."""
+        if isinstance(entry, MessageRequest):
+            return self._add_request(_hold_entry(entry, created_us, now_us))
         evicted = self._list_evicted_entries(entry)
         if (superseded := self.entries.get(entry.key)) is not None:
             self._remove_from_buckets(superseded, self._list_topics(entry), now_us)
@@ -165,9 +181,17 @@ class EntryStore:
             )
         return [each.key for each in evicted]
 
+    def _add_request(self, held: HeldEntry) -> list[Key]:
+        self._request_keys.pop(held.entry.key, None)
+        self.entries[held.entry.key], self._request_keys[held.entry.key] = held, None
+        evicted_keys = list(self._request_keys)[:-MAX_HELD_REQUEST_COUNT]
+        for key in evicted_keys:
+            del self.entries[key], self._request_keys[key]
+        return evicted_keys
+
     def _is_behind_ring(self, entry: Message | Receipt) -> bool:
         numbers = self._streams.get(_get_stream_key(entry), ())
-        return entry.id.number <= max(numbers, default=0) - RING_SIZE
+        return entry.id.number <= max(numbers, default=0) - _get_ring_size(entry)
 
     def _list_evicted_entries(self, new: Entry) -> list[Message | Receipt]:
         """Messages are kept by recipient and receipts are not, so a receipt outlives its ring.
@@ -178,11 +202,11 @@ class EntryStore:
         if not isinstance(new, Message | Receipt):
             return []
         numbers = self._streams.get(_get_stream_key(new), ())
-        floor = max(numbers, default=0) - RING_SIZE
+        floor = max(numbers, default=0) - _get_ring_size(new)
         ids = [
             new.id._replace(number=number)
             for number in numbers
-            if number <= max(floor, new.id.number - RING_SIZE)
+            if number <= max(floor, new.id.number - _get_ring_size(new))
         ]
         if isinstance(new, Message):
             receipts = (Receipt(each) for each in ids if self.get_receipt(each))
@@ -214,7 +238,7 @@ class EntryStore:
         self.change_count += 1
         # Nodes keep different receipts behind the ring, so no digest covers those.
         is_listed = not (isinstance(entry, Receipt) and self._is_behind_ring(entry))
-        if isinstance(entry, Receipt) and entry.id.number > RING_SIZE:
+        if isinstance(entry, Receipt) and entry.id.number > RECEIPT_RING_SIZE:
             self._unlist_receipts(entry, held.received_us)
         for topic in self._list_topics(entry) if is_listed else ():
             bucket = self.get_bucket(get_bucket_scope(topic, entry.owner))
@@ -233,7 +257,7 @@ class EntryStore:
 
     def _unlist_receipts(self, new: Receipt, now_us: int) -> None:
         for number in self._streams.get(_get_stream_key(new), ()):
-            if number <= new.id.number - RING_SIZE:
+            if number <= new.id.number - RECEIPT_RING_SIZE:
                 self._remove_from_buckets(
                     self.entries[(*new.key[:-1], number)], (new.owner,), now_us
                 )
@@ -247,6 +271,10 @@ class EntryStore:
                 if bucket.former_entries is None:
                     bucket.former_entries = deque(maxlen=MAX_FORMER_ENTRY_COUNT)
                 bucket.former_entries.append(held._replace(received_us=now_us))
+
+
+def _get_ring_size(entry: Message | Receipt) -> int:
+    return RING_SIZE if isinstance(entry, Message) else RECEIPT_RING_SIZE
 
 
 def _get_stream_key(entry: Message | Receipt) -> Key:

@@ -32,6 +32,7 @@ class GapTimer:
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
         self._updated_us = 0  # A running node updates the contacts at least once in a lap.
         self._resumed_us = 0  # When this node last woke from a pause.
+        self._held_us: dict[MessageId, int] = {}  # When a holder last answered a request.
 
     @property
     def timeout_us(self) -> int:
@@ -45,7 +46,17 @@ class GapTimer:
         """Take a sign that a relay holds mail which this reader lacks."""
         self._repaired_us = now_us
 
+    def note_held_messages(self, message_ids: list[MessageId], now_us: int) -> None:
+        """Take a holder's answer. A weak radio needs minutes for the fragments of one message."""
+        self._held_us |= dict.fromkeys(message_ids, now_us)
+
     def update_contacts(self, now_us: int) -> None:
+        self._held_us = {
+            message_id: held_us
+            for message_id, held_us in self._held_us.items()
+            if now_us < held_us + MAX_EVIDENCE_LAG_US + self.timeout_us
+            and self._state.store.get_message(message_id) is None
+        }
         since_us = now_us - CONTACT_TICKS * TICK_US - self._get_report_timeout_us()
         if self._updated_us < now_us - self.timeout_us:
             self._resumed_us = now_us
@@ -66,6 +77,9 @@ class GapTimer:
         prospect_us = max(
             self._repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
         )
+        for message_id, held_us in self._held_us.items():
+            if message_id.sender == message.owner:
+                prospect_us = max(prospect_us, held_us + MAX_EVIDENCE_LAG_US)
         heard_us = self._get_heard_us(message.owner) + MAX_EVIDENCE_LAG_US
         for link in self._state.inbox.list_missing_links(message):
             if self._may_sender_supply(message, link):
@@ -121,7 +135,7 @@ class GapTimer:
     def _has_confirmed(self, sender: int, link: Link) -> bool:
         """Return whether a receipt exists for `link`, or for a later message to its recipient."""
         state = self._state
-        receipt = state.store.get_receipt(MessageId(sender, link.session_id, link.number))
+        receipt = state.store.get_receipt(link.get_message_id(sender))
         return receipt is not None or any(
             each.recipient == link.recipient and each in state.inbox.list_missing_links(message)
             for message, _, _ in state.inbox.blocked_messages[sender]

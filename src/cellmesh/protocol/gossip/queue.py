@@ -15,6 +15,7 @@ from cellmesh.protocol.entries import (
     Key,
     LostSession,
     Message,
+    MessageRequest,
     Receipt,
     Session,
     SessionEnd,
@@ -32,6 +33,7 @@ EXPOSURE_LIMITS: dict[type, float] = {
     WalkIn: 1.5,
     LostSession: 1.5,
     Receipt: 1.5,
+    MessageRequest: 1.5,
     Site: 4.0,
 }
 OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have it.

@@ -5,10 +5,20 @@ from typing import NamedTuple
 
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.entries import Entry, Key, Message, Receipt, Session, SessionEnd, Site
+from cellmesh.protocol.entries import (
+    Entry,
+    Key,
+    Message,
+    MessageRequest,
+    Receipt,
+    Session,
+    SessionEnd,
+    Site,
+)
 from cellmesh.protocol.gossip.acknowledgements import list_acknowledged_entries
 from cellmesh.protocol.gossip.differences import MAX_PART_ENTRY_COUNT
 from cellmesh.protocol.gossip.fragments import Fragmenter
+from cellmesh.protocol.gossip.message_requests import MessageRequester
 from cellmesh.protocol.gossip.relay import Relay
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.uplink import Uplink
@@ -57,6 +67,7 @@ class EntryReceiver:
         self._compared_us: dict[
             int, int
         ] = {}  # By recipient. Each comparison doubles the interval.
+        self._requester = MessageRequester(context, clock, state, repair, self.offer_entry)
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
@@ -174,6 +185,7 @@ class EntryReceiver:
 
         The whole topic's digest takes several round trips to narrow, while the ring moves on.
         """
+        self._requester.request_messages(now_us)
         inbox, store = self._state.inbox, self._state.store
         for sender, ((message, _, since_us), *_) in inbox.blocked_messages.items():
             if now_us > since_us + self._repair.gap_timer.timeout_us:
@@ -197,6 +209,8 @@ class EntryReceiver:
         if relay is not None:
             relay.acknowledgements.add_exposure(entry.key, reception.exposure)
             relay.note_received_entry(entry, origin, demand, is_new, now_us)
+        if is_new and isinstance(entry, MessageRequest):
+            self._requester.receive_request(entry, origin.is_turn, now_us)
         receipt = state.store.get_receipt(entry.id) if isinstance(entry, Message) else None
         if demand and receipt is not None and not is_new:
             self.offer_entry(state.store.entries[receipt.key], demand, now_us)

@@ -1,6 +1,7 @@
 """Names, channels and keys: the roster, and the walk-in radios learned since."""
 
 from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.entries import Message
 from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.values import WriteRefusedError
@@ -16,8 +17,9 @@ class Directory:
     def add_member(self, member: Member) -> None:
         self._walk_ins[member.address] = member
 
-    def add_public_key(self, address: int, public_key: bytes) -> None:
-        self._public_keys[address] = public_key
+    def note_public_key(self, message: Message) -> None:
+        if message.public_key:
+            self._public_keys[message.owner] = message.public_key
 
     def get_public_key(self, address: int) -> bytes | None:
         member = self.get_member(address)

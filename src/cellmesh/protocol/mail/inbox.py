@@ -95,6 +95,7 @@ class Inbox:
         }
         self._delivered_us: dict[tuple[int, int], int] = {}  # By (sender, session id).
         self._started_us: dict[tuple[int, int], int] = {}  # Upper bounds, by the same key.
+        self._arrived_us: dict[tuple[int, int], int] = {}  # Of a missing message, by the same key.
         # By blocked sender: the last arrival of any message that was sent before the wait began.
         self._backlog_us: dict[int, int] = {}
         self._overheard_ids: dict[int, set[MessageId]] = {}  # Each renews that time only once.
@@ -110,14 +111,17 @@ class Inbox:
     def add_message(self, message: Message, sent_us: int, now_us: int) -> None:
         """Take a message that has just been stored."""
         if self._is_addressed(message):
-            if message.public_key:
-                self._directory.add_public_key(message.owner, message.public_key)
+            self._directory.note_public_key(message)
             self.note_session_start(message.session, now_us)
             state = self._get_state(message.owner)
             state.is_reset_due |= message.has_lost_disk and not state.has_reset
             for sender in self.blocked_messages:
                 self._note_backlog(sender, sent_us, now_us)
             messages = self.blocked_messages.setdefault(message.owner, [])
+            if any(
+                message.id[:2] == each.id[:2] and message.id < each.id for each, _, _ in messages
+            ):
+                self._arrived_us[message.id[:2]] = now_us
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
@@ -147,6 +151,7 @@ class Inbox:
     def restore_message(self, message: Message) -> None:
         """Take a message that was found on the disk."""
         if self._is_addressed(message):
+            self._directory.note_public_key(message)
             cursors = self._get_state(message.owner).cursors
             is_withheld = message.id in self._stored_withheld_ids
             if message.number > cursors.get(message.session.session_id, 0) or is_withheld:
@@ -176,6 +181,14 @@ class Inbox:
         cursors = self._get_state(message.owner).cursors
         links = self._list_own_links(message)
         return [link for link in links if link.number > cursors.get(link.session_id, 0)]
+
+    def get_cursor(self, sender: int, session_id: int) -> int:
+        """Return the last number that was delivered or gap-noticed."""
+        return self._get_state(sender).cursors.get(session_id, 0)
+
+    def get_arrival_us(self, sender: int, session_id: int) -> int:
+        """Return when a message of the session last arrived that precedes a blocked one."""
+        return self._arrived_us.get((sender, session_id), 0)
 
     def get_progress_us(self, message: Message) -> int:
         """Return the last delivery from the session of `message`, or arrival from a backlog."""

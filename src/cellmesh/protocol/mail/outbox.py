@@ -1,5 +1,7 @@
 """This node's own ring: sending, acknowledgements and receipts."""
 
+from collections import deque
+
 import msgspec
 
 from cellmesh.protocol.context import NodeContext
@@ -47,6 +49,7 @@ class Outbox:
         self._newest_by_recipient: dict[int, SentMessage] = {}
         for sent in stored:
             self._set_newest(sent)
+        self.expired_ids: deque[MessageId] = deque(maxlen=RING_SIZE)  # Since the boot; no receipt.
         # To this node's messages from a lost disk, each with the index of the first send after it.
         self._recovered_links: dict[Link, int] = dict(
             context.load_record(RECOVERED_LINKS_KEY, (), list[tuple[Link, int]])
@@ -135,6 +138,8 @@ class Outbox:
 
     def report_late_receipt(self, message_id: MessageId) -> None:
         """Take a receipt that has just been stored. Its message may have expired."""
+        if message_id in self.expired_ids:
+            self.expired_ids.remove(message_id)
         if message_id not in self._ring:
             self._context.emit_event(ReceiptReceived(message_id))
 
@@ -244,6 +249,7 @@ class Outbox:
             )
         if oldest.state is WriteState.ACKNOWLEDGED and is_direct(oldest.link.recipient):
             self._context.emit_event(MessageExpired(message_id))
+            self.expired_ids.append(message_id)
         self._delete_if_unused(self._ring.pop(message_id))
 
     def _set_newest(self, sent: SentMessage) -> SentMessage | None:

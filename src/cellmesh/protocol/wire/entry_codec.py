@@ -18,6 +18,7 @@ from cellmesh.protocol.entries import (
     Link,
     LostSession,
     Message,
+    MessageRequest,
     Receipt,
     Session,
     SessionEnd,
@@ -26,7 +27,7 @@ from cellmesh.protocol.entries import (
 )
 from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, MAX_NODE_COUNT, Network
-from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter
 from cellmesh.protocol.wire.frames import FrameOrigin
 from cellmesh.protocol.wire.value_codec import (
@@ -39,6 +40,7 @@ from cellmesh.protocol.wire.value_codec import (
 )
 
 STAMP_ORDER = 31  # Until 2038, a wall clock stamp takes 32 bits.
+TICK_ORDER = 12  # In the first 34 hours of the mesh clock, a tick takes 13 bits.
 MAX_STAMP = 1 << 61
 
 
@@ -164,6 +166,32 @@ def _read_message(reader: BitReader, session: Session) -> Message:
     )
 
 
+def _write_request(writer: BitWriter, request: MessageRequest) -> None:
+    first_number, last_number = request.numbers[0], request.numbers[-1]
+    writer.write_bits(request.owner, ADDRESS_BITS)
+    writer.write_bits(request.sender, ADDRESS_BITS)
+    writer.write_bits(request.session_id, SESSION_ID_BITS)
+    writer.write_unsigned(first_number - 1, 1)
+    writer.write_unsigned(last_number - first_number)
+    for number in range(first_number + 1, last_number):
+        writer.write_flag(number in request.numbers)
+    writer.write_unsigned(request.tick, TICK_ORDER)
+    writer.write_flag(request.is_answer)
+
+
+def _read_request(reader: BitReader) -> MessageRequest:
+    owner, sender = reader.read_bits(ADDRESS_BITS), reader.read_bits(ADDRESS_BITS)
+    session_id, first_number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1) + 1
+    last_number = first_number + reader.read_unsigned(0, RING_SIZE - 1)
+    numbers = tuple(
+        number
+        for number in range(first_number, last_number + 1)
+        if number in (first_number, last_number) or reader.read_flag()
+    )
+    tick = reader.read_unsigned(TICK_ORDER)
+    return MessageRequest(owner, sender, session_id, numbers, tick, reader.read_flag())
+
+
 def _write_text_stamp(writer: BitWriter, stamp: int) -> None:
     """A stamp without a wall clock, or of record format 3 or earlier, has no counter."""
     if writer.write_flag(stamp >= MIN_SET_WALL_CLOCK_S << TEXT_COUNTER_BITS):
@@ -248,6 +276,8 @@ def write_entry(
             writer.write_bits(entry.owner, ADDRESS_BITS)
             writer.write_bits(entry.id.session_id, SESSION_ID_BITS)
             writer.write_unsigned(entry.id.number - 1, 1)
+        case MessageRequest():
+            _write_request(writer, entry)
         case Site():
             writer.write_unsigned(entry.owner, 5)
             writer.write_unsigned(entry.revision)
@@ -273,6 +303,8 @@ def read_entry(
     if entry_type is Receipt:
         sender, session_id = reader.read_bits(ADDRESS_BITS), reader.read_bits(SESSION_ID_BITS)
         return Receipt(MessageId(sender, session_id, reader.read_unsigned(1) + 1))
+    if entry_type is MessageRequest:
+        return _read_request(reader)
     if entry_type is Site:
         owner, revision = reader.read_unsigned(5, MAX_NODE_COUNT - 1), reader.read_unsigned()
         return Site(owner, revision, (reader.read_signed(5), reader.read_signed(5)))

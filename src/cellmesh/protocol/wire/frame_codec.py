@@ -13,6 +13,7 @@ from cellmesh.protocol.entries import (
     Entry,
     LostSession,
     Message,
+    MessageRequest,
     Receipt,
     Session,
     SessionEnd,
@@ -91,6 +92,7 @@ PURPOSES: dict[type, Purpose] = {
     Shutdown: Purpose.LIVENESS,
     Congestion: Purpose.SCHEDULING,
     ParityRequest: Purpose.REPAIR,
+    MessageRequest: Purpose.REPAIR,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
