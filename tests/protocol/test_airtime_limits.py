@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.access.duty import HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
+from cellmesh.protocol.access.duty import BALANCE_KEY, HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import OwnerState, WriteState
@@ -130,3 +130,17 @@ def test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit(
         mesh.advance(1)
     mesh.advance(120)
     assert mesh.get_owner(2, 1).state is OwnerState.GONE
+
+
+def test_radio_with_an_empty_bucket_accrues_airtime_over_short_boots(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.get_node("ana")._context.store_record(BALANCE_KEY, 0)
+    mesh.send_message("ana", "ben", "help")
+    frames = mesh.capture_frames()
+    for _ in range(100):
+        for action in ("crash", "start"):
+            mesh.apply_action(action, ["ana"])
+        mesh.advance(7)
+    assert read_texts(mesh, "ben") == ["help"]
+    airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
+    assert airtime_us <= MAX_RADIO_DUTY_CYCLE * 700 * SECOND_US

@@ -29,6 +29,11 @@ class AirtimeBudget:
             self._balance_us = 0
         self._updated_us = 0
         self._initial_us = self._balance_us
+        self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
+        # Then the record has no margin for unsynced frames, so the next frame needs a sync.
+        self.is_record_exact = (
+            context.radio.max_duty_cycle >= 1 and self._balance_us <= self._frame_balance_us
+        )
 
     def revoke_initial_balance(self, now_us: int) -> None:
         """Call this on proof of a lost disk, whose sessions may have spent that balance."""
@@ -46,6 +51,15 @@ class AirtimeBudget:
         """Return whether there is airtime for a backlog, which may use most of that reserve."""
         return self.get_balance_us(now_us) > self._capacity_us / 8
 
+    def store_accrued_balance(self, now_us: int) -> bool:
+        """Let short boots accrue the airtime of one frame. Return whether to call this again."""
+        if not self.is_record_exact:
+            return False
+        balance_us = min(int(self.get_balance_us(now_us)), self._frame_balance_us)
+        self._context.store_record(BALANCE_KEY, balance_us)
+        return balance_us < self._frame_balance_us
+
     def spend_airtime(self, now_us: int, airtime_us: int) -> None:
+        self.is_record_exact = False
         self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us
         self._context.defer_record(BALANCE_KEY, max(0, int(self._balance_us) - self._unsynced_us))

@@ -97,6 +97,8 @@ class Gossip:
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
+        if self._budget.is_record_exact:
+            self._store_clock_us = grid.round_us
         self._turn_us = 0  # When this node last heard a turn.
         self._beacon_due_us = self._report_us = DISTANT_PAST_US
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
@@ -152,7 +154,8 @@ class Gossip:
             is_on_time, self._sense_us = now_us <= self._sense_us + SYNC_DURATION_US, NEVER_US
             self._context.effects.sense_carrier = is_on_time
         if now_us >= self._store_clock_us:
-            self._store_clock_us = NEVER_US
+            is_accruing = self._budget.store_accrued_balance(now_us)
+            self._store_clock_us = now_us + grid.round_us if is_accruing else NEVER_US
             self._clock.store_time(now_us)
         if now_us >= self._review_us:
             self._review_role(now_us)
@@ -434,9 +437,10 @@ class Gossip:
         message_ids = self._fragmenter.list_message_ids(body.items)
         transmission = self._envelope.seal_frame(form, slot, body, message_ids)
         context.effects.transmission = transmission
-        self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
-        if grid.get_start_us(slot) >= self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us:
+        lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us
+        if grid.get_start_us(slot) >= lease_end_us or self._budget.is_record_exact:
             self._store_clock_us = now_us
+        self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
 
     def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
         """A frame must leave airtime for the longer ones that carry messages, and for a stop."""
