@@ -115,7 +115,7 @@ class Reporter:
         is_due = self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
         return is_due and self._have_turns_had_room(1, now_us)
 
-    def note_evidence(self, tick: int, is_local: bool) -> None:
+    def note_evidence(self, tick: int, is_local: bool = False) -> None:
         """Take a relay's evidence of this owner. If `is_local`, the repeaters may lack it."""
         self._echoed_tick = max(self._echoed_tick, tick)
         if not is_local:
