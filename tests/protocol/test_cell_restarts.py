@@ -248,3 +248,11 @@ def test_notice_without_an_age_waits_if_its_owner_was_just_heard(ana, ben, has_r
         replica.note_evidence([address], 350 * SECOND_US, 350 * SECOND_US)
     replica.expire_owners(375 * SECOND_US)
     assert (replica.get_state(address) is OwnerState.GONE) != has_restarted
+
+
+def test_gone_report_that_a_client_has_read_survives_a_crash(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 120, step_s=0.005)
+    restart_node(mesh, "ben")
+    assert get_state(mesh) is OwnerState.GONE

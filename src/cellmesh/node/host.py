@@ -132,6 +132,11 @@ class NodeHost:
     def is_shutting_down(self) -> bool:
         return self._shutdown_deadline_us != NEVER_US
 
+    @property
+    def is_syncing(self) -> bool:
+        """Whether the running node's memory has changes that a crash would lose."""
+        return self.state is HostState.RUNNING and self._syncing_effects is not None
+
     def get_lookahead(self) -> tuple[int, int]:
         """Return (wake_us, reaction_delay_us), which bound the next call to the driver.
 

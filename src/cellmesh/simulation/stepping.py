@@ -142,9 +142,11 @@ class Simulation:
         return mesh_node
 
     def list_owners(self, reader: NodeKey) -> list[OwnerView]:
+        self._wait_for_sync(reader)
         return self.get_node(reader).list_owners(self._read_monotonic_us(reader))
 
     def get_owner(self, reader: NodeKey, owner: NodeKey) -> OwnerView | None:
+        self._wait_for_sync(reader)
         now_us = self._read_monotonic_us(reader)
         return self.get_node(reader).get_owner(now_us, self.get_index(owner))
 
@@ -200,6 +202,11 @@ class Simulation:
     def _crash_if_due(self, index: int, time_us: int, effects: Effects) -> None:
         if self._stores[index].take_due_crash():
             self._workers[index].crash(time_us)
+
+    def _wait_for_sync(self, node: NodeKey) -> None:
+        """Advance to the end of a running sync, during which a live node answers no client."""
+        while (host := self.get_host(node)).is_syncing:
+            self.advance_to(max(host.due_us, self.now_us) + 1)
 
     def _read_monotonic_us(self, node: NodeKey) -> int:
         return self.get_host(node).clock.to_monotonic_us(self.now_us)
