@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.cells.owner import MAX_PARENT_COUNT
 from cellmesh.protocol.cells.rows import STATUS, Form
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import CellAcknowledged, OwnerGone
@@ -155,32 +156,46 @@ def test_status_is_acknowledged_only_once_its_session_is_held(ana):
     assert expected in ana.take_events()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-last-status-not-shown.md"
-)
-def test_reader_that_boots_after_the_stop_shows_the_last_status(start_mesh):
+def test_reader_that_boots_after_the_stop_lists_the_last_status_as_unverified(start_mesh):
     mesh = start_mesh()
-    values = record_shown_values(mesh, "ben")
     mesh.apply_action("crash", ["ben"])
     stop_after_status(mesh)
     mesh.advance(60)
     mesh.apply_action("start", ["ben"])
     mesh.advance(400)
-    assert LAST_STATUS in values
+    view = mesh.get_owner("ben", "ana")
+    assert (view.state, view.cells) == (OwnerState.GONE, {})
+    assert LAST_STATUS in [copy.value for copy in view.unverified_copies]
 
 
-@pytest.mark.parametrize(
-    "boot_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-reboot-hides-status.md"
-            ),
-        ),
-    ],
-)
+def test_cells_that_a_gone_report_removed_do_not_return_as_unverified(start_mesh):
+    mesh = start_mesh()
+    stop_after_status(mesh)
+    wait_until_gone(mesh, 120)
+    assert not mesh.get_owner("ben", "ana").unverified_copies
+    for action in ("crash", "start"):
+        mesh.apply_action(action, ["ben"])
+    mesh.advance(300)
+    assert not mesh.get_owner("ben", "ana").unverified_copies
+
+
+def test_status_after_many_missed_boots_is_unverified_once_its_owner_is_silent(ana, ben):
+    address, replica = ana.session.owner, ben.state.replica
+    key = ("cell", address, STATUS)
+    shown = ana.state.owner.write_cell(0, STATUS, "all clear")
+    ben.merge_entries(ana.state.store.get_entry(key), created_us=0)
+    for _ in range(MAX_PARENT_COUNT + 1):
+        ana = ana.boot_successor()
+    expected = ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
+    ben.merge_entries(ana.state.store.get_entry(key), created_us=DISTANT_PAST_US)
+    assert replica.list_unverified_copies(address, ben.now_us) == []
+    replica.expire_owners(replica.catch_up_us)
+    assert ben.context.effects.changed_owners == [address]
+    assert replica.list_unverified_copies(address, replica.catch_up_us) == [expected]
+    assert replica.get_cells(address, replica.catch_up_us)[STATUS].copy == shown
+
+
+@pytest.mark.parametrize("boot_count", [1, 2, 3])
 def test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts(start_mesh, boot_count):
     mesh = start_mesh(duration_s=1500)
     values = record_shown_values(mesh, "ben")
@@ -251,9 +266,6 @@ def test_second_gone_report_passes_on_a_status_that_no_row_vouched_for(ana, ben)
     assert expected in ben.context.effects.shown_copies
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-republished-status-not-shown.md"
-)
 def test_republished_status_is_shown_after_its_holder_restarts(ana, ben):
     address = ana.session.owner
     key = ("cell", address, STATUS)
@@ -265,24 +277,23 @@ def test_republished_status_is_shown_after_its_holder_restarts(ana, ben):
     assert ben.state.replica.get_cells(address, ben.now_us)[STATUS].copy.value == LAST_STATUS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-equal-epoch-hides-status.md"
+@pytest.mark.parametrize(
+    ("lost_sequence", "created_us", "is_shown"),
+    [(1, SECOND_US, True), (2, SECOND_US, False), (1, 0, False)],
 )
-def test_status_under_the_epoch_of_a_lost_session_is_shown_if_acknowledged(ana, ben):
-    address = ana.session.owner
+def test_status_under_the_epoch_of_a_lost_session_is_shown_or_unverified(
+    ana, ben, lost_sequence, created_us, is_shown
+):
+    address, replica = ana.session.owner, ben.state.replica
     lost = Session(address, ana.session.epoch, ana.session.session_id - 1)
-    ben.merge_entries(CellWrite(lost, STATUS, 1, "all clear", 1), created_us=0)
+    ben.merge_entries(CellWrite(lost, STATUS, lost_sequence, "all clear", 1), created_us=0)
     copy = ana.state.owner.write_cell(0, STATUS, LAST_STATUS)
-    ben.merge_entries(ana.state.store.get_entry(("cell", address, STATUS)), created_us=0)
-    for key in (ana.session.key, ("cell", address, STATUS)):
-        ana.state.acknowledge_entry(ben.state.store.get_entry(key))
-    shown = ben.state.replica.get_cells(address, ben.now_us)[STATUS].copy
-    assert shown == copy or CellAcknowledged(copy) not in ana.take_events()
+    ben.merge_entries(ana.state.store.get_entry(("cell", address, STATUS)), created_us=created_us)
+    assert (replica.get_cells(address, ben.now_us)[STATUS].copy == copy) == is_shown
+    copies = replica.list_unverified_copies(address, ben.now_us + replica.catch_up_us)
+    assert copies == ([] if is_shown else [copy])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restarted-holder-omits-position.md"
-)
 def test_last_position_is_shown_after_its_holders_restart(start_mesh):
     mesh = start_mesh(duration_s=1500)
     mesh.apply_action("partition", ["ben"])

@@ -3,13 +3,13 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.cells.rows import POSITION, TICK_US, Form
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.interface import OwnerState
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-late-status-without-position.md"
-)
 
-
-@pytest.mark.parametrize("restart_count", [0, pytest.param(1, marks=OPEN_BUG)])
+@pytest.mark.parametrize("restart_count", [0, 1])
 def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
     mesh, copies = start_mesh(duration_s=2400), []
     mesh.get_host("ben").effects_observer = lambda _, effects: copies.extend(effects.shown_copies)
@@ -25,3 +25,63 @@ def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
     mesh.apply_action("heal")
     mesh.advance(900)
     assert (status in copies, position in copies) == (True, True)
+
+
+def test_isolated_node_publishes_no_position(start_mesh):
+    mesh = start_mesh(duration_s=2000)
+    mesh.apply_action("partition", ["ben"])
+    mesh.advance(1500)
+    mesh.apply_action("heal")
+    mesh.advance(400)
+    keys = mesh.get_node("ben")._state.store.entries
+    assert [key[1] for key in keys if key[::2] == ("cell", POSITION)] == [mesh.get_index("ben")]
+
+
+def test_position_entry_is_no_evidence_of_its_owner(ana, ben):
+    """The mesh clock may have stood still since the position's tick."""
+    address, replica = ana.session.owner, ben.state.replica
+    ben.merge_entries(ana.session)
+    expected = ana.state.owner.write_position(10 * TICK_US, 45, -120)
+    cell, ben.now_us = ana.state.owner.cells[POSITION], 400 * SECOND_US
+    write = CellWrite(ana.session, POSITION, *cell, cell.sequence)
+    ben.merge_entries(write, created_us=DISTANT_PAST_US)
+    replica.expire_owners(ben.now_us)
+    view = replica.get_cells(address, ben.now_us)[POSITION]
+    assert (view.copy, view.value_age_us) == (expected, ben.now_us)
+    assert {ben.state.get_row(address, form, ben.now_us).tick for form in Form} == {0}
+    replica.expire_owners(900 * SECOND_US)
+    assert replica.get_state(address) is OwnerState.GONE
+
+
+@pytest.mark.parametrize(
+    "has_rejoined",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-wiped-owner-last-position.md",
+            ),
+        ),
+    ],
+)
+def test_last_position_of_a_wiped_owner_reaches_its_reader(ana, ben, has_rejoined):
+    address, replica = ana.session.owner, ben.state.replica
+    ana.state.owner.write_position(10 * TICK_US, 45, -120)
+    ben.now_us = 10 * TICK_US
+    ben.merge_entries(lost_session := ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, ben.now_us)], ben.now_us)
+    ana = ana.boot_successor({})
+    expected = ana.state.owner.write_position(0, 45.01, -120).value
+    ana.state.owner.end_session(0)
+    ben.now_us = 20 * TICK_US
+    if has_rejoined:
+        ana.clock.advance_to(ben.now_us, 0)
+        ana.state.owner.note_clock_jump(0)
+        ana.merge_entries(lost_session)
+    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=ben.now_us)
+    copies = replica.list_unverified_copies(address, ben.now_us)
+    shown = replica.records[address].shown_cells[POSITION]
+    assert shown.cell == ana.state.owner.cells[POSITION] or expected in [c.value for c in copies]

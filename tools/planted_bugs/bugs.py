@@ -46,7 +46,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "show a copy from before the reader's boot",
         "cells/replica.py",
-        "return record.written_us[kind] >= since_us or (",
+        "return max(record.written_us[kind], record.started_us) >= since_us or (",
         "return True or (",
         (
             "cells/replica.py",

@@ -9,10 +9,12 @@ from cellmesh.client.model import (
     Change,
     InboxGap,
     InboxMessage,
+    LateCells,
     MeshStatus,
     NodeView,
     SentMessage,
 )
+from cellmesh.gateways.presentation import describe_unverified_values, format_position
 
 NODE_COLUMNS = (
     "NAME",
@@ -43,12 +45,22 @@ def format_node_row(node: NodeView) -> list[str]:
         node.kind,
         node.state.replace("_", " "),
         format_age(node.last_heard_s),
-        f"{position.value.latitude:.5f}, {position.value.longitude:.5f}" if position else "-",
+        format_position(position.value) if position else "-",
         format_age(position.age_s if position else None),
         f"{telemetry.value.battery_percent}%" if telemetry else "-",
         f"{telemetry.value.temperature_c} °C" if telemetry else "-",
-        escape_text(node.status.value) if node.status else "",
+        escape_text(_format_status(node)),
     ]
+
+
+def _format_status(node: NodeView) -> str:
+    texts, cells = [node.status.value] if node.status else [], node.unverified_cells or LateCells()
+    if unverified_text := describe_unverified_values(
+        cells.status.value if cells.status and cells.status != node.status else None,
+        cells.position.value if cells.position and cells.position != node.position else None,
+    ):
+        texts.append(f"(unverified: {unverified_text})")
+    return " ".join(texts)
 
 
 def format_processes(status: MeshStatus) -> str:

@@ -43,7 +43,7 @@ class Cell(Struct, Generic[T], frozen=True):
 
 
 class LateCells(Struct, frozen=True):
-    """Cells that arrived after their owner's gone report. They have no ages."""
+    """Cells of a silent owner that are not readable as its current ones. They have no ages."""
 
     display_name: Cell[str] | None = None
     position: Cell[Position] | None = None
@@ -65,6 +65,7 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     telemetry: Cell[Telemetry] | None
     status: Cell[str] | None
     late_cells: LateCells | None = None  # Only in a subscription, and only for a gone owner.
+    unverified_cells: LateCells | None = None  # A silent owner's newest held ones; may be outdated.
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""

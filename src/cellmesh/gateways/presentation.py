@@ -4,7 +4,7 @@ import math
 import re
 import time
 
-from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
+from cellmesh.client.model import InboxGap, InboxItem, InboxMessage, Position
 
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
@@ -17,6 +17,17 @@ def replace_control_characters(text: str) -> str:
 
 def truncate_text(text: str, max_size_bytes: int) -> str:
     return text.encode()[:max_size_bytes].decode(errors="ignore")
+
+
+def format_position(position: Position) -> str:
+    return f"{position.latitude:.5f}, {position.longitude:.5f}"
+
+
+def describe_unverified_values(status: str | None, position: Position | None) -> str:
+    texts = [] if status is None else [f'status "{status}"']
+    if position is not None:
+        texts.append(f"position {format_position(position)}")
+    return ", ".join(texts)
 
 
 def convert_age_to_timestamp(age_s: float, speed: float, request_time_s: float) -> float:

@@ -52,7 +52,7 @@ def get_version(copy: CellCopy) -> Version:
 
 
 def convert_owner(owner: OwnerView) -> NodeView:
-    member = owner.member
+    member, unverified_cells = owner.member, _convert_copies(owner.unverified_copies)
     return NodeView(
         member.address,
         member.name,
@@ -64,6 +64,7 @@ def convert_owner(owner: OwnerView) -> NodeView:
         _convert_cell(owner.cells.get(CellKind.POSITION)),
         _convert_cell(owner.cells.get(CellKind.TELEMETRY)),
         _convert_cell(owner.cells.get(CellKind.STATUS)),
+        unverified_cells=LateCells(**unverified_cells) if unverified_cells else None,
     )
 
 

@@ -86,7 +86,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
-    # Text cells: that of the session from whose disk the writing one started.
+    # Text cells: those of the last sessions that ran on the owner's disk before `session`.
     earlier_sessions: tuple[tuple[int, int], ...] = ()
     # Row cells: by how much that reader's wall clock offset had grown since it showed the cell.
     clock_pause_s: int = 0

@@ -1,7 +1,7 @@
 """The contract between a node and its host. All times are the node's monotonic microseconds."""
 
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 from typing import Protocol
@@ -36,6 +36,8 @@ class OwnerView:
     state: OwnerState
     last_heard_age_us: int | None
     cells: Mapping[CellKind, CellView]  # The readable cells.
+    # A silent owner's newest held cells that were never readable. They may be outdated.
+    unverified_copies: Sequence[CellCopy] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -52,7 +52,7 @@ class CellNode:
             self._gossip.handle_timer(now_us)
         replica = self._state.replica
         if now_us >= replica.next_expiry_us and self._context.effects.transmission is None:
-            replica.expire_owners(now_us)
+            self._state.expire_owners(now_us)
         self.next_deadline_us = self._plan_timer(now_us + 1)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:

@@ -16,6 +16,7 @@ from cellmesh.protocol.cells.rows import (
     NO_CELLS,
     POSITION,
     STATUS,
+    SUBTICK_BITS,
     TELEMETRY,
     TICK_US,
     Cell,
@@ -173,9 +174,12 @@ class ReplicatedState:
         """Take rows whose cells are proven to be of the held sessions; return the new ones."""
         new_rows = self.replica.merge_rows(rows, now_us)
         self._fresh_addresses.update(row.address for row in new_rows)
-        while self.replica.lost_writes:
-            self.merge_entry(self.replica.lost_writes.pop(), DISTANT_PAST_US, now_us)
+        self._publish_row_writes(now_us)
         return new_rows
+
+    def expire_owners(self, now_us: int) -> None:
+        self.replica.expire_owners(now_us)
+        self._publish_row_writes(now_us)
 
     def acknowledge_row(self, row: Row) -> None:
         """Take this node's own row, of the held session, from another node's frame."""
@@ -219,6 +223,9 @@ class ReplicatedState:
             form = Form.FIX
         elif form is Form.FULL:
             tick = (record.full_row_us + offset_us) // TICK_US
+        position = record.cells[POSITION]
+        if form is Form.FIX and position and position.sequence >> SUBTICK_BITS > tick:
+            form = Form.HEARTBEAT  # A fix is evidence, but a tick from a disk omits any outage.
         return build_row(address, form, tick, record.cells, record.text_sequences)
 
     def view_owner(self, now_us: int, member: Member) -> OwnerView:
@@ -227,7 +234,8 @@ class ReplicatedState:
             heard_us = replica.heard_us[address]
             age_us = None if heard_us == DISTANT_PAST_US else now_us - heard_us
             cells = replica.get_cells(address, now_us)
-            return OwnerView(member, replica.get_state(address), age_us, cells)
+            copies = replica.list_unverified_copies(address, now_us)
+            return OwnerView(member, replica.get_state(address), age_us, cells, copies)
         cells = {
             CellKind(kind): CellView(
                 create_copy(self._context.network, owner.session, kind, cell),
@@ -237,6 +245,10 @@ class ReplicatedState:
             if cell is not None and not owner.has_conflict(kind)
         }
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
+
+    def _publish_row_writes(self, now_us: int) -> None:
+        while self.replica.lost_writes:
+            self.merge_entry(self.replica.lost_writes.pop(), DISTANT_PAST_US, now_us)
 
     def _note_fresh_session(self, session: Session) -> None:
         if self.sessions.get_session(session.owner) == session:

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 import msgspec
 
-from cellmesh.gateways.presentation import replace_control_characters
+from cellmesh.gateways.presentation import describe_unverified_values, replace_control_characters
 from cellmesh.gateways.web.mirror import RadioSnapshot
 from cellmesh.gateways.web.sightings import Sighting
 
@@ -51,6 +51,7 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
                 "battery_percent": sighting.battery_percent,
                 "temperature_c": sighting.temperature_c,
                 "status": sighting.status,
+                "unverified": _describe_unverified_values(sighting) or None,
             },
         }
         for sighting in sightings
@@ -80,6 +81,8 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
             summary += " or earlier"
         if fix_time and sighting.is_fix_age_minimum:
             summary += f"; fix {fix_time} or earlier"
+        if unverified_text := _describe_unverified_values(sighting):
+            summary += f"; unverified: {unverified_text}"
         for tag, text in (  # In the order that the GPX schema requires.
             ("time", fix_time),
             ("name", sighting.name),
@@ -92,6 +95,10 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
     ElementTree.indent(root)
     document: bytes = ElementTree.tostring(root, encoding="utf-8", xml_declaration=True)
     return document
+
+
+def _describe_unverified_values(sighting: Sighting) -> str:
+    return describe_unverified_values(sighting.unverified_status, sighting.unverified_position)
 
 
 def _format_timestamp(timestamp: float | None) -> str | None:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import NodeView, Version
+from cellmesh.client.model import LateCells, NodeView, Position, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -50,6 +50,9 @@ class Sighting(Struct):
     heard_shift_s: float = 0
     fix_shift_s: float = 0
     status_version: Version | None = None
+    # The node's `unverified_cells`, where they differ from the values above.
+    unverified_status: str | None = None
+    unverified_position: Position | None = None
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
@@ -88,7 +91,26 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
+    _merge_unverified_cells(sighting, view)
     return sighting
+
+
+def _merge_unverified_cells(sighting: Sighting, view: NodeView) -> None:
+    """Keep each value until `view` has a cell of its kind, since the node may lose it."""
+    cells, logged_version = view.unverified_cells or LateCells(), sighting.status_version
+    if status := cells.status or view.status:
+        is_logged = status.value == sighting.status or (
+            logged_version is not None
+            and logged_version.session_id == status.version.session_id
+            and logged_version.sequence > status.version.sequence
+        )
+        sighting.unverified_status = None if is_logged else status.value
+    if position := cells.position or view.position:
+        is_logged = msgspec.structs.astuple(position.value) == (
+            sighting.latitude,
+            sighting.longitude,
+        )
+        sighting.unverified_position = None if is_logged else position.value
 
 
 def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:

@@ -28,7 +28,6 @@ from cellmesh.protocol.cells.write_order import (
     compare_row_writes,
     compare_text_writes,
     extend_lineage,
-    get_short_session,
     is_contested,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
@@ -46,9 +45,11 @@ from cellmesh.protocol.entries import (
 from cellmesh.protocol.values import CellCopy
 
 SESSION_KEY = "session"
+PARENT_SESSIONS_KEY = "parent-sessions"
 LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
+MAX_PARENT_COUNT = 3  # Each adds 3 bytes to a text cell, which should fit into one window.
 CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
 MAX_STAMP_LEAD = 60 << TEXT_COUNTER_BITS  # A minute of the wall clock, or 60 clockless epochs.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
@@ -79,7 +80,9 @@ class Owner:
         self._origins: dict[int, RowOrigin | None] = {
             int(kind): origin for kind, origin in context.load_records(ORIGIN_KEY_PREFIX, RowOrigin)
         }
-        self._parent_sessions: tuple[ShortSession, ...] = ()  # The one before `session`, if any.
+        self._parent_sessions: tuple[ShortSession, ...] = context.load_record(
+            PARENT_SESSIONS_KEY, (), tuple[ShortSession, ...]
+        )  # The last ones that this disk ran before `session`.
         self._lost_histories = LostHistories(context)
         self.cells: list[Cell | None] = [None] * len(CELL_KINDS)
         self.written_us: dict[int, int] = {}  # By kind, if a client wrote the value since the boot.
@@ -134,18 +137,13 @@ class Owner:
             clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
         if previous is not None:
             stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
-        parents = self._parent_sessions if kind in TEXT_KINDS else ()
-        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids, parents)
+        write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
         return self._store_write(write, None, now_us)
 
     def note_clock_jump(self, now_us: int) -> None:
         """Give this boot's row cells the stamps that they would have on the new clock."""
-        for kind in ROW_KINDS:
-            if kind in self.written_us and not self.is_ended:
-                write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
-                self._set_origin(kind, self._create_origin())
-                if stamp > write.stamp:
-                    self._republish_write(write, now_us, stamp=stamp)
+        if not self.is_ended:
+            self._restamp_row_cells(now_us)
 
     def note_other_session(self, other: Session, now_us: int) -> None:
         """Raise the epoch above that of a session which this disk does not know of."""
@@ -232,7 +230,16 @@ class Owner:
         history_id = 0 if needs_new_history else self.session.history_id
         self._open_session(max(lost_epoch, self.session.epoch) + 1, history_id, now_us)
         if self.is_ended:  # A store keeps only the notice of the highest epoch.
+            self._restamp_row_cells(now_us)
             self.end_session(now_us)
+
+    def _restamp_row_cells(self, now_us: int) -> None:
+        for kind in ROW_KINDS:
+            if kind in self.written_us:
+                write, stamp = self._writes[kind], self._get_tick_stamp(self.written_us[kind])
+                self._set_origin(kind, self._create_origin())
+                if stamp > write.stamp:
+                    self._republish_write(write, now_us, stamp=stamp)
 
     def _outrank_write(self, own: CellWrite, other: CellWrite, now_us: int) -> None:
         self._set_conflict(own.kind, False)
@@ -271,7 +278,10 @@ class Owner:
     def _open_session(self, epoch: int, inherited_history_id: int, now_us: int) -> None:
         context = self._context
         session_id = context.rng.randrange(SESSION_ID_MODULUS)
-        self._parent_sessions = (get_short_session(self.session),) if self.session.epoch else ()
+        if self.session.epoch:
+            parents = extend_lineage(self._parent_sessions, self.session)
+            self._parent_sessions = parents[-MAX_PARENT_COUNT:]
+            context.store_record(PARENT_SESSIONS_KEY, self._parent_sessions)
         self.session = Session(context.address, epoch, session_id, inherited_history_id)
         self._acknowledged_sequences.clear()
         self._is_session_confirmed, self._copied_cells = False, {}
@@ -297,6 +307,7 @@ class Owner:
             self._clock.advance_to((sequence >> SUBTICK_BITS) * TICK_US, now_us)
         else:
             sequence = 1 if previous is None else previous.sequence + 1
+            write = msgspec.structs.replace(write, earlier_sessions=self._parent_sessions)
         write = msgspec.structs.replace(write, session=self.session, sequence=sequence)
         self._writes[kind], self.cells[kind] = write, Cell(sequence, write.value)
         copy = self._create_copy(write)

@@ -5,16 +5,19 @@ The node holds the session with the highest epoch, but shows a cell of it only i
 
 - the session has evidence from after this node learned of the session that it showed before.
   Two sessions never overlap, so the new one is the later, whatever a lost disk did to the epochs.
-  A text cell that names that session as its parent proves the same;
+  A text cell that names that session as an ancestor proves the same;
 - the cell was current at some time since this node's boot, so it is not older than what the node
   showed before, and since the owner's last timeout (`_get_required_cell_us`); and
 - the node knows of no later write, which the owner's disk may have lost.
+
+A silent owner may never give that proof. Its newest cells are then listed as unverified.
 """
 
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
+from cellmesh.protocol.cells.last_cells import LastCells, SessionCells
 from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     POSITION,
@@ -38,7 +41,7 @@ from cellmesh.protocol.entries import CellWrite, Session, SessionEnd, create_cop
 from cellmesh.protocol.interface import CellView, OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.store import get_record_key
-from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.values import CellCopy, CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
 MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a report may be late.
@@ -60,7 +63,7 @@ class OwnerRecord:
     evidence_us: int = DISTANT_PAST_US  # Of `session`.
     # The last proven session before `session`, and its evidence.
     predecessor: tuple[ShortSession, int] | None = None
-    is_child: bool = False  # `session` started from the disk of that one.
+    is_child: bool = False  # `session` descends from the disk of that one.
     boot_session: Session | None = None  # The one on the disk at boot, which may have been shown.
     full_row_us: int = DISTANT_PAST_US  # The evidence of the newest full row.
     text_sequences: tuple[int, ...] = (0,) * len(TEXT_KINDS)  # Of that row.
@@ -82,6 +85,11 @@ class OwnerRecord:
         """Whether `session` started after every other one that this node has shown."""
         return self.is_child or self.evidence_us >= self.required_evidence_us
 
+    @property
+    def started_us(self) -> int:
+        """A lower bound on the start of `session`."""
+        return self.predecessor[1] if self.predecessor and self.is_child else DISTANT_PAST_US
+
     def list_current_kinds(self) -> list[int]:
         return sorted(self.shown_cells.keys() - self.hidden_kinds)
 
@@ -93,15 +101,24 @@ class Replica:
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT  # The evidence of any session.
         self.catch_up_us = MIN_CATCH_UP_US  # The time that evidence needs to reach this node.
-        self.lost_writes: list[CellWrite] = []  # To be returned to their owners.
+        self.lost_writes: list[CellWrite] = []  # Row cells to be published as entries.
         self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
         self._member_addresses = set(context.network.roster) - {context.address}
         self._alive_addresses: set[int] = set()
         self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
         self._late_addresses: set[int] = set()  # Gone, with entries since the last scan.
-        self._gone_addresses = {int(key) for key, _ in context.load_records(GONE_KEY_PREFIX)}
+        # By address and kind: the values that a gone report made unreadable. Earlier releases
+        # stored True.
+        self._expired_values: dict[int, dict[int, int | str]] = {
+            int(key): {} if values is True else values
+            for key, values in context.load_records(GONE_KEY_PREFIX)
+        }
+        self._gone_addresses = set(self._expired_values)
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
+        self._last_cells = LastCells(self._shown_rows)
+        self._position_review_us = 0
+        self._unverified_copies: dict[int, list[CellCopy]] = {}  # As last reported, by address.
         self._silences = SilenceLog(context)
         self.next_expiry_us = TICK_US if self._silences.stored_us else MIN_CATCH_UP_US
         row_floors = context.load_record(ROW_FLOORS_KEY, b"")
@@ -152,6 +169,7 @@ class Replica:
             record.evidence_us = evidence_us
             if not was_proven:
                 self._update_view(session.owner, now_us)
+            self._schedule_late_cells(session.owner, now_us)
 
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
         """Take rows whose cells are of the held sessions; return those with anything new."""
@@ -182,10 +200,12 @@ class Replica:
         record = self.records[address]
         if record is not None and self._merge_row_cells(record, position, telemetry):
             self._update_view(address, now_us, ROW_KINDS)
+            self._schedule_late_cells(address, now_us)
 
     def merge_write(self, write: CellWrite, created_us: int, now_us: int) -> None:
         """Take the write with the highest stamp that this node knows for its cell."""
         record, cell = self.records[write.owner], Cell(write.sequence, write.value)
+        self._last_cells.note_write(write, now_us)
         is_held = record is not None and (
             write.kind in ROW_KINDS or record.session != write.session
         )
@@ -203,15 +223,17 @@ class Replica:
                 self._report_cells(record, [write.kind])
         elif record is not None:
             if record.predecessor and record.predecessor[0] in write.earlier_sessions:
-                record.is_child, created_us = True, max(created_us, record.predecessor[1])
+                record.is_child = True
             self._merge_cell(record, write.kind, cell, created_us)
             self._update_view(write.owner, now_us)
-            self._schedule_late_cells(write.owner, now_us)
+        self._schedule_late_cells(write.owner, now_us)
 
     def merge_end(self, end: SessionEnd, created_us: int, now_us: int) -> None:
         record = self.records[end.owner]
         if record is None:
             return
+        self._last_cells.note_end(end)
+        self._schedule_late_cells(end.owner, now_us)
         if record.session == end.session:
             position, telemetry = (cell and Cell(*cell) for cell in (end.position, end.telemetry))
             row = Row(end.owner, Form.FULL, 0, position, telemetry, end.text_sequences)
@@ -221,7 +243,6 @@ class Replica:
         record.expects_successor |= record.session != end.session
         record.ended_us, record.end_learned_us = created_us, now_us
         self._ended_addresses.add(end.owner)
-        self._schedule_late_cells(end.owner, now_us)
         self._update_view(end.owner, now_us)
 
     def list_awaited_owners(self) -> list[int]:
@@ -238,7 +259,7 @@ class Replica:
     def expire_owners(self, now_us: int) -> None:
         for address in sorted(self._late_addresses & self._gone_addresses):
             if (record := self.records[address]) is not None:
-                self._report_late_cells(record)
+                self._review_last_cells(record, now_us)
         self._late_addresses.clear()
         next_scan_us, silences_us = NEVER_US, {}
         for address in sorted(self._member_addresses - self._gone_addresses):
@@ -246,12 +267,17 @@ class Replica:
                 was_gone = (record := self.records[address]) and record.required_cell_us
                 self._report_gone(address, now_us)
                 if record and was_gone:
-                    self._report_late_cells(record)
+                    self._review_last_cells(record, now_us)
                 continue
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
                 silences_us[address], overdue_us = now_us - last_evidence_us, now_us + TICK_US
+                if (record := self.records[address]) is not None:
+                    self._review_last_cells(record, now_us)
             next_scan_us = min(next_scan_us, expiry_us, overdue_us)
+        if silent_addresses := self._gone_addresses | silences_us.keys():
+            self._publish_last_position(silent_addresses, now_us)
+            next_scan_us = min(next_scan_us, self._position_review_us)
         self._silences.store_silences(silences_us)
         self.next_expiry_us = max(next_scan_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
@@ -272,6 +298,79 @@ class Replica:
             for kind, (session, cell, written_us, _) in sorted(record.shown_cells.items())
             if kind not in record.hidden_kinds
         }
+
+    def list_unverified_copies(self, address: int, now_us: int) -> list[CellCopy]:
+        """Return a silent owner's newest cells, except for values that are or were readable."""
+        record = self.records[address]
+        is_overdue = self._get_last_evidence_us(address) + self.catch_up_us <= now_us
+        if record is None or not (is_overdue or address in self._gone_addresses):
+            return []
+        held, values = SessionCells(record.session, record.cells), self._get_read_values(address)
+        copies = (
+            create_copy(
+                self._context.network, write.session, kind, Cell(write.sequence, write.value)
+            )
+            for kind in CELL_KINDS
+            if (write := self._last_cells.get_newest_write(held, kind))
+        )
+        return [copy for copy in copies if copy.value != values.get(copy.kind)]
+
+    def _get_read_values(self, address: int) -> dict[int, int | str]:
+        """Return the last readable value of each kind."""
+        values = {int(kind): view.copy.value for kind, view in self.get_cells(address, 0).items()}
+        return self._expired_values.get(address, {}) | values
+
+    def _review_last_cells(self, record: OwnerRecord, now_us: int) -> None:
+        """Report what has arrived of a silent owner, for which no further row will vouch."""
+        address = record.session.owner
+        self._merge_last_position(record, now_us)
+        if address in self._gone_addresses:
+            self._report_late_cells(record)
+        else:
+            self._update_view(address, now_us, (POSITION,))
+        copies = self.list_unverified_copies(address, now_us)
+        if copies != self._unverified_copies.get(address, []):
+            self._unverified_copies[address] = copies
+            self._context.effects.changed_owners.append(address)
+
+    def _merge_last_position(self, record: OwnerRecord, now_us: int) -> None:
+        write = self._last_cells.stored_writes.get((record.session.owner, POSITION))
+        if write is None or write.session != record.session or not record.is_proven:
+            return
+        cell = Cell(write.sequence, write.value)
+        if (written_us := self._get_tick_us(cell)) > now_us:
+            return  # The mesh clock of its write was lost, and no row can have a future tick.
+        self._merge_row_cells(record, cell, None)
+        if record.cells[POSITION] == cell:  # The evidence may have arrived after the cell.
+            written_us = min(written_us, record.evidence_us)
+            record.written_us[POSITION] = max(record.written_us[POSITION], written_us)
+
+    def _publish_last_position(self, silent_addresses: set[int], now_us: int) -> None:
+        """Repeaters go first, because a radio's entry needs a window."""
+        if now_us < self._position_review_us:
+            return
+        interval_us = self.catch_up_us // (2 if self._context.is_repeater else 1)
+        self._position_review_us = now_us + interval_us
+        silent = [
+            SessionCells(record.session, record.cells)
+            for address in silent_addresses
+            if (record := self.records[address]) and not self._is_position_in_rows(record)
+        ]
+        running_count = len(self._member_addresses - silent_addresses)
+        if write := self._last_cells.choose_position(silent, running_count, interval_us, now_us):
+            self.lost_writes.append(write)
+
+    def _is_position_in_rows(self, record: OwnerRecord) -> bool:
+        address, cell = record.session.owner, record.cells[POSITION]
+        shown = self._shown_rows.get_cell(address, POSITION)
+        return (
+            address in self._alive_addresses
+            and cell is not None
+            and (shown is None or shown.cell.sequence <= cell.sequence)
+        )
+
+    def _get_tick_us(self, cell: Cell) -> int:
+        return (cell.sequence >> SUBTICK_BITS) * TICK_US - self._clock.offset_us
 
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
         self.heard_us[address] = evidence_us
@@ -309,8 +408,8 @@ class Replica:
         is_new = False
         for kind, cell in (POSITION, position), (TELEMETRY, telemetry):
             if cell is not None and cell != record.cells[kind]:
-                written_us = (cell.sequence >> SUBTICK_BITS) * TICK_US - self._clock.offset_us
-                is_new |= self._merge_cell(record, kind, cell, min(written_us, record.evidence_us))
+                written_us = min(self._get_tick_us(cell), record.evidence_us)
+                is_new |= self._merge_cell(record, kind, cell, written_us)
         return is_new
 
     def _merge_full_row(self, record: OwnerRecord, row: Row, evidence_us: int) -> bool:
@@ -353,15 +452,19 @@ class Replica:
         if shown is not None and shown.session is record.session:
             if kind not in record.hidden_kinds:
                 return True
-        elif shown is not None and shown.session.epoch == record.session.epoch:
-            return False  # Its sequence may be the lower. `LostSession` makes the owner raise it.
+        elif (
+            shown is not None
+            and shown.session.epoch == record.session.epoch
+            and shown.cell.sequence > cell.sequence
+        ):
+            return False  # `LostSession` makes the owner raise its epoch.
         if kind in ROW_KINDS:
             lost_stamp = self._lost_stamps.get((record.session.owner, kind), 0)
             shown = self._shown_rows.get_cell(record.session.owner, kind)
             if cell.sequence < max(lost_stamp, 0 if shown is None else shown.get_min_stamp(cell)):
                 return False
         since_us = 0 if is_late else self._get_required_cell_us(record, kind)
-        return record.written_us[kind] >= since_us or (
+        return max(record.written_us[kind], record.started_us) >= since_us or (
             record.full_row_us >= since_us and self._has_text_cells(record, (kind,))
         )
 
@@ -527,10 +630,11 @@ class Replica:
         self._context.emit_event(GoneWithdrawn(address))
 
     def _report_gone(self, address: int, now_us: int) -> None:
+        values = self._expired_values[address] = self._get_read_values(address)
         self._alive_addresses.discard(address)
         self._gone_addresses.add(address)
         if (record := self.records[address]) is not None and record.ended_us is None:
             record.hidden_kinds = frozenset(record.shown_cells)
             record.required_cell_us = now_us
-        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", True)
+        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", values)
         self._context.emit_event(OwnerGone(address))

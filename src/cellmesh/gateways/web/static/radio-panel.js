@@ -13,8 +13,20 @@ const describeHeard = (radio) =>
   radio.heardAgeS === null ? "Not heard yet" : `Heard ${formatHeardAge(radio)}`;
 const describeFix = (radio) =>
   radio.latitude === null ? "no position" : `fix ${formatFixAge(radio)}`;
-const describeRadio = (radio) =>
-  [describeHeard(radio), describeFix(radio), radio.status].filter(Boolean).join(" · ");
+
+function describeUnverified({ unverified_status: status, unverified_position: position }) {
+  const texts = [
+    status !== null && `status "${status}"`,
+    position && `position ${formatCoordinates(position)}`,
+  ];
+  return texts.filter(Boolean).join(", ");
+}
+
+function describeRadio(radio) {
+  const unverified = describeUnverified(radio);
+  const texts = [describeHeard(radio), describeFix(radio), radio.status];
+  return [...texts, unverified && `Unverified: ${unverified}`].filter(Boolean).join(" · ");
+}
 
 const TABS = {
   rollCall: {
@@ -127,6 +139,7 @@ export function renderDetails(radio) {
   const fields = {
     State: CONDITIONS[radio.condition].label,
     Status: radio.status,
+    Unverified: describeUnverified(radio),
     "Last heard": describeTime(formatHeardAge(radio), radio.heard_at),
     [radio.isCurrent ? "Position" : "Last seen at"]: hasPosition
       ? formatCoordinates(radio)

@@ -60,10 +60,11 @@ export function deriveRadios(snapshot, overdueThresholdS) {
 
 export function filterRadios(radios, query) {
   const isMatch = createMatcher(query);
-  return radios.filter(({ name, display_name, status, kind, condition, channels }) => {
+  return radios.filter((radio) => {
+    const { name, display_name, status, unverified_status, kind, condition, channels } = radio;
     const numberedKind = `${kind} ${name.match(/\d+/) ?? ""}`; // "repeater 3" finds rpt-03.
     const state = CONDITIONS[condition].label;
-    return isMatch([name, display_name, status, numberedKind, state, ...channels]);
+    return isMatch([name, display_name, status, unverified_status, numberedKind, state, ...channels]);
   });
 }
 

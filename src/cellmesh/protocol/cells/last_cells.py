@@ -1,0 +1,84 @@
+"""The newest cells that this node holds of each owner, in whichever session, shown or not.
+
+Rows carry a position only from memory, and only until the gone timeout. So a holder turns a silent
+owner's last position into an entry, which is stored and repaired like a status.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, STATUS, Cell
+from cellmesh.protocol.cells.shown_rows import ShownRowLog
+from cellmesh.protocol.entries import CellWrite, Session, SessionEnd
+
+
+class SessionCells(NamedTuple):
+    session: Session
+    cells: Sequence[Cell | None]  # By kind.
+
+
+def _create_row_write(session: Session, kind: int, cell: Cell) -> CellWrite:
+    return CellWrite(session, kind, cell.sequence, cell.value, cell.sequence)
+
+
+class LastCells:
+    def __init__(self, shown_rows: ShownRowLog) -> None:
+        self._shown_rows = shown_rows
+        self.stored_writes: dict[tuple[int, int], CellWrite] = {}  # In entries, by (owner, kind).
+        self._unpublished_addresses: set[int] = set()  # At the last `choose_position`.
+        self._published_us = 0  # When this node last stored a position entry of any owner.
+
+    def note_write(self, write: CellWrite, now_us: int) -> None:
+        if write.value is not None:
+            self._add_write(write)
+        if write.kind == POSITION:
+            self._published_us = now_us
+
+    def note_end(self, end: SessionEnd) -> None:
+        for kind, cell in zip(ROW_KINDS, (end.position, end.telemetry), strict=True):
+            if cell is not None:
+                self._add_write(_create_row_write(end.session, kind, Cell(*cell)))
+
+    def get_newest_write(self, held: SessionCells, kind: int) -> CellWrite | None:
+        owner = held.session.owner
+        writes = [self.stored_writes.get((owner, kind))]
+        if kind in ROW_KINDS:
+            if self._shown_rows.get_cell(owner, kind):
+                writes.append(self._shown_rows.create_write(owner, kind))
+            if cell := held.cells[kind]:
+                writes.append(_create_row_write(held.session, kind, cell))
+        return max(filter(None, writes), key=lambda write: write.order, default=None)
+
+    def choose_position(
+        self, silent: Iterable[SessionCells], running_count: int, interval_us: int, now_us: int
+    ) -> CellWrite | None:
+        """Return a position to publish that no entry had at the previous call either.
+
+        A connected group publishes one in each `interval_us`. It publishes fewer if they outnumber
+        its `running_count` other nodes, since their owners are then probably beyond a partition.
+        """
+        writes = {
+            write.owner: write
+            for held in (silent if running_count else ())
+            if (write := self.get_newest_write(held, POSITION))
+            and write.stamp > self._get_stored_stamp(write.owner, POSITION)
+        }
+        due_addresses = self._unpublished_addresses & writes.keys()
+        self._unpublished_addresses = set(writes)
+        if not due_addresses:
+            return None
+        if now_us < self._published_us + interval_us * max(1, len(writes) / running_count):
+            return None
+        # All holders choose the same owner: the one with the newest status.
+        return writes[
+            max(due_addresses, key=lambda key: (self._get_stored_stamp(key, STATUS), key))
+        ]
+
+    def _get_stored_stamp(self, owner: int, kind: int) -> int:
+        write = self.stored_writes.get((owner, kind))
+        return -1 if write is None else write.stamp
+
+    def _add_write(self, write: CellWrite) -> None:
+        stored = self.stored_writes.get((write.owner, write.kind))
+        if stored is None or write.order > stored.order:
+            self.stored_writes[write.owner, write.kind] = write
