@@ -1,4 +1,4 @@
-# A stopped radio's last status was never shown (open in part)
+# A stopped radio's last status was never shown
 
 **Found by** an independent tester (a model) of the clients, in 1 of 119 trials on `crew`.
 
@@ -30,8 +30,17 @@ mail first, and over half of those were lost.
 cells to its subscribers, and so to the gateways' last known values. The owner stays gone. Waiting longer was rejected: it would
 show a stopped radio as alive.
 
-**Impossible.** A reader that booted after the stop shows none. Its disk may be a restored one, and it may have shown a later
-session's status on the lost one. Nothing that it hears excludes that.
+**A status without proof.** A reader that booted after the stop cannot show it as the owner's status. Its disk may be a restored
+one, and it may have shown a later session's status on the lost one. Nothing that it hears excludes that. The same holds wherever
+the proof died with the owner, and each rule for one such case had left the next one hidden.
 
-**Tests.** tests/protocol/test_last_status.py. `test_reader_that_boots_after_the_stop_shows_the_last_status` is an expected
-failure.
+So the reader now says what it has. Once an owner is overdue or gone, its newest held cells are in `unverified_cells`, unless their
+values are readable or were so at the gone report. That needs no proof, and has no claim of order or age. The gone record stores
+those values, so that a restart does not bring them back. Passing them as late cells was rejected: the page would replace a later
+value with them.
+
+**Search.** tests/protocol/test_last_cells_search.py applies random restarts, partitions, wipes and restores before and after an
+owner's death. Each reader must end with the last status and position that any disk has, shown or unverified.
+On `beee6b0`, 26 of its first 40 seeds fail. [One case](bug-wiped-owner-last-position.md) is open.
+
+**Tests.** That search, tests/protocol/test_last_status.py and tests/gateways/test_unverified_cells.py.

@@ -1,4 +1,4 @@
-# A restarted reader gets a late status without its position (open)
+# A restarted reader got a late status without its position
 
 **Found by:** an independent tester (a model), of the fixes.
 
@@ -6,12 +6,11 @@
 returns after the gone report. Its page has MAYDAY at the earlier position, with that position's own
 fix time (4 of 4; without the restart 0 of 3). 7be78c5 shows neither cell.
 
-**Cause:** Not fully traced. In simulation, with the writes 20, 75, 200 or 600 s after the boot, the
-reader holds no position of that owner when it reports the status. With 1,200 s it holds the position,
-and does not report it either. A lead for the first case: `list_rows` omits owners that have not been
-heard for the gone timeout.
+**Cause:** After the gone timeout, only an idle relay's sketch carried the position. Its arrival started no report, and
+its time was bounded by the evidence that the reader had at that moment, before the status brought more.
 
-**Fix:** None has been tried.
+**Fix:** The position is [an entry](bug-restarted-holder-omits-position.md). Whenever a cell or evidence of a gone owner
+arrives, the reader dates the position again and reports what it can prove. It lists the rest as
+[unverified](bug-last-status-not-shown.md).
 
-**Test:** `test_returning_reader_shows_the_last_position[1]` in tests/protocol/test_late_position.py is
-an expected failure.
+**Test:** `test_returning_reader_shows_the_last_position` in tests/protocol/test_late_position.py.

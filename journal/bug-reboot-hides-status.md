@@ -19,13 +19,13 @@ Showing the wiped radio's write was rejected: its epoch is lower than the shown 
 **Wrong guess:** that a reader which shows no status has shown none. Before its boot it had shown a higher epoch (seed 4020927), so
 the write must also be above the session on its disk.
 
-**Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row. The parent
-takes 3 bytes.
+**Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row. A text cell
+names up to three ancestors, at 3 bytes each.
 
-**Limit.** If a reader has missed two boots of a dead owner, and every holder has restarted, nothing proves the order. The
-reader keeps the older status. [One boot](bug-republished-status-not-shown.md) is enough if the status was set before it. An
-[equal epoch](bug-equal-epoch-hides-status.md) can still hide an acknowledged status.
+**Limit.** If a reader has missed four boots of a dead owner, and every holder has restarted, nothing proves the order. The
+reader then lists the status as [unverified](bug-last-status-not-shown.md).
 
 **Tests.** `test_status_is_shown_if_a_later_session_never_republishes_it`,
-`test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts`, whose case of two boots is an expected failure, and
+`test_status_of_a_restarted_owner_is_shown_after_its_holder_restarts`,
+`test_status_after_many_missed_boots_is_unverified_once_its_owner_is_silent` and
 `test_status_is_acknowledged_only_once_its_session_is_held` in tests/protocol/test_last_status.py.
