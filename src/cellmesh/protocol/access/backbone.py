@@ -20,6 +20,7 @@ BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB
 HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
 MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
+ROOT_SPREAD_LAPS = 6  # A new root crosses a mesh of repeaters in this time.
 RECRUIT_LAPS = 2  # A recruited radio has had its first turn by then.
 RECRUIT_FAILURE_COUNT = 2  # Added if it has not. Each counts as 1 dB below a good margin.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
@@ -37,6 +38,7 @@ class Backbone:
         self._neighbours = neighbours
         self._rank = context.address + MAX_NODE_COUNT * (not context.is_repeater)
         self._root_ticks: dict[int, tuple[int, int]] = {}  # By rank: the tick, and when it rose.
+        self._roots_learned_us: dict[int, int] = {}  # By rank.
         self._recruited_us = DISTANT_PAST_US
         self._named_us = DISTANT_PAST_US  # When a radio last named this node as its parent.
         self._is_root = False
@@ -118,6 +120,7 @@ class Backbone:
     def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
         """Return whether the route has to be chosen again at once."""
         previous, neighbour.route = neighbour.route, route
+        self._roots_learned_us.setdefault(route.root_rank, now_us)
         if route.root_tick > self._root_ticks.get(route.root_rank, (-1, 0))[0]:
             self._root_ticks[route.root_rank] = (route.root_tick, now_us)
         if route.parent == self._context.address:
@@ -234,6 +237,8 @@ class Backbone:
         tick, tick_us = self._root_ticks[route.root_rank]
         if now_us > tick_us + TICK_US + ROOT_TIMEOUT_LAPS * self._grid.turn_interval_us:
             return None
+        if address not in self._grid.repeaters and self._is_root_spreading(route.root_rank, now_us):
+            return None
         link_cost = self._compute_link_cost(neighbour)
         cost = score = route.cost + link_cost
         if address not in self._grid.repeaters:
@@ -248,6 +253,21 @@ class Backbone:
             score += RECRUIT_COST
         power_dbm = context.provisioning.max_tx_power_dbm
         return route.root_rank, score, Route(route.root_rank, tick, cost, address, power_dbm)
+
+    def _is_root_spreading(self, root_rank: int, now_us: int) -> bool:
+        """Return whether the repeaters in range are likely to learn of that root by themselves.
+
+        A radio that is recruited meanwhile destroys their turns for a whole lease.
+        """
+        spread_us = ROOT_SPREAD_LAPS * self._grid.turn_interval_us
+        if now_us > self._roots_learned_us[root_rank] + spread_us:
+            return False
+        ranks = [
+            relay.route.root_rank
+            for address, relay in self._neighbours.list_relays(now_us).items()
+            if relay.route and address in self._grid.repeaters
+        ]
+        return bool(ranks) and root_rank < min(ranks)
 
     def _can_improve_route(self, address: int) -> bool:
         neighbour = self._neighbours[address]
