@@ -86,7 +86,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
-    # Text cells: that of the session from whose disk the writing one started.
+    # Text cells: those of the last sessions that ran on the owner's disk before `session`.
     earlier_sessions: tuple[tuple[int, int], ...] = ()
     # Row cells: by how much that reader's wall clock offset had grown since it showed the cell.
     clock_pause_s: int = 0
@@ -139,6 +139,9 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     session_id: int
     number: int
 
+    def get_message_id(self, sender: int) -> MessageId:
+        return MessageId(sender, self.session_id, self.number)
+
 
 class Message(SessionEntry, frozen=True, tag=3):
     number: int
@@ -185,6 +188,32 @@ class Receipt(BaseEntry, frozen=True, tag=4):
         return ("receipt", *self.id)
 
 
+class MessageRequest(BaseEntry, frozen=True, tag=8):
+    """The messages of one session that `owner` lacks. It is in no digest and on no disk.
+
+    If `owner` is their sender, it lacks their receipts.
+    """
+
+    owner: int
+    sender: int
+    session_id: int
+    numbers: tuple[int, ...]  # Ascending, not empty, and within one ring.
+    tick: int  # Of the request, also in its answer.
+    is_answer: bool = False  # Another node holds `numbers`, and is sending them.
+
+    @property
+    def message_ids(self) -> list[MessageId]:
+        return [MessageId(self.sender, self.session_id, number) for number in self.numbers]
+
+    @cached_property
+    def key(self) -> Key:
+        return ("request", self.owner, self.sender, self.session_id)
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        return (self.tick, self.is_answer)
+
+
 class WalkIn(BaseEntry, frozen=True, tag=5):
     """The public identity of a node that is not on the roster."""
 
@@ -215,7 +244,8 @@ class Site(BaseEntry, frozen=True, tag=6):
         return (self.revision, *self.point)
 
 
-Entry = Site | Session | CellWrite | SessionEnd | LostSession | Message | Receipt | WalkIn
+StoredEntry = Site | Session | CellWrite | SessionEnd | LostSession | Message | Receipt | WalkIn
+Entry = StoredEntry | MessageRequest
 
 
 @lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.
