@@ -29,10 +29,15 @@ pytestmark = pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="needs 
 
 
 @pytest.fixture
-def mesh(tmp_path, monkeypatch):
+def speed():
+    return 10
+
+
+@pytest.fixture
+def mesh(tmp_path, monkeypatch, speed):
     """The launcher starts with a soft limit of 128 open files."""
     monkeypatch.setenv("CELLMESH_TOKEN", "a token for this test")
-    mesh = LiveMesh(tmp_path, arguments=("--machines", 2, "--listen", "127.0.0.1:0"))
+    mesh = LiveMesh(tmp_path, speed=speed, arguments=("--machines", 2, "--listen", "127.0.0.1:0"))
     raise_open_file_limit(2 * CONNECTION_COUNT)
     mesh.popen_options["preexec_fn"] = lambda: set_open_file_limit(0, 128)
     with mesh:
@@ -68,7 +73,9 @@ def test_excess_clients_are_refused_under_a_low_descriptor_limit(mesh, socket_na
     assert wait_until(lambda: try_request(lambda: mesh.get_process("ben"))).pid == pid
 
 
+@pytest.mark.parametrize("speed", [0.01])
 def test_node_serves_again_after_it_could_not_accept(mesh):
+    """A commit needs a descriptor too, and its failure stops the node. At `speed`, none is due."""
     pid = mesh.get_process("ben").pid
     set_open_file_limit(pid, 3)
     with connect_socket(mesh.data_directory / "sockets" / "2.sock") as stream:
