@@ -7,13 +7,14 @@
 **Cause:** `dd29bf4` derived the ID from `inbox_id` and the cursor. Later releases derive it from the
 message's id, and the gateway now forwards the whole inbox.
 
-**Fix:** `dd29bf4` wrote no state file, and its entries have no send time. In a mesh that it may have
-created, a gateway that finds no state file keeps the old IDs for the leading entries without a send
-time, and stores them as `legacy_packet_keys`.
+**Fix:** At its upgrade from `dd29bf4`, a node of the `cells` protocol stores its `inbox_id` and last cursor, as
+`migrated_inbox`. The gateway gives the entries up to that cursor their old IDs.
 
-**Options:** The old ID for every such entry would repeat the texts at clients that have since used
-the gateway of a later release. Those had their one repetition then.
+**Wrong guess:** That the gateway can recognize those entries by their unknown send time. Another
+tester showed that a new text then got the ID of one that a restore had lost, and that a restore changed
+the old IDs. No release has those bugs.
 
-**Cost:** If such a mesh loses its state file, the IDs of those leading entries can change once.
+**Cost:** A mesh that a release in between has upgraded had its one repetition then. A text that a wiped
+node receives again has the new ID.
 
-**Test:** `test_upgrade_keeps_the_packet_ids` in tests/gateways/test_meshtastic_backlog.py.
+**Test:** tests/gateways/test_meshtastic_upgrade.py.

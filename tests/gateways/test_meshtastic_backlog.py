@@ -5,7 +5,6 @@ import json
 import signal
 import socket
 import time
-import zlib
 
 import pytest
 from meshtastic.protobuf.portnums_pb2 import PortNum
@@ -450,23 +449,3 @@ def test_state_file_without_entry_ids_keeps_its_labels_across_a_restore(stub_nod
         assert read_backlog(gateway, stub_node) == ["unread"]
         stub_node.inbox = stub_node.inbox[:1]
         assert read_all_texts(gateway, stub_node) == ["[earlier] in the backup"]
-
-
-@pytest.mark.parametrize("has_state_file", [False, True], ids=["dd29bf4", "beee6b0"])
-def test_upgrade_keeps_the_packet_ids(stub_node, has_state_file):
-    stub_node.deliver_message(1, "base", "stored by dd29bf4", sent_at=None, delay_s=None)
-    stub_node.deliver_message(1, "base", "stored later")
-    keys = [item.message_id for item in stub_node.inbox]
-    if has_state_file:
-        (stub_node.data_directory / "gateways").mkdir()
-        (stub_node.data_directory / "gateways" / "meshtastic-0.json").write_text(RELEASED_STATE)
-    else:
-        keys[0] = f"{stub_node.inbox_id}/1"
-    for _ in range(2):
-        stub_node.stop()
-        with start_gateway(stub_node) as gateway:
-            stub_node.start()
-            with open_reader(gateway) as client:
-                packet_ids = [client.read_packet(PortNum.TEXT_MESSAGE_APP).id for _ in keys]
-        assert packet_ids == [zlib.crc32(key.encode()) for key in keys]
-        stub_node.inbox_id = "after a copy"

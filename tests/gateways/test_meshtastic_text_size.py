@@ -16,7 +16,7 @@ TEXT = "delayed 5 min".ljust(MAX_MESSAGE_SIZE_BYTES, "x")
 @pytest.mark.parametrize(("delay_s", "expected"), [(None, "time"), (3_599_940, "999")])
 def test_labels_fit_beside_the_longest_text(is_earlier, delay_s, expected):
     translator = Translator(0, ())
-    translator.set_info(SimpleNamespace(channels=()))
+    translator.set_info(SimpleNamespace(channels=(), migrated_inbox=None))
     message = InboxMessage(1, 5, "id", "ana", 1, "base", TEXT, None, delay_s, False, True)
     packet = decode_message("FromRadio", translator.encode_inbox_item(message, is_earlier)).packet
     assert len(packet.decoded.payload) <= MAX_TEXT_SIZE_BYTES

@@ -91,6 +91,7 @@ class NodeInfo(Struct, frozen=True):
     frame_lateness_counts: dict[int, int]
     max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
     restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
+    migrated_inbox: tuple[str, int] | None = None  # `inbox_id` and last cursor under dd29bf4.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

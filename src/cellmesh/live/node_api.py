@@ -167,6 +167,7 @@ class NodeApi:
             frame_lateness_counts=self._driver.frame_lateness_counts,
             max_reused_cursor=self._store.get_max_reused_cursor(),
             restored_cursor=self._store.get_restored_cursor(),
+            migrated_inbox=self._store.settings.migrated_inbox,
         )
 
     def _resolve_recipient(self, recipient: str) -> str:

@@ -13,6 +13,7 @@ from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMess
 from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
+from cellmesh.protocol.migration import RECORD_FORMAT_KEY
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
 
@@ -30,6 +31,12 @@ _logger = logging.getLogger(__name__)
 class _Settings(msgspec.Struct):
     inbox_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     manual_cells: set[str] = set()  # msgspec copies an empty default.
+    migrated_inbox: tuple[str, int] | None = None  # See `NodeInfo`.
+
+
+def _is_record_format_1(records: dict[str, bytes]) -> bool:
+    has_streams = any(key.startswith("streams/") for key in records)  # Not another protocol's.
+    return has_streams and records.get(RECORD_FORMAT_KEY) == msgspec.msgpack.encode(1)
 
 
 class NodeStore(SqliteStore):
@@ -71,6 +78,9 @@ class NodeStore(SqliteStore):
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
         if _SETTINGS_KEY not in records:
             self._write_value(_SETTINGS_KEY, self.settings)
+        elif not self.settings.migrated_inbox and _is_record_format_1(records):
+            self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
+            self._write_value(_SETTINGS_KEY, self.settings)
         self.sent_messages, self._sent_indexes = {}, {}
         for key, value in records.items():
             if key.startswith(_SENT_PREFIX):
@@ -82,7 +92,7 @@ class NodeStore(SqliteStore):
             _logger.warning(
                 "%s was wiped or replaced, or is a copy; its inbox_id changes", self._directory
             )
-            self.settings = _Settings(manual_cells=self.settings.manual_cells)
+            self.settings.inbox_id = _Settings().inbox_id
             self._write_value(_SETTINGS_KEY, self.settings)
         self.sync()  # The watermark must not name an `inbox_id` that a crash can undo.
         self.publish_newest_cursor()  # Clients of store format 1 left no watermark.

@@ -4,19 +4,15 @@ No client proves a read, so every client gets the others too, with a label.
 """
 
 import contextlib
-import itertools
 import threading
 from typing import Literal
 
 import msgspec
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
-from cellmesh.client.directory import DataDirectory
-from cellmesh.client.model import InboxGap
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
-from cellmesh.gateways.presentation import get_inbox_key
 
 EntryId = tuple[int, float]  # An inbox entry's `cursor` and `received_at`.
 
@@ -26,8 +22,6 @@ class ReadState(msgspec.Struct, frozen=True):
     expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
     # Of every read entry. They still apply if a restore loses the entry at `position`.
     entry_ids: frozenset[EntryId] = frozenset()
-    # See `Backlog.get_legacy_packet_keys`. None until a new file's gateway has reached its node.
-    legacy_packet_keys: dict[str, str] | None = {}
     format_version: Literal[1] = 1
 
     def verify_cursor(self, node: NodeClient) -> int:
@@ -51,7 +45,7 @@ class Backlog:
         stored_state = read_state_file(self._path, ReadState, "forwarding the whole inbox")
         self.read_state = stored_state or ReadState()
         if stored_state is None:
-            self.set_state(ReadState(_read_start_position(locator, None), legacy_packet_keys=None))
+            self.set_state(ReadState(_read_start_position(locator, None)))
         position = self.read_state.position
         if position.cursor and position.received_at is None:  # As earlier releases stored it.
             position = _read_start_position(locator, position)
@@ -81,24 +75,7 @@ class Backlog:
         if position.cursor == 0 or position.inbox_id == stored.position.inbox_id:
             position = max(position, stored.position, key=lambda each: each.cursor)
         message_ids = stored.expired_message_ids | state.expired_message_ids
-        entry_ids = stored.entry_ids | state.entry_ids
-        self.set_state(ReadState(position, message_ids, entry_ids, stored.legacy_packet_keys))
-
-    def get_legacy_packet_keys(self, node: NodeClient, inbox_id: str) -> dict[str, str]:
-        """Return, by inbox key, the text from which dd29bf4 derived each entry's packet ID.
-
-        That release wrote no state file, and its entries have no send time.
-        """
-        if self.read_state.legacy_packet_keys is None:
-            manifest = DataDirectory(self._locator.data_directory).read_manifest()
-            items = itertools.takewhile(
-                lambda item: isinstance(item, InboxGap) or item.sent_at is None,
-                node.read_inbox() if manifest.first_record_format == 1 else [],
-            )
-            keys = {get_inbox_key(item): f"{inbox_id}/{item.cursor}" for item in items}
-            with self.closing_lock:
-                self.set_state(msgspec.structs.replace(self.read_state, legacy_packet_keys=keys))
-        return self.read_state.legacy_packet_keys or {}
+        self.set_state(ReadState(position, message_ids, stored.entry_ids | state.entry_ids))
 
     def replace_missing_file(self) -> None:
         """After a restore of the data directory, the next gateway must not act as the first."""

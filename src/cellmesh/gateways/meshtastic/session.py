@@ -112,9 +112,7 @@ class Session(NodeFollower):
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         self._max_earlier_cursor = self._initial_read_state.verify_cursor(node)
-        legacy_packet_keys = self._backlog.get_legacy_packet_keys(node, info.inbox_id)
         with self._lock:
-            self._translator.legacy_packet_keys = legacy_packet_keys
             self._translator.set_info(info)
             self._translator.record_request()
             for view in node.list_nodes():

@@ -70,7 +70,6 @@ class Translator:
     def __init__(self, address: int, short_names: Sequence[str]) -> None:
         self._short_names = short_names  # By address.
         self.node_number = get_node_number(address)
-        self.legacy_packet_keys: dict[str, str] = {}  # By inbox key.
         self._request_time_s = time.monotonic()
 
     def set_info(self, info: NodeInfo) -> None:
@@ -160,7 +159,7 @@ class Translator:
         ]
 
     def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> bytes:
-        key, recipient, channel_index = get_inbox_key(item), self.node_number, 0
+        recipient, channel_index = self.node_number, 0
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
@@ -176,9 +175,14 @@ class Translator:
             _encode_text(text, is_earlier),
             channel_index=channel_index,
             # Equal each time that the entry is forwarded, so a client can detect the repetition.
-            packet_id=zlib.crc32(self.legacy_packet_keys.get(key, key).encode()),
+            packet_id=zlib.crc32(self._get_packet_key(item).encode()),
             timestamp=item.received_at,
         )
+
+    def _get_packet_key(self, item: InboxItem) -> str:
+        """An entry that dd29bf4 stored keeps the packet ID that its gateway gave it."""
+        inbox_id, last_cursor = self._info.migrated_inbox or ("", 0)
+        return f"{inbox_id}/{item.cursor}" if item.cursor <= last_cursor else get_inbox_key(item)
 
     def encode_expiry_notice(
         self, message: SentMessage, recipient_address: int, is_earlier: bool = False
