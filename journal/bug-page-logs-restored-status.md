@@ -12,13 +12,12 @@ every value.
 status without an age, from another session, whose epoch is not higher. Ignoring it for longer would
 hide what others read if the later status is lost everywhere.
 
-**A second case**, found by another independent tester (a model): a backup from the session of the later
-status boots with a higher epoch. At each connection the gateway now asks the node for the state of the
-logged version, and takes `unknown` as a restore, whatever the epoch.
+**Undone:** A backup from the session of the later status boots with a higher epoch, which this rule
+misses. The gateway therefore also ignored the status if the node had no record of the logged version.
+But that hid a "need help" that was set after the restore, which is worse. Only the node can tell the two apart.
 
 **Cost:** The fix is partial. The old status still shows from the first contact until the later one
-returns. A status that is set after the restore, while the
-gateway is off, can be hidden by a restart until the first contact. So can one that follows more than 14 boots
-or 256 statuses without a gateway, after which the node has forgotten the logged version.
+returns, and once further boots raise the epoch. A status that is set after the restore, while the
+gateway is off, can be hidden by a restart until the first contact.
 
 **Test:** tests/gateways/test_web_restored_status.py.

@@ -29,40 +29,21 @@ def test_restored_status_does_not_replace_the_logged_one(tmp_path):
         wait_for_field("status", "all clear")
 
 
-def test_backup_from_the_session_of_the_logged_status_does_not_replace_it(tmp_path):
-    with LiveMesh(tmp_path) as mesh, run_gateway("web", mesh.data_directory, "ana") as gateway:
-        directory = mesh.data_directory / "nodes" / "1"
-        with mesh.connect("ana") as ana:
-            ana.set_status("all clear")
-            shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
-            ana.set_status("need help")
-        wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == "need help")
-        mesh.run_drill("partition", "ana")
-        mesh.run_drill("kill", "ana")
-        shutil.rmtree(directory)
-        (tmp_path / "backup").rename(directory)
-        for percent in (3, 4):  # Each boot raises the epoch.
-            mesh.run_drill("start", "ana")
-            with mesh.connect("ana") as ana:
-                ana.set_telemetry(percent, 20)
-            wait_until(
-                lambda expected=percent: (
-                    read_page_radios(gateway)["ana"]["battery_percent"] == expected
-                )
-            )
-            assert read_page_radios(gateway)["ana"]["status"] == "need help"
-            mesh.run_drill("kill", "ana")
+def test_status_from_after_a_wipe_replaces_the_logged_one(tmp_path):
+    def wait_for_status(expected):
+        with run_gateway("web", mesh.data_directory, "ana") as gateway:
+            wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == expected)
 
-
-def test_status_from_while_the_gateway_was_off_replaces_the_logged_one(tmp_path):
     with LiveMesh(tmp_path) as mesh:
         mesh.run_drill("partition", "ana")
-        for text in ("all clear", "need help"):
-            with mesh.connect("ana") as ana:
-                ana.set_status(text)
-            mesh.run_drill("kill", "ana")
-            mesh.run_drill("start", "ana")
-            with run_gateway("web", mesh.data_directory, "ana") as gateway:
-                wait_until(
-                    lambda expected=text: read_page_radios(gateway)["ana"]["status"] == expected
-                )
+        with mesh.connect("ana") as ana:
+            ana.set_status("all clear")
+        wait_for_status("all clear")
+        mesh.run_drill("kill", "ana")
+        shutil.rmtree(mesh.data_directory / "nodes" / "1")
+        mesh.run_drill("start", "ana")
+        with mesh.connect("ana") as ana:
+            ana.set_status("need help")
+        mesh.run_drill("kill", "ana")
+        mesh.run_drill("start", "ana")
+        wait_for_status("need help")

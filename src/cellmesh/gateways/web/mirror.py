@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from cellmesh.client import NodeClient
 from cellmesh.client.model import (
     MAX_SENT_MESSAGE_COUNT,
-    CellWrite,
     Change,
     InboxGap,
     InboxItem,
@@ -151,7 +150,6 @@ class NodeMirror(NodeFollower):
         self._initial_cursor = info.inbox_cursor
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
-        self._detect_lost_status(node)
         self._poll_views(node, info.speed)
         self._connection_error = None
         self.first_attempt_event.set()
@@ -190,14 +188,6 @@ class NodeMirror(NodeFollower):
                 self._inbox_sort_key = 0
             is_new = change.cursor > self._initial_cursor
             self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
-
-    def _detect_lost_status(self, node: NodeClient) -> None:
-        """A restored node has no record of a status that it wrote after the backup."""
-        own = self._sighting_log.sightings.get(self.locator.address)
-        if own and own.status_version:
-            write = CellWrite("status", own.status or "", own.status_version, "pending")
-            is_lost = node.get_cell_state(write) == "unknown"
-            self._sighting_log.lost_status_version = write.version if is_lost else None
 
     def _poll_views(self, node: NodeClient, speed: float) -> None:
         request_time_s = time.monotonic()

@@ -91,9 +91,7 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     return sighting
 
 
-def _has_restored_status(
-    previous: Sighting, own_view: NodeView, lost_version: Version | None
-) -> bool:
+def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:
     """Return whether the node's status is from a backup that precedes the logged status.
 
     A boot raises the epoch unless the disk was replaced. A status written since has an age.
@@ -102,9 +100,7 @@ def _has_restored_status(
     if status is None or logged_version is None or status.age_s is not None:
         return False
     is_other_session = status.version.session_id != logged_version.session_id
-    return is_other_session and (
-        logged_version == lost_version or status.version.epoch <= logged_version.epoch
-    )
+    return is_other_session and status.version.epoch <= logged_version.epoch
 
 
 def _is_later(timestamp: float, previous: float | None) -> bool:
@@ -172,7 +168,6 @@ class SightingLog:
     def __init__(self, path: Path, own_address: int | None = None) -> None:
         self._path = path
         self._own_address = own_address
-        self.lost_status_version: Version | None = None  # Logged, but unknown to the own node.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -259,9 +254,7 @@ class SightingLog:
         is_isolated = all(states[each] != "alive" for each in states if each != self._own_address)
         for view in views:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            is_restored = view.address == self._own_address and _has_restored_status(
-                previous, view, self.lost_status_version
-            )
+            is_restored = view.address == self._own_address and _has_restored_status(previous, view)
             newer_view = (
                 msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
             )
