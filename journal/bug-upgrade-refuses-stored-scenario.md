@@ -8,7 +8,8 @@
 **Cause:** The stored copy of the scenario was read with the rules for users' files, which have since
 come to refuse ditto marks and to skip the position 0,0.
 
-**Fix:** `load_written_scenario` applies neither rule, and `up` uses it for the stored copy.
+**Fix:** `load_written_scenario` applies neither rule, and `up` uses it for the stored copy. Its
+comparison with SCENARIO ignores waypoints at 0,0, which a second tester showed to be necessary.
 
 **Cost:** Ditto marks in a stored copy that someone has edited are not detected.
 

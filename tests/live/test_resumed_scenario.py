@@ -200,3 +200,13 @@ def test_stored_scenario_opens_although_later_input_rules_refuse_it(tmp_path):
     scenario = load_mesh(DataDirectory(mesh.data_directory), request).scenario
     assert (scenario.messages[0].text, scenario.events[0].value) == (text, text)
     assert scenario.nodes[1].track[-1] == (900, 0, 0)
+
+
+def test_scenario_matches_a_copy_that_kept_its_waypoint_without_a_fix(tmp_path):
+    nodes = "name,kind,latitude,longitude\nana,handheld,0.001,0\n"
+    tracks = "name,time_s,latitude,longitude\nana,0,0.001,0\nana,900,0,0\n"
+    source = write_test_scenario(tmp_path / "scenario", nodes=nodes, tracks=tracks)
+    directory, request = DataDirectory(tmp_path / "mesh"), MeshRequest(str(source), None, {}, None)
+    write_mesh(directory, create_mesh(request))
+    (directory.path / "scenario" / "tracks.csv").write_text(tracks)  # As dd29bf4 stored it.
+    assert len(load_mesh(directory, request).scenario.nodes[0].track) == 2

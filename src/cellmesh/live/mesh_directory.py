@@ -17,6 +17,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
+from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
 from cellmesh.scenario.writing import write_scenario
@@ -204,6 +205,11 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
 
 def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:
     requested = replace(requested, name=stored.name)
+    nodes = tuple(  # dd29bf4 stored waypoints at 0,0, which `requested` has skipped.
+        replace(node, track=tuple(point for point in node.track if point[1:] != NO_FIX))
+        for node in stored.nodes
+    )
+    stored = replace(stored, nodes=nodes)
     radio = requested.settings.radio
     if requested != stored and radio.sensitivity_dbm == radio.derive_defaults()["sensitivity_dbm"]:
         # Earlier releases stored this default for every modem setting.
