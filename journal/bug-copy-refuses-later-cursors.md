@@ -10,7 +10,7 @@ those cursors. The error names the workaround, `--after-received-at`.
 
 **Fix:** The watermark also has the marker's inode number, birth time and modification time. `chmod`
 and `chown` keep all three, and no copy keeps the birth time. Where Linux's `statx` gives no birth time, and
-for a marker that beee6b0 wrote, the change time still decides.
+until the first boot after the upgrade from beee6b0, the change time still decides.
 
 **Impossible for a real copy:** Copy A to B, and start B. Alternatively, run A first, show a script cursor
 N, and then start B. B has the same files in both cases, and gets the same `--after N`. The first case

@@ -123,3 +123,23 @@ def test_restore_of_the_first_backup_after_an_upgrade_changes_the_inbox_id(tmp_p
     assert restored_cursor is None
     shutil.copytree(directory, tmp_path / "backup")
     assert boot_store(tmp_path / "backup")[0] != inbox_id
+
+
+def test_backup_that_boots_first_on_a_replacement_machine_changes_its_inbox_id(tmp_path):
+    inbox_id, _ = boot_store(tmp_path / "first", 2)
+    inbox_watermark.mark_watermarks_lost(tmp_path / "second")
+    shutil.copytree(tmp_path / "first" / "0", tmp_path / "second" / "0")
+    new_inbox_id, restored_cursor = boot_store(tmp_path / "second")
+    assert (new_inbox_id != inbox_id, restored_cursor) == (True, 0)
+    assert boot_store(tmp_path / "second") == (new_inbox_id, 0)
+
+
+def test_first_boot_adds_the_file_id_to_an_earlier_marker(birth_time_directory):
+    expected = boot_store(birth_time_directory, 1)
+    path = birth_time_directory / "0.inbox-watermark"
+    watermark = json.loads(path.read_text())
+    del watermark["marker"]["file_id"]
+    path.write_text(json.dumps(watermark))
+    boot_store(birth_time_directory)
+    subprocess.run(["chmod", "-R", "go-rwx", birth_time_directory], check=True)
+    assert boot_store(birth_time_directory) == expected

@@ -235,9 +235,14 @@ def test_host_with_other_code_of_the_same_version_is_refused(create_mesh, tmp_pa
             assert "the launcher runs cellmesh" in process.stderr.read()
 
 
-def test_only_a_replacement_host_refuses_a_cursor_alone(create_mesh, tmp_path):
+def test_cursor_alone_is_refused_only_after_a_change_of_host(create_mesh, tmp_path):
     with create_mesh() as mesh:
-        for name, expected_cursor in (("share", None), ("share", None), ("replacement", 0)):
+        for name, expected_cursor in (
+            ("share", None),
+            ("share", None),
+            ("replacement", 0),
+            ("share", 0),
+        ):
             with start_host(mesh, tmp_path / name):
                 wait_for_state(mesh, "running")
                 with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:

@@ -17,6 +17,7 @@ from cellmesh.live.copy_marker import (
     is_marker_intact,
     remove_marker,
 )
+from cellmesh.storage.birth_time import read_birth_time_ns
 from cellmesh.storage.files import create_private_directory, write_private_file
 from cellmesh.storage.sqlite import DATABASE_NAME
 from cellmesh.storage.store import Store, StoreError
@@ -65,10 +66,9 @@ class InboxWatermark:
         self._path = _get_path(store_directory)
         self._stored: _Watermark | None = None
         self.max_reused_cursor = 0  # The highest that clients were shown of any replaced inbox.
+        self._is_watermark_lost = os.path.exists(store_directory.with_name(LOST_WATERMARKS_NAME))
         # The lowest cursor to which the watermark itself went back. Any higher one may be reused.
-        self.restored_cursor: int | None = None
-        if os.path.exists(store_directory.with_name(LOST_WATERMARKS_NAME)):
-            self.restored_cursor = 0
+        self.restored_cursor = 0 if self._is_watermark_lost else None
         self._is_copy = False  # Of the stored watermark.
         # Earlier releases wrote no marker, and the earliest no watermark.
         self._is_unmarked_copy = is_file_copied(
@@ -83,6 +83,8 @@ class InboxWatermark:
             if marker := self._stored.marker:
                 self._is_copy = not is_marker_intact(self._store_directory, marker)
         except FileNotFoundError:
+            if self._is_watermark_lost:
+                return False
             if self._is_unmarked_copy:
                 self.restored_cursor = self._store.get_inbox_size()
             return True
@@ -93,7 +95,8 @@ class InboxWatermark:
         except OSError as error:
             raise StoreError(f"cannot read {self._path}: {error.strerror}") from error
         self.max_reused_cursor = self._stored.max_reused_cursor
-        self.restored_cursor = self._stored.restored_cursor
+        if not self._is_watermark_lost:
+            self.restored_cursor = self._stored.restored_cursor
         cursor, keyed_message_id = self._stored.cursor, self._stored.keyed_message_id
         has_entries = self._stored == self._create_watermark(inbox_id, cursor, keyed_message_id)
         has_keys = keyed_message_id is None or keyed_message_id in sent_message_ids
@@ -107,7 +110,7 @@ class InboxWatermark:
     def record_cursor(self, inbox_id: str, cursor: int, keyed_message_id: str | None) -> None:
         """Call before a client learns of `cursor`, and before the message is transmitted."""
         watermark = self._create_watermark(inbox_id, cursor, keyed_message_id)
-        if watermark != self._stored or watermark.marker is None:
+        if watermark != self._stored or self._is_marker_outdated(watermark.marker):
             previous_marker = watermark.marker
             try:
                 marker = create_marker(self._store_directory, previous_marker)
@@ -118,6 +121,10 @@ class InboxWatermark:
             self._stored = watermark
             if previous_marker:
                 remove_marker(self._store_directory, previous_marker)
+
+    def _is_marker_outdated(self, marker: CopyMarker | None) -> bool:
+        """Earlier releases stored no marker, or one without `file_id`."""
+        return marker is None or (not marker.file_id and read_birth_time_ns(self._path) is not None)
 
     def _create_watermark(
         self, inbox_id: str, cursor: int, keyed_message_id: str | None

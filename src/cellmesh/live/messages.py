@@ -132,7 +132,7 @@ class Assignment(_Message):
     speed: float
     keys: MeshKeys
     min_wall_clock_origin_s: float = 0.0  # A node's wall clock at mesh time 0 is at least this.
-    was_share_hosted: bool = False  # By any machine, in any launch.
+    last_run_id: str | None = None  # Of the share's latest `cellmesh host`, in any launch.
 
 
 class Dismiss(_Message):

@@ -3,16 +3,15 @@
 import asyncio
 import contextlib
 import logging
-import os
 import socket
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.live.accepting import accept_stream
 from cellmesh.live.agent import STOP_TIMEOUT_S
 from cellmesh.live.clock import MeshClock
+from cellmesh.live.host_runs import read_run_ids, record_run_id
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
@@ -20,7 +19,6 @@ from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.remote_agent import RECONNECT_DELAY_S
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.simulation.transport import start_live_connection
-from cellmesh.storage.files import write_private_file
 
 MAX_HANDSHAKE_COUNT = 64  # A further connection ends the oldest handshake.
 # An agent that is restarting its nodes, or is between two attempts, connects within this time.
@@ -100,12 +98,12 @@ class RemoteListener:
 
     async def _serve_agent(self, stream: socket.socket, host: str, token: str) -> None:
         is_attached = False
-        share = 0
+        share, run_id = 0, ""
 
         def handle_message(message: Message) -> None:
-            nonlocal is_attached, share
+            nonlocal is_attached, share, run_id
             if isinstance(message, Join):
-                share = message.share
+                share, run_id = message.share, message.run_id
                 self._admit_agent(session, message)
             elif isinstance(message, Dismiss) and message.error is None:
                 self._confirmations[share].set()
@@ -113,7 +111,7 @@ class RemoteListener:
                 session.link.send_message(Pong(message.sent_at_s, self._clock.read_us()))
                 if message.is_synchronized and session.nodes and not is_attached:
                     is_attached = True
-                    self._mark_share_hosted(share)
+                    record_run_id(self._directory, share, run_id)
                     self._router.attach_agent(session).add_done_callback(log_action_errors)
                     _logger.info("%s hosts %d nodes", host, len(session.nodes))
             else:
@@ -155,19 +153,8 @@ class RemoteListener:
         assignment = self._create_assignment(join.share, session.nodes)
         # Nodes that ran through another claim restart, because their sessions are superseded.
         assignment.launch_id += f"/{claim_number}"
-        assignment.was_share_hosted = os.path.exists(self._get_hosted_path(join.share))
+        assignment.last_run_id = next(reversed(read_run_ids(self._directory, join.share)), None)
         session.link.send_message(assignment)
-
-    def _get_hosted_path(self, share: int) -> Path:
-        return self._directory.path / f"share-{share}.hosted"
-
-    def _mark_share_hosted(self, share: int) -> None:
-        path = self._get_hosted_path(share)
-        try:
-            if not path.exists():
-                write_private_file(path, b"")
-        except OSError as error:
-            _logger.warning("cannot write %s: %s", path, error.strerror)
 
     def _find_join_error(self, join: Join) -> str | None:
         if join.program_version != self._program_version:

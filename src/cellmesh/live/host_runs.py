@@ -1,0 +1,42 @@
+"""The latest runs of `cellmesh host` on a share, as the launcher and each host store them."""
+
+import logging
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.storage.files import write_private_file
+
+MAX_RUN_COUNT = 100
+
+_logger = logging.getLogger(__name__)
+
+
+class _HostRuns(msgspec.Struct, frozen=True):
+    run_ids: list[str]  # Oldest first.
+    format_version: Literal[1] = 1
+
+
+def read_run_ids(directory: DataDirectory, share: int) -> list[str]:
+    """Return no ids if the file is missing or unreadable."""
+    try:
+        return msgspec.json.decode(_get_path(directory, share).read_bytes(), type=_HostRuns).run_ids
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return []
+
+
+def record_run_id(directory: DataDirectory, share: int, run_id: str) -> None:
+    """Log a failure."""
+    path, run_ids = _get_path(directory, share), read_run_ids(directory, share)
+    if run_ids[-1:] != [run_id]:
+        runs = _HostRuns([*run_ids, run_id][-MAX_RUN_COUNT:])
+        try:
+            write_private_file(path, msgspec.json.encode(runs))
+        except OSError as error:
+            _logger.warning("cannot write %s: %s", path, error.strerror)
+
+
+def _get_path(directory: DataDirectory, share: int) -> Path:
+    return directory.path / f"host-runs-{share}.json"
