@@ -15,7 +15,7 @@ from cellmesh.protocol.entries import Receipt, Session, SessionEnd
 from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
-from cellmesh.protocol.gossip.vouching import MAX_SET_COUNT, Voucher
+from cellmesh.protocol.gossip.vouching import STALE_AGE_US, Voucher
 from cellmesh.protocol.gossip.window import Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
@@ -43,7 +43,8 @@ WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the
 WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
 STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
 MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
-EVIDENCE_RETRY_US = LIVENESS_STEP_US // 2  # A distant repeater captures about one in five.
+EVIDENCE_RETRY_US = LIVENESS_STEP_US
+BUSY_EVIDENCE_RETRY_US = 3 * LIVENESS_STEP_US  # Other unheard radios may keep the windows busy.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
@@ -190,11 +191,11 @@ class Uplink:
     def review_evidence(self, now_us: int) -> None:
         """Use more idle windows than one in a long cycle, if this owner is about to expire."""
         slot = self._grid.find_next_slot(now_us + self._clock.offset_us)
+        retry_us = EVIDENCE_RETRY_US if self._are_windows_idle(slot) else BUSY_EVIDENCE_RETRY_US
         if (
-            now_us > self._evidence_window_us + EVIDENCE_RETRY_US
+            now_us > self._evidence_window_us + retry_us
             and (self._backbone.get_parent() is not None or not self._backbone.is_relay)
             and self.reporter.is_expiring(now_us)
-            and self._are_windows_idle(slot)
             and not self.window.backoff.is_congested(slot)
         ):
             self._request_evidence_window(now_us)
@@ -411,8 +412,7 @@ class Uplink:
             ):
                 self._add_route(body, now_us)
             self._add_row(body, now_us)
-            # Of a group of unheard radios, the one frame that gets through has to renew them all.
-            self.voucher.add_sets(body, 0, now_us, None if self._needs_route else MAX_SET_COUNT)
+            self.voucher.add_sets(body, 0, now_us)
             self._needs_route = False
             self._parity_requests.add_request(body, 0, now_us)
             self._repair.add_requests(body)
@@ -420,6 +420,9 @@ class Uplink:
         self.window.add_offers(body, slot, now_us)
         if not body.items:
             return None
+        # Of a group of unheard radios, whichever frame gets through has to renew them all.
+        if self.reporter.get_unheard_us(now_us) > STALE_AGE_US or self.window.are_turns_lost:
+            self.voucher.add_sets(body, 0, now_us, None)
         if has_due_entries:
             self.window.note_attempt(body, slot)
         if usage is not None or not has_due_entries:

@@ -64,7 +64,7 @@ class Voucher:
         now_us: int,
         max_count: int | None = MAX_SET_COUNT,
     ) -> None:
-        """Add a set of one owner for the neighbours whose relayed evidence is the oldest."""
+        """Add a set of one owner for the neighbours whose relayed evidence it renews the most."""
         addresses = [
             address
             for address, relayed_us in self._relayed_us.items()
@@ -73,7 +73,9 @@ class Voucher:
         ]
         # The jitter keeps the neighbours of several such owners from all choosing the same one.
         rng = self._context.rng
-        addresses.sort(key=lambda each: self._relayed_us[each] + rng.random() * MIN_GAIN_US)
+        gains_us = {each: self._heard_us[each] - self._relayed_us[each] for each in addresses}
+        addresses.sort(key=lambda each: rng.random() * MIN_GAIN_US - gains_us[each])
         for address in addresses[:max_count]:
             step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
-            body.add_item(LivenessSet(step, range(address, address + 1), ()), None, reserved_bits)
+            if (item := LivenessSet(step, range(address, address + 1), ())) not in body.items:
+                body.add_item(item, None, reserved_bits)
