@@ -261,14 +261,22 @@ def test_earlier_gap_does_not_make_a_restored_senders_newest_message_late(ana, b
     assert deliver_messages(ben, ana.send_message("#all", "e")) == ["reset", "e (order unknown)"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-looks-like-restart.md"
-)
-def test_restore_is_noticed_after_two_sessions_in_another_partition(ana, ben):
+def deliver_after_sessions_in_another_partition(ana, ben, session_count):
     ana = restore_after_one_session(ana, ben)
-    for _ in range(2):
+    for _ in range(session_count):
         ana.state.acknowledge_entry(ana.session)  # By a relay that lacks the lost session.
         ana.context.flush_deferred_records()
         ana = ana.boot_successor()
-    message = ana.send_message("#all", "a")
-    assert deliver_messages(ben, message, created_us=ben.now_us) == ["reset", "a"]
+    return deliver_messages(ben, ana.send_message("#all", "a"), created_us=ben.now_us)
+
+
+@pytest.mark.parametrize("session_count", [2, MAX_ANCESTOR_COUNT])
+def test_restore_is_noticed_after_sessions_in_another_partition(ana, ben, session_count):
+    assert deliver_after_sessions_in_another_partition(ana, ben, session_count) == ["reset", "a"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-looks-like-restart.md"
+)
+def test_restore_is_noticed_after_nine_sessions_in_another_partition(ana, ben):
+    assert deliver_after_sessions_in_another_partition(ana, ben, 9) == ["reset", "a"]

@@ -82,7 +82,7 @@ class ReplicatedState:
             recipient,
             text,
             self.owner.has_lost_disk,
-            self._lineage.ancestors,
+            self._lineage,
             self._is_identity_pending(),
         )
         self._publish_entry(message, now_us)

@@ -4,6 +4,7 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.entries import Session, get_short_id
 
 ANCESTORS_KEY = "ancestors"
+OLDER_ANCESTORS_KEY = "older-ancestors"
 HEARD_SESSIONS_KEY_PREFIX = "heard-sessions/"
 MAX_ANCESTOR_COUNT = 8  # Each adds 17 bits to a session's first message to each recipient.
 MAX_HEARD_SESSION_COUNT = 8  # For each owner.
@@ -16,7 +17,7 @@ def create_ancestor(session: Session) -> Ancestor:
 
 
 class OwnLineage:
-    """The sessions that this disk has run, from the last one that a relay acknowledged."""
+    """The sessions that this disk has run: from the last acknowledged one, and a few before it."""
 
     def __init__(self, context: NodeContext, stored_session: Session) -> None:
         self._context = context
@@ -25,6 +26,10 @@ class OwnLineage:
             ANCESTORS_KEY, default, tuple[Ancestor, ...]
         )
         self.ancestors: tuple[Ancestor, ...] = ()  # Of the current session, newest first.
+        # They precede those. The relay that acknowledged them may never have heard a lost session.
+        self.older_ancestors: tuple[Ancestor, ...] = context.load_record(
+            OLDER_ANCESTORS_KEY, (), tuple[Ancestor, ...]
+        )
 
     def start_session(self, session: Session) -> None:
         """Keep the oldest, since lost sessions have the epochs that follow the restored one."""
@@ -32,7 +37,22 @@ class OwnLineage:
         self._lineage = (create_ancestor(session), *self.ancestors)
         self._context.store_record(ANCESTORS_KEY, self._lineage)
 
+    def list_ancestors(self, linked_session_ids: set[int]) -> tuple[Ancestor, ...]:
+        """Add older ancestors back to a linked session, whose message names its own."""
+        ancestors, short_ids = self.ancestors, set(map(get_short_id, linked_session_ids))
+        for older in self.older_ancestors:
+            if len(ancestors) == MAX_ANCESTOR_COUNT or any(
+                each[1] in short_ids for each in ancestors
+            ):
+                break
+            if ancestors and older[0] < ancestors[-1][0]:
+                ancestors += (older,)
+        return ancestors
+
     def acknowledge_session(self) -> None:
+        if self._lineage[1:]:
+            self.older_ancestors = (self._lineage[1:] + self.older_ancestors)[:MAX_ANCESTOR_COUNT]
+            self._context.defer_record(OLDER_ANCESTORS_KEY, self.older_ancestors)
         self._lineage = self._lineage[:1]
         self._context.defer_record(ANCESTORS_KEY, self._lineage)
 

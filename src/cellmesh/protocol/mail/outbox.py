@@ -9,7 +9,7 @@ from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, Recei
 from cellmesh.protocol.entries import Link, Message, Session
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.mail.directory import Directory
-from cellmesh.protocol.mail.lineage import Ancestor
+from cellmesh.protocol.mail.lineage import OwnLineage
 from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.store import EntryStore
 from cellmesh.protocol.text import compress_text
@@ -70,7 +70,7 @@ class Outbox:
         recipient_name: str,
         text: str,
         has_lost_disk: bool,
-        ancestors: tuple[Ancestor, ...],
+        lineage: OwnLineage,
         is_identity_pending: bool,
     ) -> Message:
         """Append to the ring. The caller stores the message in the same sync."""
@@ -89,11 +89,8 @@ class Outbox:
         has_lost_disk |= any(each.recipient != session.owner for each in self._recovered_links)
         links = self._list_all_links(link)
         confirmed_links = tuple(filter(self._has_receipt, links))
-        # Every reader gets an earlier message of this session first, which names the ancestors.
-        has_predecessor = any(
-            each.session_id == session.session_id and (key or each.recipient == recipient)
-            for each in links
-        )
+        # Every reader gets an earlier message of these sessions first, which names their ancestors.
+        linked_ids = {each.session_id for each in links if key or each.recipient == recipient}
         message = Message(
             session,
             number,
@@ -104,7 +101,9 @@ class Outbox:
             confirmed_links,
             are_links_held=has_lost_disk and all(map(self._is_held, links)),
             are_links_complete=self._are_links_complete(link, links),
-            ancestors=() if has_predecessor else ancestors,
+            ancestors=()
+            if session.session_id in linked_ids
+            else lineage.list_ancestors(linked_ids),
             public_key=self._context.member.public_key if key and is_identity_pending else b"",
         )
         self._ring[message.id] = sent
