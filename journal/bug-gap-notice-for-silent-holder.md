@@ -1,6 +1,6 @@
 # A gap notice for a message that a silent holder still has (open)
 
-**Found by** the fault search (seeds 500349, 500529, 1001257, 1130832, 1132077 and 4020646).
+**Found by** the fault search (seeds 500349, 500529, 1001257, 1130832 and 1132077).
 
 **Symptom.** The sender is dead or wiped, and every frame of the only holder is lost for the whole timeout. The reader
 gets a gap notice and the later messages. Once the holder is heard, the message follows, marked late.
@@ -8,7 +8,8 @@ gets a gap notice and the later messages. Once the holder is heard, the message 
 **Cause.** A reader does not know who holds a message. Its inputs equal those of a run in which every holder is dead.
 
 **Narrowed.** The wait is now longer for a silent sender, and starts again when any node restarts; see
-[bug-gap-notice-for-running-sender.md](bug-gap-notice-for-running-sender.md).
+[bug-gap-notice-for-running-sender.md](bug-gap-notice-for-running-sender.md). The reader also
+[asks every node](bug-gap-notice-without-request.md), so one short frame of the holder is enough.
 
 **No fix is possible.** In the test's mesh, run the holder with its frames lost for 600 s, or leave it dead. The reader and
 the relay receive the same 510 frames at the same times. With the holder dead, the later message must be shown, which needs

@@ -162,13 +162,11 @@ Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped b
 | 4000302 | [Two superseded sessions of one epoch](bug-restore-looks-like-restart.md) | Fixed |
 | 4000587 | [An old wipe of the sender](bug-gap-notice-after-old-wipe.md) | Fixed |
 | 4031590 | [A restart of the reader](bug-gap-notice-after-reader-restart.md) | Fixed |
-| 4020646, 4210604 | [The only holder is a weak radio](bug-gap-notice-for-silent-holder.md), which needs minutes for the fragments of one message | Open |
-| 4041110 | The sender restarted every 6 s, and so sent no frame for 768 s | Open |
-| 4040410 | Two holders at the end of a chain of radios had not offered the message 413 s after the heal | Open |
-| 4010595, 4012037, 4052100, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | Open |
+| 4020646, 4210604 | [The only holder is a weak radio](bug-gap-notice-without-request.md), which needs minutes for the fragments of one message | Fixed |
+| 4041110 | [The sender restarted every 6 s](bug-boot-loop-accrues-no-airtime.md), and so sent no frame for 768 s | Fixed |
+| 4040410 | Two holders at the end of a chain of radios [had not offered the message](bug-gap-notice-without-request.md) 413 s after the heal | Fixed |
+| 4010595, 4012037, 4052100, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | [Open](bug-overtaken-message-is-withheld.md) |
 | 920720 | At `ca0e0e7` it only misses convergence | Not traced |
-
-A shorter wait would turn the row of 4010595 into that of 4020646, so it was not tried.
 
 ### Planted bugs in slotted gossip
 

@@ -352,3 +352,29 @@ def test_outdated_digest_does_not_renew_the_wait(ana, ben, ridge, change):
         repair.gap_timer.get_deadline_us(blocked, 0) >= now_us + repair.gap_timer.timeout_us
     )
     assert is_renewed == (change is None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog(ana, ben, cho):
+    _, overtaken = (ana.send_message("#all", text) for text in ("lost", "overtaken"))
+    ben.merge_entries(ana.boot_successor({}).boot_successor().send_message("#all", "later"))
+    ben.merge_entries(overtaken, created_us=DISTANT_PAST_US)
+    for _ in range(10):
+        ben.now_us += 30 * SECOND_US
+        ben.merge_entries(cho.send_message("#all", "backlog"), created_us=DISTANT_PAST_US)
+    assert get_deadline_us(ben, overtaken, 0) <= ben.now_us
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_lost_message_that_no_link_names_gets_a_gap_notice(ana, ben):
+    ana.state.acknowledge_entry(ana.send_message("ben", "lost"))
+    successor = ana.send_message("cho", "number 2")
+    ana = ana.boot_successor({})
+    ben.merge_entries(ana.send_message("ben", "later"))
+    ana.merge_entries(successor)
+    events = describe_events(ben.merge_entries(ana.send_message("ben", "last")))
+    assert "gap 1-1" in (skip_gap(ben, ana) if ben.state.inbox.blocked_messages else events)
