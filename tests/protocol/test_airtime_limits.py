@@ -1,6 +1,7 @@
 """What a node sends when its airtime is scarce."""
 
 from dataclasses import replace
+from itertools import permutations
 
 import pytest
 
@@ -144,3 +145,14 @@ def test_radio_with_an_empty_bucket_accrues_airtime_over_short_boots(start_mesh)
     assert read_texts(mesh, "ben") == ["help"]
     airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
     assert airtime_us <= MAX_RADIO_DUTY_CYCLE * 700 * SECOND_US
+
+
+def test_radios_of_one_limited_repeater_are_not_reported_gone():
+    radios = range(1, 21)
+    mesh = start_limited_mesh(radios, 0.01)
+    for sender, receiver in permutations(radios, 2):
+        mesh.set_link_blocked(sender, receiver, True)
+    for _ in range(50):
+        mesh.advance(60)
+        for reader in radios:
+            assert OwnerState.GONE not in {view.state for view in mesh.list_owners(reader)}

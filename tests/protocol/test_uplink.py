@@ -6,11 +6,14 @@ from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
+from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Shutdown
 from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
 from tests.support.protocol_stack import ProtocolStack
+from tests.support.raw_text import create_raw_text
+from tests.support.small_mesh import wait_for_non_relay
 
 
 def are_delivered(mesh, message_ids):
@@ -131,3 +134,19 @@ def test_radio_that_repeats_its_announcement_still_sends_its_notice_in_reports(
     state.take_custody(state.owner.session)
     mesh.apply_action("shutdown", [radio])
     mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 60)
+
+
+def test_pending_messages_leave_windows_for_a_notice_that_exceeds_a_report(start_mesh, monkeypatch):
+    names = [f"radio-{index}" for index in range(4)]
+    mesh = start_mesh(names)
+    radio = wait_for_non_relay(mesh, names)
+    add_item = FrameBody.add_item
+    monkeypatch.setattr(  # As if the row's cells were old, which makes it longer.
+        FrameBody,
+        "add_item",
+        lambda body, item, *rest: type(item) is not Shutdown and add_item(body, item, *rest),
+    )
+    for index in range(4):
+        mesh.send_message(radio, "#all", create_raw_text(190, index))
+    mesh.apply_action("shutdown", [radio])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 120)

@@ -219,7 +219,7 @@ class Gossip:
         exposure = demand = 0.0
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
                 self._repair.request_own_topics()
                 self._window.backoff.reset_probability()
             neighbour.turn_us = self._turn_us = now_us

@@ -88,7 +88,8 @@ class Reporter:
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
         tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
-        return min(tick_count * TICK_US, now_us) / max(self._grid.cycle_us, 2 * TICK_US)
+        cycle_us = max(self._grid.cycle_us, self._grid.turn_interval_us, 2 * TICK_US)
+        return min(tick_count * TICK_US, now_us) / cycle_us
 
     def get_unheard_us(self, now_us: int) -> int:
         """Return the age of the newest evidence of this owner that distant readers can have."""

@@ -8,6 +8,7 @@ from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
 from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
@@ -192,8 +193,10 @@ class Uplink:
         """Use more idle windows than one in a long cycle, if this owner is about to expire."""
         slot = self._grid.find_next_slot(now_us + self._clock.offset_us)
         retry_us = EVIDENCE_RETRY_US if self._are_windows_idle(slot) else BUSY_EVIDENCE_RETRY_US
+        # A distant repeater captures about one window in five, so the last minutes need the most.
+        remaining_share = 2 * (1 - self.reporter.get_unheard_us(now_us) / GONE_TIMEOUT_US)
         if (
-            now_us > self._evidence_window_us + retry_us
+            now_us > self._evidence_window_us + remaining_share * retry_us
             and (self._backbone.get_parent() is not None or not self._backbone.is_relay)
             and self.reporter.is_expiring(now_us)
             and not self.window.backoff.is_congested(slot)
@@ -264,7 +267,7 @@ class Uplink:
         self.admission.start_cycle()
         self._is_overloaded = self.window.backoff.is_congested(slot)
         reporter.unechoed_row = reporter.choose_row(now_us)
-        retry_us = now_us + round(RETRY_LAPS * self._grid.lap_us)
+        retry_us = now_us + round(RETRY_LAPS * self._grid.turn_interval_us)
         # The row leaves no room for a receipt, so the report must not postpone that one's frame.
         self._retry_us = min(self._retry_us, retry_us) if self._has_receipts() else retry_us
         # A weak radio loses every slot that it shares, and a successor repeats only its fix.
@@ -293,8 +296,11 @@ class Uplink:
         self, slot: int, is_extra: bool, now_us: int
     ) -> tuple[HeaderForm, FrameBody] | None:
         state, reporter, session = self._state, self.reporter, self._state.owner.session
-        if self._is_end_pending() and (frame := self._build_notice(slot, now_us)):
-            return frame
+        if self._is_end_pending():
+            notice = self._build_notice(slot, now_us)
+            self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if notice else NEVER_US
+            if notice:
+                return notice
         if is_extra and self._is_parity_request_due(now_us):
             body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
             self._parity_requests.add_request(body, 0, now_us)
@@ -401,7 +407,9 @@ class Uplink:
         elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
             self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
         if has_due_entries or self._needs_window:
-            self.window.add_unacknowledged_entries(body)
+            report_slot = self._grid.find_slot(SlotKind.REPORT, slot)
+            needs_notice = self._is_end_pending() and not self._build_notice(report_slot, now_us)
+            self.window.add_unacknowledged_entries(body, needs_notice)
         if self._needs_window:
             self._needs_window = False
             backbone = self._backbone
@@ -500,9 +508,7 @@ class Uplink:
             and body.add_item(Rows((row,)))
             and body.add_item(Shutdown())
         ):
-            self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us
             return HeaderForm.SHORT, body
-        self._retry_us = NEVER_US
         return None
 
     def _displaces_full_row(self, announcement: Update, slot: int) -> bool:

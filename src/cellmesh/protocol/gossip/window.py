@@ -98,10 +98,13 @@ class Window:
         if any(each < since_us for each in self._iterate_pending_times_us(now_us)):
             body.add_item(Reservation(self._context.address))
 
-    def add_unacknowledged_entries(self, body: FrameBody) -> None:
+    def add_unacknowledged_entries(self, body: FrameBody, needs_notice: bool = False) -> None:
+        """If `needs_notice`, the session's end fits into no report, and alternates with messages."""
         entries = list(self._state.unacknowledged_entries.values())
         if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
             entries.sort(key=lambda each: not isinstance(each, Message))
+        elif needs_notice:
+            entries.sort(key=lambda each: isinstance(each, Message))
         address = self._context.address
         if self.backoff.attempt_count % 3 < 2:  # Or an entry in custody could block the own ones.
             entries.sort(key=lambda each: each.owner != address)
