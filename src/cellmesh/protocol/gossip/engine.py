@@ -204,6 +204,8 @@ class Gossip:
                 self._receive_liveness_set(item, frame, now_us)
             elif not isinstance(item, Congestion):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
+        if origin.is_turn and self.relay is not None:
+            self.relay.note_heard_turn(frame, exposure)
         if not origin.is_turn and self._is_sparse_relay():
             self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)

@@ -11,6 +11,7 @@ from cellmesh.protocol.access.slots import get_slot_grid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, MIN_CATCH_UP_US, Replica
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.gossip.expiry_risks import ExpiryRisks
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -22,15 +23,13 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
-# A set without ages omits the owners that only an earlier step's set has dated. All relays keep one
-# step for this long, so that its evidence crosses several hops.
-PARTIAL_SET_PERIOD_STEPS = 3
+MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
-SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of the set, all other relays join them.
+SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of the set, ever fewer relays send it.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
@@ -57,6 +56,10 @@ def _choose_step(
     return frame_step - age, size_bits
 
 
+def _get_span(end: int, part: int, part_count: int) -> range:
+    return range(end * part // part_count, end * (part + 1) // part_count)
+
+
 def _build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
     exceptions = tuple(
         (address, step - int(steps[address]) if steps[address] >= 0 else 0)
@@ -73,6 +76,7 @@ class Liveness:
         self._replica = replica
         self.set_report_interval(get_slot_grid(context.network).cycle_us)
         self.relay_count = 0  # The other relays that this node hears.
+        self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
 
     def set_report_interval(self, interval_us: int) -> None:
@@ -98,36 +102,30 @@ class Liveness:
                 self._replica.note_evidence((address,), time_us, now_us)
 
     def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
-        """Add the newest set that covers all owners, or else one for as many as fit.
+        """Add a set without ages if readers need one, or else the newest with ages that fits.
 
         In half of the turns, a long set leaves `message_bits` free.
         """
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
-        if frame_step < MAX_AGE_STEPS:
-            return
         steps = self._compute_steps(now_us)
         end = len(steps)
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
         max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
+        if self._add_partial_set(body, steps, max_size_bits) or frame_step < MAX_AGE_STEPS:
+            return
         # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
         share = min(1, SENDER_COUNT / (1 + self.relay_count))
         limits_bits = min(LIVENESS_SIZE_BITS / share, max_size_bits), max_size_bits
         step, size_bits = _choose_step(steps, frame_step, limits_bits)
         age = frame_step - step
-        share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, 1))
+        share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, share**2))
         if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
             return
-        # An old set renews little. Without its exceptions' ages, a newer one is as short.
-        if age > URGENT_AGE_STEPS and rng.random() < 0.5:
-            step = (frame_step // PARTIAL_SET_PERIOD_STEPS - 1) * PARTIAL_SET_PERIOD_STEPS
-            steps = np.where(steps < step, -1, steps)
-            size_bits = _estimate_size_bits(steps, step)
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
-            part = rng.randrange(part_count)
-            span = range(end * part // part_count, end * (part + 1) // part_count)
+            span = _get_span(end, rng.randrange(part_count), part_count)
             if body.add_item(_build_set(steps, step, span), None, body.free_bits // 2):
                 return
             part_count *= 2
@@ -138,6 +136,33 @@ class Liveness:
         if frame_step >= MAX_AGE_STEPS:
             step, _ = _choose_step(steps, frame_step, (body.free_bits, body.free_bits))
             body.add_item(_build_set(steps, step, range(len(steps))))
+
+    def compute_gains(self, now_us: int) -> NDArray[np.float64]:
+        """Return, by address, the expiry risk that this node's evidence would remove."""
+        frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
+        return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
+
+    def _add_partial_set(
+        self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
+    ) -> bool:
+        """Add the set without ages that removes the most risk for each bit; return whether any."""
+        frame_step = body.origin.time_us // LIVENESS_STEP_US
+        best_gain, best_choice = MIN_GAIN_PER_BIT, None
+        for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
+            set_steps = np.where(steps < step, -1, step)
+            gains = self.risks.compute_gains(set_steps, frame_step)
+            if gains.sum() <= best_gain * HEADER_SIZE_BITS:
+                continue
+            size_bits = _estimate_size_bits(set_steps, step)
+            part_count = int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1
+            for part in range(part_count):
+                span = _get_span(len(steps), part, part_count)
+                part_bits = size_bits / part_count + HEADER_SIZE_BITS
+                if (gain := gains[span.start : span.stop].sum() / part_bits) > best_gain:
+                    best_gain, best_choice = gain, (set_steps, step, span)
+        return best_choice is not None and body.add_item(
+            _build_set(*best_choice), None, body.free_bits // 3
+        )
 
     def _compute_steps(self, now_us: int) -> NDArray[np.int64]:
         """Return the step of each owner's evidence, or -1, up to the last owner that has any."""

@@ -34,6 +34,7 @@ from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
+from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
 from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, SessionParity, Update
 
@@ -164,7 +165,12 @@ class Relay:
         if is_awaited:
             self.acknowledgements.demands[entry.key] = demand
 
+    def note_heard_turn(self, frame: Frame, exposure: float) -> None:
+        if self.queue.has_parallel_paths():
+            self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
+
     def note_sent_turn(self, body: FrameBody, slot: int, now_us: int) -> None:
+        self._liveness.risks.note_turn(body.items, 1, body.origin.time_us)
         keys = [item.content.key for item in body.items if isinstance(item, Update)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
         self._lost_keys.difference_update(keys)
@@ -305,6 +311,8 @@ class Relay:
         else:
             message_bits = self._count_message_bits(body, recent_items + backlog)
             self._liveness.add_set(body, now_us, message_bits)
+        if self.queue.has_parallel_paths():
+            self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),

@@ -9,6 +9,7 @@ import bisect
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -25,6 +26,7 @@ MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
+EXPIRY_RISK_WEIGHT = 2 * HEARTBEAT_WEIGHT  # So an owner is overdue from a risk of 1.
 TELEMETRY_WEIGHT = 0.15  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.15  # Added if the position is old, because they cannot show that from a fix.
@@ -50,6 +52,7 @@ class RowSelector:
         self._grid = grid
         self._state = state
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
+        self._min_heartbeat_lags = np.zeros(MAX_NODE_COUNT)
         # Evidence is needed a few times in the timeout, however short the cycle is.
         self._heartbeat_us = GONE_TIMEOUT_US // 5
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
@@ -102,9 +105,15 @@ class RowSelector:
         if self.is_single_path and exposure:
             self._note_outdated_rows(rows)
 
+    def set_evidence_gains(self, gains: NDArray[np.float64]) -> None:
+        """Prefer the few owners that are about to expire. Sets leave them out, or lack the room."""
+        self._min_heartbeat_lags[:] = 0
+        self._min_heartbeat_lags[: len(gains)] = EXPIRY_RISK_WEIGHT * gains * (gains > 1)
+
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
-        return sum(lag > 2 * HEARTBEAT_WEIGHT for lag in self._lags[Form.HEARTBEAT])
+        lags = np.maximum(self._lags[Form.HEARTBEAT], self._min_heartbeat_lags)
+        return int((lags > 2 * HEARTBEAT_WEIGHT).sum())
 
     def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner recurs in each form."""
@@ -115,6 +124,7 @@ class RowSelector:
         lags = own_lags = np.array(self._lags[: max_form + 1]) * AGEING_FACTOR ** np.minimum(
             ages, 1
         )
+        lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], self._min_heartbeat_lags)
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):
             lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
