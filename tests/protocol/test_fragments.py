@@ -1,7 +1,9 @@
 """Fragmentation of the longest entries."""
 
+import itertools
 import random
 
+import msgspec
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
@@ -101,3 +103,17 @@ def test_offer_of_a_long_message_does_not_expire_after_a_grant(ana, ben, is_gran
     window.add_offers(ben.envelope.create_body(HeaderForm.WITH_SESSION, slot), slot, ben.now_us)
     window.expire_offers(600 * SECOND_US)
     assert window.has_due_entries(False, 600 * SECOND_US) == is_granted
+
+
+def test_entries_with_one_hash_and_a_common_text_are_not_confused(ana, ben):
+    message, messages_by_hash = ana.send_message("#all", create_raw_text(150)), {}
+    sender, receiver = create_fragmenter(ana), create_fragmenter(ben)
+    for suffix in itertools.count():
+        second = msgspec.structs.replace(message, body=message.body + suffix.to_bytes(4))
+        first = messages_by_hash.setdefault(sender.split_entry(second)[0].entry_hash, second)
+        if first != second:
+            break
+    first_parts, second_parts = sender.split_entry(first), sender.split_entry(second)
+    assert second not in map(sender.get_entry, first_parts)  # That would acknowledge it.
+    assert list(map(receiver.add_fragment, first_parts))[-1] == first
+    assert list(filter(None, map(receiver.add_fragment, second_parts))) == [second]

@@ -1,6 +1,7 @@
 """Fragmentation and reassembly of the entries that do not fit into a frame."""
 
 import hashlib
+from functools import lru_cache
 
 from cellmesh.protocol.entries import Entry, Message
 from cellmesh.protocol.provisioning import Network
@@ -12,10 +13,28 @@ from cellmesh.protocol.wire.frames import Fragment, Item, Update
 # A header with the session, a tag, and at most 10 bytes of age, hash, index, count and size.
 FRAGMENT_OVERHEAD_BYTES = 20
 MAX_TRACKED_ENTRY_COUNT = 256  # Of each kind: incomplete, and complete. The oldest is forgotten.
+HEAD_SIZE_BYTES = 8  # Two entries get the same masks with a probability of 2^-64.
 
 
 def _hash_entry(data: bytes) -> int:
     return int.from_bytes(hashlib.blake2s(data, digest_size=4).digest()) % (1 << ENTRY_HASH_BITS)
+
+
+def _mask_bytes(data: bytes, seed: bytes) -> bytes:
+    mask = hashlib.shake_128(seed).digest(len(data))
+    return (int.from_bytes(data) ^ int.from_bytes(mask)).to_bytes(len(data))
+
+
+@lru_cache(maxsize=MAX_TRACKED_ENTRY_COUNT)
+def _scramble_bytes(data: bytes) -> bytes:
+    """Make each byte depend on all of `data`, by a Feistel network that is its own inverse.
+
+    Entries with a common text and the same hash then share no fragment.
+    """
+    head, tail = data[:HEAD_SIZE_BYTES], data[HEAD_SIZE_BYTES:]
+    head = _mask_bytes(head, tail)
+    tail = _mask_bytes(tail, head)
+    return _mask_bytes(head, tail) + tail
 
 
 class Fragmenter:
@@ -33,8 +52,8 @@ class Fragmenter:
 
     def split_entry(self, entry: Entry) -> list[Fragment]:
         data, size_bytes = encode_entry(self._network, entry), self._part_size_bytes
+        entry_hash, data = self._remember_entry(data, entry), _scramble_bytes(data)
         parts = [data[start : start + size_bytes] for start in range(0, len(data), size_bytes)]
-        entry_hash = self._remember_entry(data, entry)
         return [Fragment(entry_hash, index, len(parts), part) for index, part in enumerate(parts)]
 
     def add_fragment(self, fragment: Fragment) -> Entry | None:
@@ -48,7 +67,7 @@ class Fragmenter:
             if len(self._parts) > MAX_TRACKED_ENTRY_COUNT:
                 del self._parts[next(iter(self._parts))]
             return None
-        data = b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+        data = _scramble_bytes(b"".join(part for _, part in sorted(self._parts.pop(key).items())))
         if _hash_entry(data) != fragment.entry_hash:
             return None
         try:
