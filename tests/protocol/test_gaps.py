@@ -378,3 +378,17 @@ def test_lost_message_that_no_link_names_gets_a_gap_notice(ana, ben):
     ana.merge_entries(successor)
     events = describe_events(ben.merge_entries(ana.send_message("ben", "last")))
     assert "gap 1-1" in (skip_gap(ben, ana) if ben.state.inbox.blocked_messages else events)
+
+
+def test_wait_is_bounded_if_a_restored_sender_recovered_the_link_during_its_shutdown(ana, ben):
+    ben.merge_entries(ana.send_message("#all", "first"))
+    ana.take_events()
+    snapshot = dict(ana.records)
+    _, recovered = ana.send_message("#all", "lost"), ana.send_message("cho", "recovered")
+    ana = ana.boot_successor(snapshot)
+    ana.state.owner.end_session(ana.now_us)
+    ana.merge_entries(recovered)
+    ana = ana.boot_successor()
+    ben.merge_entries(blocked := ana.send_message("#all", "new"), created_us=ben.now_us)
+    assert get_deadline_us(ben, blocked, 10 * GONE_TIMEOUT_US) < GONE_TIMEOUT_US
+    assert ana.boot_successor().session.history_id == ana.session.history_id

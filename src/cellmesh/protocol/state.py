@@ -270,6 +270,9 @@ class ReplicatedState:
         for entry in entries:  # Those that arrived during the last shutdown may need an answer.
             if entry.owner == context.address:
                 self.merge_entry(entry, DISTANT_PAST_US, 0)
+        for message in self.outbox.list_recovered_messages():  # A shutdown starts no new history.
+            if message.session.history_id == self.owner.session.history_id:
+                self.owner.note_lost_message(message.session, 0)
         if context.address not in context.network.roster:
             self._publish_entry(walk_in := WalkIn(context.member), 0)
             self.unacknowledged_entries[walk_in.key] = walk_in

@@ -124,6 +124,13 @@ class Outbox:
                 links[new] = newest.index + 1 if newest else 0
         self._context.store_record(RECOVERED_LINKS_KEY, list(links.items()))
 
+    def list_recovered_messages(self) -> list[Message]:
+        """Return the newest held messages of this node's lost disks."""
+        address = self._context.address
+        links = (link for link in self._recovered_links if link.recipient != address)
+        messages = (self._store.get_message(link.get_message_id(address)) for link in links)
+        return list(filter(None, messages))
+
     def acknowledge_message(self, message_id: MessageId) -> None:
         if self.get_state(message_id) is WriteState.PENDING:
             self._set_state(self._ring[message_id], WriteState.ACKNOWLEDGED)
