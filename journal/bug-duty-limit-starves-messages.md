@@ -18,7 +18,8 @@ lap, so that radios no longer take a limited repeater for dead.
 **Cost.** Rows wait while a message does. At 0.01, the first frame after a boot is about a minute later.
 
 **Still open.** At 0.001 a node has 3.6 s in an hour, or three full turns. One repeater and three radios gave 16 false
-gone reports in 9,000 s, and made a third of the deliveries. The same mesh at 0.01 gave none, and made all.
+gone reports in 9,000 s, and made a third of the deliveries. The same mesh at 0.01 gave none, and made all; [a larger one](bug-limited-repeater-gives-false-gone.md) needed another fix.
+One report in 7 minutes alone takes about 2.5 s in an hour, and the bucket accrues 1.8 s.
 
 **Tests.** tests/protocol/test_airtime_limits.py; `test_lowest_duty_cycle_limit_gives_no_false_gone_report` is an expected
 failure.

@@ -73,8 +73,8 @@ seeds have 1,159 and 508, and an earlier commit with the same fixes had 1,086 on
 
 ## What remains
 
-On `implosion`, one truck drives among the other partition's repeaters. It hears distant ones of its own, which do not hear it, and tries
-one after another as its parent for ten minutes before it names a radio. Fix 7 did not remove that report.
+On `implosion`, [trucks among the other partition's repeaters](bug-unheard-radio-keeps-weak-parents.md) come within two minutes of
+the timeout.
 
 On `thousand`, a cycle takes 251 s and the cold start over 25 minutes, so one lost report exceeds the budget.
 On `churn`, the remaining reports are at a few readers. A dead owner and one whose frames are all lost look

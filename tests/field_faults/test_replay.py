@@ -25,10 +25,9 @@ def record_then_restart_reader(start_mesh, is_owner_dead, disk_actions):
     if is_owner_dead:
         mesh.apply_action("crash", ["ana"])
         mesh.advance(1000)
+    mesh.apply_action("partition", ["ben"])  # First, or a live frame could set its new clock.
     for action in ("crash", *disk_actions, "start"):
         mesh.apply_action(action, ["ben"])
-    mesh.advance(0.1)
-    mesh.apply_action("partition", ["ben"])
     mesh.advance(60)
     offset_us = mesh.now_us - frames[0].start_us
     for frame in frames:  # At their original intervals, so that none is of a past slot.

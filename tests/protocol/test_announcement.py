@@ -1,6 +1,7 @@
 """A restarted radio names its session before it sends frames that need it."""
 
 from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.wire.envelope import Envelope, HeaderForm
 
 
@@ -20,6 +21,11 @@ def test_extra_frames_name_the_session_until_it_is_acknowledged(start_mesh, monk
     for receiver in ("ridge", "ben", "cho"):
         mesh.set_link_blocked("ana", receiver, True)
     mesh.apply_action("start", ["ana"])
-    mesh.advance(120)
+    monkeypatch.setattr(Uplink, "_has_room", lambda _: True)  # Whatever the neighbours send.
+    for _ in range(24):
+        gossip = mesh.get_node("ana")._gossip
+        gossip._repair.request_own_topics()
+        gossip.uplink.add_token()
+        mesh.advance(5)
     assert forms
     assert HeaderForm.SHORT not in forms

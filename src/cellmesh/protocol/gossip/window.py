@@ -99,7 +99,7 @@ class Window:
             body.add_item(Reservation(self._context.address))
 
     def add_unacknowledged_entries(self, body: FrameBody, needs_notice: bool = False) -> None:
-        """If `needs_notice`, the session's end fits into no report, and alternates with messages."""
+        """If `needs_notice`, the session's end fits no report, and alternates with messages."""
         entries = list(self._state.unacknowledged_entries.values())
         if self.backoff.attempt_count % 2:  # Or a cell would block a message that needs the room.
             entries.sort(key=lambda each: not isinstance(each, Message))
