@@ -46,7 +46,9 @@ whose trace showed the tie, still fails: after two disk losses, its reader has t
 
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
 it hears of the lost session. Disks and
-frames equal those of "write, snapshot, wipe, write, restore" with a right clock, in which that outcome is correct.
+frames equal those of "write, snapshot, wipe, write, restore" with the clock set back at the restore, in which that outcome is correct. So
+distrusting a stamp that is ahead of the owner's clock would only exchange the two runs. A lost write whose clock was ahead has
+the same effect (seed 7700354).
 Showing neither would hide a correct status for good, since nothing writes it again.
 
 **Open.** After two losses, a restored position can have a higher stamp than a later one that was written on a new mesh
@@ -55,6 +57,9 @@ row. Hiding each value from before a change of history would also hide a wiped r
 
 Likewise for a status that is set without a wall clock between two wipes, before the owner hears of an older one that had a clock
 (seed 4012071). The stores keep the higher stamp, and only the lost disk could have raised the later one.
+
+A wiped owner also orders two returned positions of different lost disks by their stamps, although each may be of another mesh
+clock (seed 4012037 on another random stream, with three wipes).
 
 **Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`,
 `test_status_without_a_clock_survives_a_second_wipe` and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellmesh.node.writes import PositionWrite
+from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.entries import Session, SessionEnd
 from cellmesh.protocol.gossip.repair import Repair
@@ -36,3 +36,19 @@ def test_last_status_of_an_unknown_walk_in_is_requested_only_until_the_gone_time
     repair = Repair(ana.context, ana.grid, ana.state, lambda *_: None)
     repair.retry_requests(now_us)
     assert repair.has_requests() == (now_us < GONE_TIMEOUT_US)
+
+
+def test_returning_radio_vouches_for_the_unchanged_position_of_a_dead_one(start_mesh):
+    mesh, owner = start_mesh(["ana", "abe", *CREW], duration_s=1500), CREW[0]
+    expected = mesh.read_cell(owner, owner, CellKind.POSITION)
+    mesh.apply_action("partition", CREW)
+    mesh.advance(840)
+    mesh.write_cell(owner, StatusWrite("need help"))
+    mesh.advance(60)
+    mesh.apply_action("crash", [owner])
+    mesh.advance(30)
+    holder = next(name for name in CREW[1:] if mesh.get_node(name)._gossip.relay is None)
+    mesh.apply_action("crash", [name for name in CREW[1:] if name != holder])
+    assert mesh.read_cell("ana", owner, CellKind.POSITION) is None
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: mesh.read_cell("ana", owner, CellKind.POSITION) == expected, 240)

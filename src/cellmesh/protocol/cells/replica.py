@@ -245,6 +245,20 @@ class Replica:
         self._ended_addresses.add(end.owner)
         self._update_view(end.owner, now_us)
 
+    def has_later_row(self, row: Row) -> bool:
+        """Return whether the sender of `row` lacks a held cell, or a much later full row."""
+        if (record := self.records[row.address]) is None:
+            return False
+        row_us = row.tick * TICK_US - self._clock.offset_us
+        is_outdated = row.form is Form.FULL and row_us + self.catch_up_us < record.full_row_us
+        return (is_outdated and record.ended_us is None) or any(
+            cell is not None and held is not None and cell.sequence < held.sequence
+            for cell, held in (
+                (row.position, record.cells[POSITION]),
+                (row.telemetry, record.cells[TELEMETRY]),
+            )
+        )
+
     def list_awaited_owners(self) -> list[int]:
         """Return the stopped owners whose gone report waits for their last text cells."""
         self._ended_addresses = {

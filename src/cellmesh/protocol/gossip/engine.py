@@ -9,7 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
-from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, TICK_US, Form, Row
+from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
@@ -369,20 +369,15 @@ class Gossip:
         self._entries.request_missing_messages(now_us)
 
     def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
-        """Return whether the parent lacks a held cell whose owner can no longer supply it."""
+        """Return whether the parent lacks a held row whose owner can no longer supply it."""
         route, replica = self._backbone.route, self._state.replica
         if route is None or route.parent != sender:
             return False
         interval_us = self.grid.get_report_interval_us(self._state.directory.count_members())
         return any(
-            cell is not None and held is not None and cell.sequence < held.sequence
+            replica.has_later_row(row)
             for row in rows
             if replica.heard_us[row.address] < now_us - LIVENESS_STEP_US - interval_us
-            and (record := replica.records[row.address])
-            for cell, held in (
-                (row.position, record.cells[POSITION]),
-                (row.telemetry, record.cells[TELEMETRY]),
-            )
         )
 
     def _draw_lease(self, now_us: int) -> bool:
