@@ -8,10 +8,10 @@ one. A reader that has lost the later write with its own disk shows the old one 
 **Cause.** A restored node has exactly the disk and the inputs of one that was switched off at the snapshot. That node
 must show its stored cells: a confirmed write survives a crash, and a cell stays readable while its owner restarts.
 
-**Fix, where only the database is replaced.** A live node keeps its newest readable status and display name in a file beside its
+**Fix, where only the database is replaced.** A live node keeps its newest readable cells in a file beside its
 database (`live/cell_watermark.py`). If the database has another value and does not know that version, the node lists its own cell
-as unverified, until it adopts the later value or a client writes. An ordinary restart withholds nothing. It costs one more sync for
-each status or name, which is why positions and telemetry have no such file. tests/live/test_restored_cells.py shows it.
+as unverified, until it adopts the later value or a client writes. An ordinary restart withholds nothing. It costs one more synced file for
+each own write. tests/live/test_restored_cells.py shows it.
 
 **No fix is possible if every file goes back.** Take two runs with a snapshot at time t, whose status is X.
 

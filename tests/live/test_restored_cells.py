@@ -1,4 +1,4 @@
-"""A restored node does not show an own status that precedes one which its clients have read."""
+"""A restored node does not show an own cell that precedes one which its clients have read."""
 
 import pytest
 
@@ -45,3 +45,16 @@ def test_restored_status_is_readable_if_no_later_one_was_set(tmp_path):
         with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
             mesh.run_drill("partition", "ana")
         assert read_statuses(mesh) == ("all clear", None)
+
+
+def test_restored_position_is_unverified(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        with mesh.connect("ana") as ana:
+            restored = ana.set_position(39.37, -121.02)
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"), mesh.connect("ana") as ana:
+            ana.set_position(39.38, -121.02)
+            mesh.run_drill("partition", "ana")
+        with mesh.connect("ana") as ana:
+            view = ana.get_node("ana")
+        assert view.position is None
+        assert view.unverified_cells.position.value.latitude == restored.value["latitude"]

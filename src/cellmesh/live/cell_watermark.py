@@ -1,4 +1,4 @@
-"""The newest own status and display name that clients could read, kept outside the database.
+"""The newest own cells that clients could read, kept outside the database.
 
 A wiped or restored database then shows that it lacks them.
 """
@@ -12,7 +12,6 @@ import msgspec
 from cellmesh.client.model import CellName, CellState, Version
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES, get_version
-from cellmesh.protocol.cells.rows import TEXT_KINDS
 from cellmesh.protocol.effects import CellStored
 from cellmesh.protocol.interface import OwnerView
 from cellmesh.storage.files import write_private_file
@@ -40,8 +39,6 @@ class CellWatermark:
     ) -> None:
         """Call before a client can read the cell. `get_state` knows the database's writes."""
         copy, name = event.copy, CELL_NAMES[event.copy.kind]
-        if copy.kind not in TEXT_KINDS:
-            return
         if event.origin and name in self._cells:
             version, value = self._cells[name]
             if value != copy.value and get_state(name, version) == "unknown":
