@@ -119,3 +119,21 @@ def test_turn_that_is_late_within_its_slot_shows_a_lagging_clock(ana, ridge, lag
     request_us = ana.grid.get_start_us(slot) + int(lag_s * SECOND_US)
     assert ana.envelope.open_frame(request_us, ridge.seal_items(slot, []))
     assert ana.envelope.has_lagging_neighbour == bool(lag_s)
+
+
+def test_relay_without_spare_airtime_sends_requested_messages_before_rows(start_mesh):
+    mesh = start_mesh([f"radio-{index}" for index in range(12)])
+    ridge = DetachedNode(mesh, "ridge")
+    sender = ProtocolStack(mesh.get_host("radio-0").provisioning)
+    messages = [sender.send_message("#all", create_raw_text(20, index)) for index in range(6)]
+    gossip, counts = ridge.node._gossip, {False: 0, True: 0}
+    slot = gossip.grid.find_slot(SlotKind.TURN, 500)
+    for has_spare_airtime in [False, True] * 100:
+        gossip.relay.rows._lags = [[0.5] * 1024 for _ in Form]
+        for message in messages:
+            gossip.relay.queue.request_item(message, DISTANT_PAST_US, 1, ridge.now_us)
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, has_spare_airtime, ridge.now_us)
+        contents = [item.content for item in body.items if type(item) is Update]
+        counts[has_spare_airtime] += sum(content in messages for content in contents)
+    assert counts[False] > 1.2 * counts[True]

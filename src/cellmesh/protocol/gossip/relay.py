@@ -324,6 +324,11 @@ class Relay:
             sessions = [pair for pair in backlog if _is_requested_session(pair[1])]
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
+        if not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
+            # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
+            messages = [pair for pair in backlog if _is_due_message(pair[1])]
+            backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
+            self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
