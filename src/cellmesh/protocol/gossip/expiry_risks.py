@@ -48,7 +48,7 @@ class ExpiryRisks:
         """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""
         self._advance_to(frame_step)
         ages_steps = np.minimum(frame_step - steps, MAX_AGE_STEPS)
-        return np.maximum(0, self._risks[: len(steps)] - _compute_risks(ages_steps))
+        return (self._risks[: len(steps)] - _compute_risks(ages_steps)).clip(min=0)
 
     def _advance_to(self, step: int) -> None:
         if step > self._step:

@@ -1,6 +1,7 @@
 """Liveness sets, which renew the evidence of hundreds of owners in a few bytes.
 
 A set dates most owners of an address range to one tick, and lists the older ones with their ages.
+A set without ages omits them, so it can be newer.
 Ticks are rounded alike on all relays, so evidence loses nothing more from relay to relay.
 """
 
@@ -29,7 +30,7 @@ LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
-SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of the set, ever fewer relays send it.
+SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 
 
@@ -126,7 +127,7 @@ class Liveness:
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
-            if body.add_item(_build_set(steps, step, span), None, body.free_bits // 2):
+            if self._add_to_turn(body, _build_set(steps, step, span), body.free_bits // 2):
                 return
             part_count *= 2
 
@@ -160,9 +161,20 @@ class Liveness:
                 part_bits = size_bits / part_count + HEADER_SIZE_BITS
                 if (gain := gains[span.start : span.stop].sum() / part_bits) > best_gain:
                     best_gain, best_choice = gain, (set_steps, step, span)
-        return best_choice is not None and body.add_item(
-            _build_set(*best_choice), None, body.free_bits // 3
-        )
+        if best_choice is None:
+            return False
+        set_steps, step, span = best_choice
+        reserved_bits = max(0, body.free_bits - max_size_bits)
+        while span and not self._add_to_turn(
+            body, _build_set(set_steps, step, span), reserved_bits
+        ):
+            span = span[: len(span) * 7 // 8]  # The size was only an estimate.
+        return bool(span)
+
+    def _add_to_turn(self, body: FrameBody, item: LivenessSet, reserved_bits: int) -> bool:
+        if is_added := body.add_item(item, None, reserved_bits):
+            self.risks.note_turn([item], 1, body.origin.time_us)
+        return is_added
 
     def _compute_steps(self, now_us: int) -> NDArray[np.int64]:
         """Return the step of each owner's evidence, or -1, up to the last owner that has any."""

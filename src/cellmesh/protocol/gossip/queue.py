@@ -172,8 +172,9 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if not item.is_sent and isinstance(item.content, Message) and self.is_sole_copy(item):
-                item.queued_us = item.requested_us = now_us  # Its sender has an acknowledgement.
+            is_unexposed = item.is_new and not (item.is_sent or item.is_overheard)
+            if is_unexposed and isinstance(item.content, Message):
+                item.queued_us = item.requested_us = now_us  # No other node may send it again.
                 deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
             if deficit or (is_needed and self._is_recent(item.requested_us, now_us)):

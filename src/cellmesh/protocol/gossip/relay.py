@@ -36,7 +36,14 @@ from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, SessionParity, Update
+from cellmesh.protocol.wire.frames import (
+    Fragment,
+    FrameOrigin,
+    Reservation,
+    Rows,
+    SessionParity,
+    Update,
+)
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
@@ -170,7 +177,8 @@ class Relay:
             self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
 
     def note_sent_turn(self, body: FrameBody, slot: int, now_us: int) -> None:
-        self._liveness.risks.note_turn(body.items, 1, body.origin.time_us)
+        row_items = [item for item in body.items if isinstance(item, Rows)]
+        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
         keys = [item.content.key for item in body.items if isinstance(item, Update)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
         self._lost_keys.difference_update(keys)
