@@ -26,10 +26,35 @@ takes 183 s. Two lost reports in a row therefore exceed the budget, before any d
    relays captured 62 to 84% of the reports instead of 92%. A radio hears too few others to notice. Relays now
    signal congestion.
 6. **Sets without ages crossed only as many hops as fit into a minute.** A relay dated their owners to the set's step, and a
-   minute later left them out of its own. All relays now keep one step for three minutes. On `thousand` at 900 s, the pairs with
+   minute later left them out of its own. All relays then kept one step for three minutes, which fix 9 has replaced. On `thousand` at 900 s, the pairs with
    evidence older than 10 minutes fell from 192,301 to 13,654; that run also had a repeater fewer whose turns collided.
 7. **One window in a cycle gave an unheard owner two chances.** In the second half of the timeout, it now uses an idle window
    each minute.
+8. **[Needless relays](bug-cold-start-recruits-radios.md) destroyed turns for 14 minutes after a cold start.**
+9. **Most sets renewed nothing.** On `churn` at 2,400 s, some repeater had heard 90% of the owners within 3 minutes, but each
+   showed about 40% of them as 7 minutes old or more. Relays chose a set's step and range at random, repeated what they had just heard, and
+   sent no set in the first 10 minutes. They now choose by [expiry risk](#expiry-risk).
+
+## Expiry risk
+
+Pairs with evidence over 510 s old, as the mean of samples 50 s apart, and the share of the turns that sets took. Each variant ran once from one
+state: `churn` seed 1 from 2,000 to 2,500 s, and `thousand` seed 2 from 800 to 1,300 s. Nodes that no repeater had heard for 300 s are left out.
+
+| Least gain for a bit | Risk that a send leaves | `churn` | `thousand` |
+|---|---|---|---|
+| Random choice | | 5,827, 16% | 111,519, 17% |
+| 0.3 | 0.2 | 50,025, 13% | 266,989, 9% |
+| 0.3 | 0.45 | 14,604, 10% | 124,916, 11% |
+| 0.3 | 0.72 | 4,444, 12% | 160,542, 11% |
+| 0.1 | 0.67 | 1,515, 15% | 59,231, 15% |
+| 0.1 | 0.5 | 2,303, 17% | 24,723, 14% |
+| **0.1, and heartbeats by risk** | 0.5 | 1,732, 16% | 16,908, 16% |
+
+The rows also differ in how often sets with ages were sent. On `millbrook`, the last variant left positions and telemetry as fresh as before.
+
+- **Wrong guess: relays should answer the stale exceptions in each other's sets with heartbeats.** That gained 6% on `churn`.
+- **Wrong guess: rows die out because overheard sends all come from one side.** Separate lags for both directions of the valley changed
+  `millbrook`'s mean position lag from 126 to 127 or 133 s, and made telemetry worse.
 
 ## Measurements
 

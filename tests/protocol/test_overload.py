@@ -162,9 +162,10 @@ def test_weak_sender_persists_while_few_senders_wait(large_grid):
     assert create_congested_backoff(large_grid, 20).get_probability(slot, False) > 0.25
 
 
-def test_unsent_message_that_no_other_relay_holds_stays_queued(ana):
+@pytest.mark.parametrize("relay_count", [0, 2, 20])
+def test_unsent_message_that_no_other_relay_holds_stays_queued(ana, relay_count):
     queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
-    queue.set_peers(set(), relay_count=20)
+    queue.set_peers(set(), relay_count)
     queue.add_item(message, 2, 0, 0)
     assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
 

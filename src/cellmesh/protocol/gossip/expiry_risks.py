@@ -48,7 +48,8 @@ class ExpiryRisks:
         """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""
         self._advance_to(frame_step)
         ages_steps = np.minimum(frame_step - steps, MAX_AGE_STEPS)
-        return (self._risks[: len(steps)] - _compute_risks(ages_steps)).clip(min=0)
+        gains: NDArray[np.float64] = self._risks[: len(steps)] - _compute_risks(ages_steps)
+        return gains.clip(min=0)
 
     def _advance_to(self, step: int) -> None:
         if step > self._step:

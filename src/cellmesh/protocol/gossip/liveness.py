@@ -109,10 +109,12 @@ class Liveness:
         """
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
-        end = len(steps)
+        end, reserved_bits = len(steps), body.free_bits // 2
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
+            if max_size_bits >= LIVENESS_SIZE_BITS:
+                reserved_bits = message_bits  # The set may be longer than its estimate.
         max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
         if self._add_partial_set(body, steps, max_size_bits) or frame_step < MAX_AGE_STEPS:
             return
@@ -127,7 +129,7 @@ class Liveness:
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
-            if self._add_to_turn(body, _build_set(steps, step, span), body.free_bits // 2):
+            if self._add_to_turn(body, _build_set(steps, step, span), reserved_bits):
                 return
             part_count *= 2
 
