@@ -1,6 +1,6 @@
 # A restore followed by a restart gave no reset notice in time (open in part)
 
-**Found by** the fault search (seeds 921505 and 4000302).
+**Found by** the fault search (seeds 921505, 4000302 and 5004482).
 
 **Symptom.** A sender is restored to epoch 10, and boots twice before any node hears it. Its message of epoch 12
 overtook one of the lost epoch 11. The reset notice came only with the earlier message.
@@ -11,7 +11,8 @@ only with the newest one, so it missed two superseded sessions of one epoch (400
 **Fix.** A session's first message to each recipient names its ancestors, back to the last one that a relay acknowledged:
 the direct predecessor and the oldest seven. It then adds older ones, up to eight in all, back to the session of the previous
 message to that recipient, since the acknowledging relay may never have heard the lost session. A reader stores the last eight sessions that it has heard of each owner. Two
-ids for one epoch prove a lost disk.
+ids for one epoch prove a lost disk, also if one is known only as an ancestor in a held message (5004482;
+`test_ancestor_of_a_held_message_reveals_a_restore`).
 
 **Rejected.** Ancestors in the session itself: every session would grow, and readers could no longer solve for one.
 

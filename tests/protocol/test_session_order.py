@@ -280,3 +280,13 @@ def test_restore_is_noticed_after_sessions_in_another_partition(ana, ben, sessio
 )
 def test_restore_is_noticed_after_nine_sessions_in_another_partition(ana, ben):
     assert deliver_after_sessions_in_another_partition(ana, ben, 9) == ["reset", "a"]
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+def test_ancestor_of_a_held_message_reveals_a_restore(ana, ben, is_reader_restarted):
+    snapshot, ana = dict(ana.records), ana.boot_successor()
+    ana.send_message("ben", "lost")
+    assert deliver_messages(ben, ana.boot_successor().send_message("ben", "blocked")) == []
+    ben = ben.boot_successor() if is_reader_restarted else ben
+    message = ana.boot_successor(snapshot).send_message("ben", "a")
+    assert deliver_messages(ben, message) == ["reset", "a"]

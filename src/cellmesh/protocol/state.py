@@ -263,6 +263,7 @@ class ReplicatedState:
         entries.sort(key=lambda entry: not isinstance(entry, Session | WalkIn))
         for entry in entries:
             if isinstance(entry, Message):
+                self._heard_sessions.add_ancestors(entry)
                 self.inbox.restore_message(entry)
             else:
                 self._apply_entry(entry, DISTANT_PAST_US, 0)
@@ -373,6 +374,7 @@ class ReplicatedState:
                     self.inbox.deliver_messages(entry.owner, now_us)
             case Message():
                 self._compare_lineage(entry.session, entry.ancestors, now_us)
+                self._heard_sessions.add_ancestors(entry)
                 self.inbox.add_message(entry, created_us, now_us)
             case Receipt():
                 self.unacknowledged_entries.pop(("message", *entry.id), None)

@@ -1,7 +1,7 @@
 """Detects a restored disk: an owner that keeps its disk has one session in each epoch."""
 
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.entries import Session, get_short_id
+from cellmesh.protocol.entries import Message, Session, get_short_id
 
 ANCESTORS_KEY = "ancestors"
 OLDER_ANCESTORS_KEY = "older-ancestors"
@@ -66,6 +66,15 @@ class HeardSessions:
         self._sessions: dict[int, tuple[Session, ...]] = {
             int(owner): sessions for owner, sessions in records
         }
+        # By (owner, history id, epoch) and short id: a session that has named it as an ancestor.
+        self._descendants: dict[tuple[int, int, int], dict[int, Session]] = {}
+
+    def add_ancestors(self, message: Message) -> None:
+        """Take a stored message, also at each boot."""
+        session = message.session
+        for epoch, short_id in message.ancestors:
+            key = (session.owner, session.history_id, epoch)
+            self._descendants.setdefault(key, {}).setdefault(short_id, session)
 
     def add_session(self, session: Session) -> None:
         if session not in (sessions := self._sessions.get(session.owner, ())):
@@ -74,11 +83,17 @@ class HeardSessions:
             self._context.defer_record(f"{HEARD_SESSIONS_KEY_PREFIX}{session.owner}", sessions)
 
     def list_conflicts(self, session: Session, ancestors: tuple[Ancestor, ...]) -> list[Session]:
-        """Return its history's other sessions with the epoch of `session` or of an ancestor."""
+        """Return its history's sessions whose lineage differs from that of `session`."""
         short_ids = dict((create_ancestor(session), *ancestors))
+        history = (session.owner, session.history_id)
         return [
             other
             for other in self._sessions.get(session.owner, ())
             if other.history_id == session.history_id
             and short_ids.get(other.epoch) not in (None, get_short_id(other.session_id))
+        ] + [
+            descendant
+            for epoch, short_id in short_ids.items()
+            for other_id, descendant in self._descendants.get((*history, epoch), {}).items()
+            if other_id != short_id
         ]
