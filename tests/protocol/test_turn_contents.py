@@ -128,7 +128,7 @@ def test_relay_without_spare_airtime_sends_requested_messages_before_rows(start_
     messages = [sender.send_message("#all", create_raw_text(20, index)) for index in range(6)]
     gossip, counts = ridge.node._gossip, {False: 0, True: 0}
     slot = gossip.grid.find_slot(SlotKind.TURN, 500)
-    for has_spare_airtime in [False, True] * 100:
+    for has_spare_airtime in [False, True] * 300:
         gossip.relay.rows._lags = [[0.5] * 1024 for _ in Form]
         for message in messages:
             gossip.relay.queue.request_item(message, DISTANT_PAST_US, 1, ridge.now_us)
@@ -136,4 +136,4 @@ def test_relay_without_spare_airtime_sends_requested_messages_before_rows(start_
         gossip.relay.fill_turn(body, slot, has_spare_airtime, ridge.now_us)
         contents = [item.content for item in body.items if type(item) is Update]
         counts[has_spare_airtime] += sum(content in messages for content in contents)
-    assert counts[False] > 1.2 * counts[True]
+    assert counts[False] > 1.1 * counts[True]

@@ -230,6 +230,8 @@ class Repair:
     ) -> None:
         """Offer what the sender lacks, and request the rest with a digest that it can solve."""
         scope, hashes = inventory.scope, set(inventory.hashes)
+        since_us = now_us - self.settle_us
+        self._listed_us = {key: each for key, each in self._listed_us.items() if each >= since_us}
         self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure

@@ -66,15 +66,17 @@ class HeardSessions:
         self._sessions: dict[int, tuple[Session, ...]] = {
             int(owner): sessions for owner, sessions in records
         }
-        # By (owner, history id, epoch) and short id: a session that has named it as an ancestor.
-        self._descendants: dict[tuple[int, int, int], dict[int, Session]] = {}
+        # By owner: the first message with each set of ancestors of each session.
+        self._messages: dict[int, list[Message]] = {}
 
     def add_ancestors(self, message: Message) -> None:
         """Take a stored message, also at each boot."""
-        session = message.session
-        for epoch, short_id in message.ancestors:
-            key = (session.owner, session.history_id, epoch)
-            self._descendants.setdefault(key, {}).setdefault(short_id, session)
+        if not message.ancestors:
+            return
+        messages = self._messages.setdefault(message.owner, [])
+        lineage = message.session, message.ancestors
+        if all((each.session, each.ancestors) != lineage for each in messages):
+            messages.append(message)
 
     def add_session(self, session: Session) -> None:
         if session not in (sessions := self._sessions.get(session.owner, ())):
@@ -85,15 +87,15 @@ class HeardSessions:
     def list_conflicts(self, session: Session, ancestors: tuple[Ancestor, ...]) -> list[Session]:
         """Return its history's sessions whose lineage differs from that of `session`."""
         short_ids = dict((create_ancestor(session), *ancestors))
-        history = (session.owner, session.history_id)
+        descendants: dict[Ancestor, Session] = {}  # The first one of each conflicting ancestor.
+        for message in self._messages.get(session.owner, ()):
+            if message.session.history_id == session.history_id:
+                for epoch, short_id in message.ancestors:
+                    if short_ids.get(epoch, short_id) != short_id:
+                        descendants.setdefault((epoch, short_id), message.session)
         return [
             other
             for other in self._sessions.get(session.owner, ())
             if other.history_id == session.history_id
             and short_ids.get(other.epoch) not in (None, get_short_id(other.session_id))
-        ] + [
-            descendant
-            for epoch, short_id in short_ids.items()
-            for other_id, descendant in self._descendants.get((*history, epoch), {}).items()
-            if other_id != short_id
-        ]
+        ] + list(descendants.values())
