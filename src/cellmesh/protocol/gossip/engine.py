@@ -193,7 +193,7 @@ class Gossip:
             elif isinstance(item, Sketch):
                 result = merge_sketch(state, item, origin, now_us)
                 if self.relay is not None:
-                    self.relay.note_row_differences(*result)
+                    self.relay.note_sketch(result, now_us)
             elif isinstance(item, SessionParity):
                 difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
                 if sender in self.grid.initial_colours and self._context.address in item.addresses:
@@ -561,7 +561,8 @@ class Gossip:
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
-        relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
+        relays = self._neighbours.list_relays(now_us)
+        relay.set_peers(peers, len(relays), now_us, len(relays.keys() - self.grid.repeaters))
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
         self._turns.is_site_pending = relay.repeat_site(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()

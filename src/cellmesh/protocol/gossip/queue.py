@@ -40,6 +40,7 @@ OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
+MIN_PATH_RETRY_COUNT = 2
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
 MAX_COUNTED_FRAGMENT_COUNT = 1024  # A ring of the longest messages.
@@ -77,9 +78,14 @@ class GossipQueue:
         self._fragment_send_counts: dict[Key, int] = {}  # They outlive the items.
         self.peers: set[int] = set()
 
-    def set_peers(self, peers: set[int], relay_count: int) -> None:
-        """The fewer relays this one hears, the fewer parallel paths its `peers` have."""
+    def set_peers(self, peers: set[int], relay_count: int, radio_count: int = 0) -> None:
+        """The fewer relays this one hears, the fewer parallel paths its `peers` have.
+
+        `radio_count` of them are radios, which relay only where the tree has no other path.
+        """
         self.peers, self._retry_count = peers, PATH_SEND_COUNT // (1 + relay_count)
+        if 2 * radio_count > relay_count:
+            self._retry_count = max(self._retry_count, MIN_PATH_RETRY_COUNT)
 
     def add_item(
         self, content: Entry | Fragment, limit: float, created_us: int, now_us: int
@@ -136,7 +142,7 @@ class GossipQueue:
             item.demand = 0
 
     def has_parallel_paths(self) -> bool:
-        return self._retry_count < 2
+        return self._retry_count < MIN_PATH_RETRY_COUNT
 
     def is_sole_copy(self, item: QueuedItem) -> bool:
         """Return whether no other relay is known to hold `item`, and no peer's retries cover it."""

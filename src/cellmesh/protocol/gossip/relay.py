@@ -29,7 +29,7 @@ from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, Gossi
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
-from cellmesh.protocol.gossip.row_sketch import add_sketch
+from cellmesh.protocol.gossip.row_sketch import SketchResult, add_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
@@ -129,9 +129,11 @@ class Relay:
             self._context.is_repeater and self._unsent_message_count > 0
         )
 
-    def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
+    def set_peers(
+        self, peers: set[int], relay_count: int, now_us: int, radio_count: int = 0
+    ) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
-        self.queue.set_peers(peers, relay_count)
+        self.queue.set_peers(peers, relay_count, radio_count)
         self._liveness.relay_count = relay_count
         self.rows.is_single_path = self._repair.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
@@ -335,6 +337,12 @@ class Relay:
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = 2 * due_bits < body.free_bits and not backlog
         has_sketch = is_idle and has_spare_airtime and rng.random() < SKETCH_SHARE
+        if not (is_idle or backlog or self.rows.has_returning_reader(now_us)):
+            # In the same airtime, a sketch repairs several times as many copies as repeats do.
+            unsent_rows = self.rows.list_unsent_rows(rows)
+            has_room = 2 * count_row_bits(body, unsent_rows) < body.free_bits
+            if has_sketch := has_room and rng.random() < SKETCH_SHARE:
+                rows, due_count = unsent_rows, len(unsent_rows)
         # Digests are short, and a relay that has spent its airtime is the likeliest to differ.
         has_digest_room = is_idle and not has_sketch and (has_spare_airtime or self.queue.peers)
         repair.add_digests(body, SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT, now_us)
@@ -383,7 +391,9 @@ class Relay:
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
-    def note_row_differences(self, difference_count: int, row_count: int) -> None:
+    def note_sketch(self, result: SketchResult, now_us: int) -> None:
+        difference_count, row_count, recovered_cells = result
+        self.rows.note_differences(recovered_cells, now_us)
         self._row_density = self._smooth_density(self._row_density, difference_count, row_count)
 
     def note_session_differences(self, difference_count: int, session_count: int) -> None:

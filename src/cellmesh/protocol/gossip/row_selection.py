@@ -15,6 +15,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.gossip.reporter import MAX_FULL_ROW_CYCLE_COUNT
+from cellmesh.protocol.gossip.row_sketch import Cells
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -35,12 +36,15 @@ ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
 MAX_OVERDUE_CYCLES = 4 * MAX_FULL_ROW_CYCLE_COUNT
 REPORT_JITTER_CYCLES = 0.4  # The shift of a lane, and the rounding to ticks.
+RETURN_TIMEOUT_US = GONE_TIMEOUT_US // 3  # A returning reader needs full rows for this long.
 MIN_LAG = 1e-200
 MAX_LAG = 1e6
 # For a relay on a single path; journal/deep-meshes.md has the measurements.
 PATH_HEARTBEAT_WEIGHT = 0.1  # A liveness set in every turn already crosses each hop.
 PATH_UNCHANGED_WEIGHT = 0.01  # Below DUE_LAG, so that a quiet mesh has room for sketches.
 PATH_TELEMETRY_WEIGHT = 0.2  # For each cycle: a change after five cycles counts as one fix.
+PATH_STILL_LAG = 2 * DUE_LAG  # Replaces STILL_WEIGHT while no reader is known to need the row.
+PATH_REPEAT_LAG = MISS_SHARE / 2  # The most that an own send leaves, so that unsent rows go first.
 PATH_REFRESH_LAG = 0.002  # For each turn: every full row is due again after 30 turns.
 
 
@@ -60,6 +64,7 @@ class RowSelector:
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._reported_us = [0] * MAX_NODE_COUNT
+        self._returned_us = 0  # When an owner's evidence last advanced by a whole gone timeout.
 
     def note_rows(
         self, rows: Sequence[Row], new_rows: Sequence[Row], exposure: float, now_us: int
@@ -71,6 +76,7 @@ class RowSelector:
             self._add_skipped_lags(new_rows)
         else:
             self._add_overdue_lags(new_rows, now_us)
+        is_still_weighted = not self.is_single_path or self.has_returning_reader(now_us)
         for address, form, tick, position, telemetry, _ in new_rows:
             self._reported_us[address] = now_us
             if position != self._positions[address]:
@@ -78,16 +84,24 @@ class RowSelector:
                 fix_lags[address] += 1
             if form is Form.FULL:
                 if position and position.sequence >> SUBTICK_BITS < tick - 2:
-                    full_lags[address] += STILL_WEIGHT  # An old fix alone would not be shown.
+                    if is_still_weighted:  # An old fix alone would not be shown.
+                        full_lags[address] += STILL_WEIGHT
+                    else:
+                        full_lags[address] = max(full_lags[address], PATH_STILL_LAG)
                 previous, self._telemetry[address] = self._telemetry[address], telemetry
                 cycle_count = 1 + self._count_skipped_cycles(previous, telemetry)
                 weight = TELEMETRY_WEIGHT * min(cycle_count, MAX_FULL_ROW_CYCLE_COUNT)
+                if self.is_single_path:  # No other relay forwards it, so it counts as a fix.
+                    weight = 1
                 full_lags[address] += weight if telemetry != previous else unchanged_weight
         factor = MISS_SHARE**exposure
         cell_factor = MISS_SHARE ** (exposure * max(self.bound_share, 0.1))
         for address, form, tick, _, _, _ in rows:
             if tick > self._ticks[address]:
-                advance_us = min((tick - self._ticks[address]) * TICK_US, self._heartbeat_us)
+                advance_us = (tick - self._ticks[address]) * TICK_US
+                if advance_us >= GONE_TIMEOUT_US and self._ticks[address] >= 0:
+                    self._returned_us = now_us
+                advance_us = min(advance_us, self._heartbeat_us)
                 lag = heartbeat_lags[address] * 2 ** (advance_us / HEARTBEAT_DOUBLING_US)
                 lag += heartbeat_weight * advance_us / self._heartbeat_us
                 heartbeat_lags[address] = min(lag, MAX_LAG)
@@ -101,6 +115,28 @@ class RowSelector:
                 lags[address] *= cell_factor
         if self.is_single_path and exposure:
             self._note_outdated_rows(rows)
+
+    def note_differences(self, sender_cells: dict[int, Cells], now_us: int) -> None:
+        """Take the result of a sketch. Its sender, or this relay's readers, lack each row."""
+        _, fix_lags, full_lags = self._lags
+        for address, (position, telemetry) in sender_cells.items():
+            row = self._state.get_row(address, Form.FULL, now_us)
+            for cell, sender_cell, noted_cells, lags in (
+                (row.position, position, self._positions, fix_lags),
+                (row.telemetry, telemetry, self._telemetry, full_lags),
+            ):
+                if cell and not cell == sender_cell == noted_cells[address]:
+                    noted_cells[address], self._reported_us[address] = cell, now_us
+                    lags[address] = max(lags[address], 1)
+
+    def has_returning_reader(self, now_us: int) -> bool:
+        """After a boot or a gone timeout, a reader shows old cells only from a new full row."""
+        since_us = now_us - RETURN_TIMEOUT_US
+        records = filter(None, self._state.replica.records)
+        return self._returned_us > since_us or any(each.learned_us > since_us for each in records)
+
+    def list_unsent_rows(self, rows: list[Row]) -> list[Row]:
+        return [row for row in rows if self._lags[row.form][row.address] > MISS_SHARE]
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
@@ -140,6 +176,10 @@ class RowSelector:
             self.note_rows(sent_rows, (), 1, now_us)
         self._sent_rows[self._grid.get_colour(slot)] = sent_rows
         if self.is_single_path:
+            max_lag = PATH_REPEAT_LAG + 1 - self.bound_share
+            for row in sent_rows:
+                for lags in self._lags[1 : row.form + 1]:
+                    lags[row.address] = min(lags[row.address], max_lag)
             for address, record in enumerate(self._state.replica.records):
                 # The lag of a form that is not held would never fall.
                 if record and record.ended_us is None and record.full_row_us > DISTANT_PAST_US:

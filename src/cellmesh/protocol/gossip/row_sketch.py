@@ -9,6 +9,7 @@ import hashlib
 import math
 import random
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import (
     POSITION,
@@ -37,8 +38,15 @@ HASH_MASK = (1 << CHECK_BITS) - 1
 HEADER_SIZE_BITS = 90
 TARGET_LOAD = 0.75  # Expected differences, as a share of the capacity. Then 4 in 5 decode.
 MIN_BLOCK_FACTOR = 1.5  # Times the capacity. Below this, plain rows would be as short.
+STRIDE_EXPONENT = 2  # Favours short strides, because most readers lack only one or two rows.
 
 Cells = tuple[Cell | None, Cell | None]  # Position and telemetry.
+
+
+class SketchResult(NamedTuple):
+    difference_count: int  # An estimate, if the sketch could not be decoded.
+    row_count: int
+    recovered_cells: dict[int, Cells]  # The sender's, at each address at which they differed.
 
 
 def _list_cells(state: ReplicatedState, addresses: range) -> dict[int, Cells]:
@@ -113,7 +121,7 @@ def add_sketch(body: FrameBody, state: ReplicatedState, density: float, rng: ran
         return
     max_stride = max(1, len(table) / (MIN_BLOCK_FACTOR * capacity))
     min_stride = min(max(1, len(table) * density / (TARGET_LOAD * capacity)), max_stride)
-    stride = round(min_stride * (max_stride / min_stride) ** rng.random())
+    stride = round(min_stride * (max_stride / min_stride) ** (rng.random() ** STRIDE_EXPONENT))
     first_address = rng.randrange(stride)
     table = {key: cells for key, cells in table.items() if key % stride == first_address}
     hashes = _hash_versions(state, table, body.origin)
@@ -127,16 +135,16 @@ def add_sketch(body: FrameBody, state: ReplicatedState, density: float, rng: ran
 
 def merge_sketch(
     state: ReplicatedState, sketch: Sketch, origin: FrameOrigin, now_us: int
-) -> tuple[int, int]:
-    """Take the rows that the sketch yields. Return about how many differed, and of how many."""
+) -> SketchResult:
+    """Take the rows that the sketch yields."""
     table = _list_cells(state, range(sketch.first_address, MAX_NODE_COUNT, sketch.stride))
     hashes, capacity = _hash_versions(state, table, origin), len(sketch.values)
     row_count = max(len(table), capacity)
     if _compute_check(hashes) == sketch.check:
-        return 0, row_count
+        return SketchResult(0, row_count, {})
     locators = zip(sketch.locators, compute_locators(hashes, 2 * capacity), strict=True)
     if not (addresses := locate_errors([other - own for other, own in locators])):
-        return 2 * capacity, row_count
+        return SketchResult(2 * capacity, row_count, {})
     tick, modulus = origin.time_us // TICK_US, get_value_modulus(sum(sketch.widths))
     packed = {address: _pack_cells(cells, tick, sketch.widths) for address, cells in table.items()}
     values = zip(sketch.values, compute_syndromes(packed, len(addresses), modulus), strict=False)
@@ -146,7 +154,9 @@ def merge_sketch(
         hashes.pop(address, None)
         if value := (packed.get(address, 0) + error) % modulus:
             recovered[address] = _unpack_cells(value, tick, sketch.widths)
-    if _compute_check(hashes | _hash_versions(state, recovered, origin)) == sketch.check:
-        for address, cells in recovered.items():
-            state.replica.merge_cells(address, *cells, now_us)
-    return len(addresses), row_count
+    if _compute_check(hashes | _hash_versions(state, recovered, origin)) != sketch.check:
+        return SketchResult(len(addresses), row_count, {})
+    for address, cells in recovered.items():
+        state.replica.merge_cells(address, *cells, now_us)
+    no_cells: dict[int, Cells] = dict.fromkeys(addresses, (None, None))
+    return SketchResult(len(addresses), row_count, no_cells | recovered)
