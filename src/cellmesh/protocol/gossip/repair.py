@@ -264,7 +264,9 @@ class Repair:
         # Sites go first, because a repeater that lacks any sends in another one's turn.
         scopes.sort(key=lambda each: (each.topic != SITES_TOPIC, each.topic == CELLS_TOPIC))
         cell_scope = next((each for each in scopes if each.topic == CELLS_TOPIC), None)
-        if cell_scope is not None and self._skipped_count >= MAX_SKIPPED_COUNT:
+        if cell_scope is not None and self._skipped_count >= (
+            1 if self._lacks_sessions(cell_scope) else MAX_SKIPPED_COUNT
+        ):
             scopes.sort(key=lambda each: each != cell_scope)  # Mail may wait for an identity in it.
         item_count = len(body.items)
         for scope in scopes:
@@ -463,6 +465,14 @@ class Repair:
         return math.sqrt(
             max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE)
         )
+
+    def _lacks_sessions(self, scope: Scope) -> bool:
+        """Return whether heard owners in `scope` lack sessions, which voids their frames' rows."""
+        bucket, heard_us = scope.get_bucket_scope(), self._state.replica.heard_us
+        size = 1 << ADDRESS_BITS - bucket.depth
+        addresses = range(bucket.prefix * size, (bucket.prefix + 1) * size)
+        owners = self._state.sessions.list_unknown_owners(addresses)
+        return sum(heard_us[owner] > 0 for owner in owners) > 1  # It can solve for one.
 
     def _is_audit(self, scope: Scope) -> bool:
         return scope[:2] == (UNDELIVERED_TOPIC, ADDRESS_BITS)
