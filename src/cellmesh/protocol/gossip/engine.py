@@ -207,6 +207,8 @@ class Gossip:
                 self._receive_liveness_set(item, frame, now_us)
             elif not isinstance(item, Congestion):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
+        if origin.is_turn and self.relay is not None:
+            self.relay.note_heard_turn(frame, exposure)
         if not origin.is_turn and self._is_sparse_relay():
             self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -219,7 +221,7 @@ class Gossip:
         exposure = demand = 0.0
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
                 self._repair.request_own_topics()
                 self._window.backoff.reset_probability()
             neighbour.turn_us = self._turn_us = now_us

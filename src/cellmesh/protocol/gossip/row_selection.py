@@ -9,6 +9,7 @@ import bisect
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -26,6 +27,7 @@ MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
+EXPIRY_RISK_WEIGHT = 2 * HEARTBEAT_WEIGHT  # So an owner is overdue from a risk of 1.
 TELEMETRY_WEIGHT = 0.15  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.15  # Added if the position is old, because they cannot show that from a fix.
@@ -54,6 +56,7 @@ class RowSelector:
         self._grid = grid
         self._state = state
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
+        self._min_heartbeat_lags = np.zeros(MAX_NODE_COUNT)
         # Evidence is needed a few times in the timeout, however short the cycle is.
         self._heartbeat_us = GONE_TIMEOUT_US // 5
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
@@ -136,11 +139,22 @@ class RowSelector:
         return self._returned_us > since_us or any(each.learned_us > since_us for each in records)
 
     def list_unsent_rows(self, rows: list[Row]) -> list[Row]:
-        return [row for row in rows if self._lags[row.form][row.address] > MISS_SHARE]
+        return [
+            row
+            for row in rows
+            if self._lags[row.form][row.address] > MISS_SHARE
+            or (row.form is Form.HEARTBEAT and self._min_heartbeat_lags[row.address])
+        ]
+
+    def set_evidence_gains(self, gains: NDArray[np.float64]) -> None:
+        """Prefer the few owners that are about to expire. Sets leave them out, or lack the room."""
+        self._min_heartbeat_lags[:] = 0
+        self._min_heartbeat_lags[: len(gains)] = EXPIRY_RISK_WEIGHT * gains * (gains > 1)
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
-        return sum(lag > 2 * HEARTBEAT_WEIGHT for lag in self._lags[Form.HEARTBEAT])
+        lags = np.maximum(self._lags[Form.HEARTBEAT], self._min_heartbeat_lags)
+        return int((lags > 2 * HEARTBEAT_WEIGHT).sum())
 
     def list_rows(self, max_form: Form, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner recurs in each form."""
@@ -151,6 +165,7 @@ class RowSelector:
         lags = own_lags = np.array(self._lags[: max_form + 1]) * AGEING_FACTOR ** np.minimum(
             ages, 1
         )
+        lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], self._min_heartbeat_lags)
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):
             lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
@@ -176,6 +191,7 @@ class RowSelector:
             self.note_rows(sent_rows, (), 1, now_us)
         self._sent_rows[self._grid.get_colour(slot)] = sent_rows
         if self.is_single_path:
+            self._min_heartbeat_lags[:] = 0  # Only a relay with parallel paths renews them.
             max_lag = PATH_REPEAT_LAG + 1 - self.bound_share
             for row in sent_rows:
                 for lags in self._lags[1 : row.form + 1]:
