@@ -4,7 +4,7 @@ import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.cells.rows import Form
-from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.gossip.relay import REDELIVERY_RELAY_COUNT
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
@@ -13,6 +13,7 @@ from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import Digest, Inventory
 from tests.support.detached_node import DetachedNode
 from tests.support.protocol_stack import ProtocolStack
+from tests.support.raw_text import create_raw_text
 
 TRIAL_COUNT = 200
 
@@ -28,6 +29,22 @@ def test_wiped_reader_requests_sessions_in_its_second_frame(ana):
         repair.add_requests(body)
         topics += [item.scope.topic for item in body.items]
     assert [topic == CELLS_TOPIC for topic in topics] == [False, True]
+
+
+def test_backlog_of_one_sender_is_sent_in_order(start_mesh):
+    mesh = start_mesh()
+    ridge = DetachedNode(mesh, "ridge")
+    sender, gossip = ProtocolStack(mesh.get_host("ana").provisioning), ridge.node._gossip
+    messages = [sender.send_message("#all", create_raw_text(40)) for _ in range(10)]
+    for message in reversed(messages):
+        ridge.state.store.add_entry(message, DISTANT_PAST_US, ridge.now_us)
+        gossip.relay.offer_entry(ridge.state.store.entries[message.key], 1, ridge.now_us)
+    slot, sent_ids = gossip.grid.find_slot(SlotKind.TURN, 1000), []
+    for _ in range(TRIAL_COUNT):
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, ridge.now_us)
+        sent_ids += gossip._fragmenter.list_message_ids(body.items)
+    assert sent_ids == [message.id for message in messages]
 
 
 def test_reply_to_a_mail_request_goes_before_unsent_rows(start_mesh):

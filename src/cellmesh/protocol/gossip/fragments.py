@@ -50,6 +50,11 @@ class Fragmenter:
         is_part = entry and fragment in self.split_entry(entry)
         return entry if is_part else None
 
+    def get_message_id(self, content: Entry | Fragment) -> MessageId | None:
+        """Return the id of a message, or of the last one that had the hash of a fragment."""
+        entry = self._entries.get(content.entry_hash) if isinstance(content, Fragment) else content
+        return entry.id if isinstance(entry, Message) else None
+
     def split_entry(self, entry: Entry) -> list[Fragment]:
         data, size_bytes = encode_entry(self._network, entry), self._part_size_bytes
         entry_hash, data = self._remember_entry(data, entry), _scramble_bytes(data)

@@ -367,11 +367,13 @@ class Relay:
         messages = [pair for pair in backlog if _is_due_message(pair[1])]
         backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
         if reserved_bits > message_reserve_bits:
+            self._sort_messages(messages)
             self._add_updates(body, messages, message_reserve_bits)
             if has_mail_replies:
                 repair.add_replies(body, message_reserve_bits)
         else:
             backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
+            self._sort_messages(backlog)
         self._parity_requests.add_answer(body, overdue_bits, now_us)
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
@@ -432,6 +434,18 @@ class Relay:
                 not self.queue.is_sole_copy(pair[1]),
             ),
         )
+
+    def _sort_messages(self, pairs: list[tuple[float, QueuedItem]]) -> None:
+        """Put each session's due messages in order, since a reader waits for the lowest number."""
+        streams: dict[Key, list[tuple[int, int]]] = {}  # (number, index in `pairs`)
+        for index, (_, item) in enumerate(pairs):
+            message_id = self._fragmenter.get_message_id(item.content)
+            if message_id is not None and not self._is_repeat(item):
+                streams.setdefault(message_id[:2], []).append((message_id.number, index))
+        for stream in streams.values():
+            sorted_pairs = [pairs[index] for _, index in sorted(stream)]
+            for (_, index), pair in zip(stream, sorted_pairs, strict=True):
+                pairs[index] = pair
 
     def _is_restart(self, content: Entry | Fragment) -> bool:
         """A few missing sessions make most turns useless, and readers solve for only one.
