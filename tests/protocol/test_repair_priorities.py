@@ -3,14 +3,12 @@
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.cells.rows import Form
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.gossip.relay import REDELIVERY_RELAY_COUNT
 from cellmesh.protocol.gossip.repair import Repair
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.store import CELLS_TOPIC, Scope, get_bucket_scope
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Digest, Inventory
+from cellmesh.protocol.wire.frames import Digest
 from tests.support.detached_node import DetachedNode
 from tests.support.protocol_stack import ProtocolStack
 from tests.support.raw_text import create_raw_text
@@ -47,23 +45,29 @@ def test_backlog_of_one_sender_is_sent_in_order(start_mesh):
     assert sent_ids == [message.id for message in messages]
 
 
-def test_reply_to_a_mail_request_goes_before_unsent_rows(start_mesh):
+def test_reply_to_a_mail_request_goes_before_unsent_rows(start_mesh, monkeypatch):
     mesh = start_mesh([f"radio-{index}" for index in range(40)])
     ridge = DetachedNode(mesh, "ridge")
     sender, gossip = ProtocolStack(mesh.get_host("radio-0").provisioning), ridge.node._gossip
-    messages = [sender.send_message("#all", str(number)) for number in range(20)]
+    messages = [sender.send_message("#all", str(number)) for number in range(60)]
     for message in messages:
         ridge.state.store.add_entry(message, 0, ridge.now_us)
     gossip.relay.set_peers(set(), 10, ridge.now_us)
     gossip.relay._session_density = 0
+    monkeypatch.setattr("cellmesh.protocol.gossip.relay.count_row_bits", lambda *_: 10_000)
     slot, reply_count = gossip.grid.find_slot(SlotKind.TURN, 1000), 0
     for _ in range(TRIAL_COUNT):
-        gossip.relay.rows._lags = [[1.0] * MAX_NODE_COUNT for _ in Form]
         request = Digest(Scope(messages[0].recipient), 1, True)
         gossip._repair.receive_digest(request, sender.session.owner, 0, 1, ridge.now_us)
         body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
         gossip.relay.fill_turn(body, slot, False, ridge.now_us)
-        reply_count += Inventory in map(type, body.items)
+        reply_count += (
+            sum(
+                type(item) is Digest and item.scope.topic == request.scope.topic
+                for item in body.items
+            )
+            >= 4
+        )
     assert reply_count > 0.9 * TRIAL_COUNT
 
 

@@ -73,7 +73,7 @@ class Repair:
         # By (scope, relay): the (digest, time) that showed mail which this node still lacks.
         self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
         self._skipped_count = 0
-        self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
+        self._heard_requests: dict[Scope, tuple[int, int, int]] = {}  # Last (sender, digest, time).
         self._reader_requests_us: dict[int, int] = {}  # By reader: when it last asked for its mail.
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
@@ -201,8 +201,8 @@ class Repair:
                 self._offer_entry(held, demand, now_us)
         if is_request and self.is_relay:
             # The same request again shows that the solution may have been a false one.
-            is_repeated = self._heard_requests.get(scope) == (sender, value)
-            self._heard_requests[scope] = (sender, value)
+            is_repeated = self._heard_requests.get(scope, ())[:2] == (sender, value)
+            self._heard_requests[scope] = (sender, value, now_us)
             if not missing_entries or (
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
@@ -364,6 +364,11 @@ class Repair:
         """Request what blocks a message. Give it up once a relay lacks it too, or none is heard."""
         inbox = self._state.inbox
         self.retry_requests(now_us)
+        self._heard_requests = {
+            scope: request
+            for scope, request in self._heard_requests.items()
+            if request[2] > now_us - GONE_TIMEOUT_US
+        }
         self.gap_timer.update_contacts(now_us)
         for sender, messages in list(inbox.blocked_messages.items()):
             progress_us = inbox.get_progress_us(messages[0].message)

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -62,7 +62,7 @@ class RowSelector:
         self.bound_share = 1.0  # Of the readers: those that hold all sessions of a frame's rows.
         self.unsent_count = 0
         self.is_single_path = False
-        self._sent_rows: dict[int, tuple[Row, ...]] = {}  # In the last turn of each colour.
+        self._sent_rows: dict[int, tuple[Row, ...]] = {}  # By turn, for the last lap.
         self._ticks = [-1] * MAX_NODE_COUNT
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
@@ -189,7 +189,12 @@ class RowSelector:
             owners = [row.address for row in sent_rows if row.form]
             body.add_item(Rows(sent_rows, self._state.sessions.compute_check(slot, owners)))
             self.note_rows(sent_rows, (), 1, now_us)
-        self._sent_rows[self._grid.get_colour(slot)] = sent_rows
+        turn = self._grid.count_slots(SlotKind.TURN, slot)
+        self._sent_rows = {
+            key: each
+            for key, each in self._sent_rows.items()
+            if key > turn - self._grid.colour_count
+        } | {turn: sent_rows}
         if self.is_single_path:
             self._min_heartbeat_lags[:] = 0  # Only a relay with parallel paths renews them.
             max_lag = PATH_REPEAT_LAG + 1 - self.bound_share
@@ -203,8 +208,9 @@ class RowSelector:
 
     def note_lost_turns(self, colour_mask: int) -> None:
         """Undo the exposure of this relay's last turns of those colours, which a peer missed."""
-        for colour in [each for each in self._sent_rows if colour_mask >> each & 1]:
-            for row in self._sent_rows.pop(colour):
+        colour_count = self._grid.colour_count
+        for turn in [each for each in self._sent_rows if colour_mask >> each % colour_count & 1]:
+            for row in self._sent_rows.pop(turn):
                 for lags in self._lags[: row.form + 1]:
                     lags[row.address] /= MISS_SHARE
 
