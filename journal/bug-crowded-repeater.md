@@ -12,4 +12,5 @@ those owners' heartbeats, which keeps them from being reported gone. A reader ne
 and an owner whose cells have not changed does not retry one.
 
 Not tried: a window for unchanged full rows too. In a large mesh relays rarely echo those, so every
-stationary radio would take windows from messages. A sound fix sizes the grid by the relays that exist.
+stationary radio would take windows from messages. Nor would it suffice: radios leave seven in ten windows to messages,
+so 71 rows need about 1,100 s. A sound fix sizes the grid by the relays that exist.

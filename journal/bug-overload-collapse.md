@@ -50,4 +50,4 @@ baselines are set again.
 
 ## Tests
 
-`tests/protocol/test_overload.py`, and `test_surge_gets_its_messages_through`.
+`tests/protocol/test_overload.py`, `tests/protocol/test_repair_priorities.py`, and `test_surge_gets_its_messages_through`.

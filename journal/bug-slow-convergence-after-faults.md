@@ -25,8 +25,8 @@ Traces showed these uses of it (tests/protocol/test_wasted_airtime.py):
 | Of those, without convergence in 300 s | 4 | 2 |
 
 The first row also had later announcements of sessions, which broke two tests and were taken out. The other rows include
-all other protocol changes since `7be78c5`. Of 24 fresh `medium` seeds from 8100000, 12 fail; 8100030 also has a false gone
-report, which was not traced.
+all other protocol changes since `7be78c5`. Of 24 fresh `medium` seeds from 8100000, 12 fail. 8100030 also had a false gone
+report, which was not traced and no longer occurs.
 
 **Tried, and dropped.** All on `medium` seeds from 7000000.
 
@@ -39,10 +39,34 @@ report, which was not traced.
 
 So finding differences sooner does not help. In failing cases the turns are full: mostly 2 to 4% of their bits are free.
 
+**Also tried, and dropped.** On 30 `medium` seeds, or the 42 slowest of 600 `tiny` ones, from 9000000.
+
+| Change | Without, with |
+|---|---|
+| Retries a lap apart; beside a backlog, fewer digests and rows; requests ahead of parity | 17, 18 `tiny` cases fail |
+| Requests ahead of parity, with `cellmesh generate` meshes of about 50 radios | Mean time to all sessions: 191, 159 s after 30% are wiped, but 104, 140 s in a cold start |
+| A cost of recruiting that grows with the relaying radios in range | 8, 5 `medium` cases have no difference after 120 s |
+
+**The ledger** of those `medium` cases, from the end of the faults to 120 s of quiet, in shares of the turns' bits:
+
+| Use | Share |
+|---|---|
+| Entries that were new to a receiver | 14% |
+| Entries that were new to none | 18% |
+| Rows and sketches | 28% |
+| Headers, routes and turn usage | 17% |
+| Digests, requests, inventories and acknowledgements | 12% |
+| Parity | 6% |
+
+**Capacity.** A radio's 10% of the air pays for one turn in a lap, with two or three short messages. Once its bucket is
+empty, it passes on about 25 messages in 120 s. In five of the 18 failing `tiny` cases, over 130 deliveries were unmade after 100 s.
+
 **Traced, and not fixed.**
 
 - Failing `medium` chains and canyons have 13 to 29 relays on eight colours. Each gets about nine turns in 120 s, and often a
   quarter of them report lost turns.
+- Lost turns make nodes recruit further relays, which collide in turn. In 9000145, over half of the 59 nodes relayed.
+- After overlapping restarts, parity can take two fifths of the turns (9000257), although it cannot replace a session.
 - A radio that no repeater hears can keep a parent that receives only a third of its frames.
 - Hundreds of short messages and receipts, each repeated by every relay, exceed what the turns carry in 120 s.
 - With 30 or more nodes, three to four own entries compete for each window. A long message needs eight windows, and no

@@ -17,6 +17,12 @@
 
 An owner learns of the quiet only when a fix is 37 s overdue. It then waits up to a cycle for its slot, and a lost
 report takes another 2.2 laps. On `district` that is 37 + 76 + 29 s, and a lap or two for the turns.
+In each traced run, the last rows were those of one to three owners whose last report was lost. Further retries in a
+window, once in a lap, gave a mean of 137 s instead of 147 s on eight seeds; with extra frames too, 136 s. At most one
+seed then met 120 s, so neither was kept.
+
+The 15-hop canyon of the benchmarks takes about 200 s, now that [its turns carry sketches](bug-unchanged-rows-displace-repair.md).
+Its slowest traced hop passed about one turn in three. That is 15 rows in 42 s, for the 106 owners of both directions.
 
 On `millbrook` the cycle alone takes 183 s. The last rows are 640 times 55 bits, and a turn reaches 69% of the nodes,
 so each is sent about nine times: 317 kbit. All turns together carry about 1.3 kbit/s, so that takes over 240 s.
@@ -25,5 +31,5 @@ Messages share those turns. After 300 s of quiet, one seed in three of `surge`, 
 about 2 deliveries in 100,000; `thousand` ended at 1,000 s lacks 24.
 The checker finds none of them lost.
 
-Tests: `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
+Tests: `test_long_canyon_converges_within_two_minutes_of_quiet`, `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
 `test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet`.

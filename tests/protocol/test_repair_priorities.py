@@ -50,14 +50,14 @@ def test_reply_to_a_mail_request_goes_before_unsent_rows(start_mesh, monkeypatch
     ridge = DetachedNode(mesh, "ridge")
     sender, gossip = ProtocolStack(mesh.get_host("radio-0").provisioning), ridge.node._gossip
     messages = [sender.send_message("#all", str(number)) for number in range(60)]
-    for message in messages:
+    for message in messages[:-1]:  # The reader holds only the last, so the relay splits the scope.
         ridge.state.store.add_entry(message, 0, ridge.now_us)
     gossip.relay.set_peers(set(), 10, ridge.now_us)
     gossip.relay._session_density = 0
     monkeypatch.setattr("cellmesh.protocol.gossip.relay.count_row_bits", lambda *_: 10_000)
     slot, reply_count = gossip.grid.find_slot(SlotKind.TURN, 1000), 0
     for _ in range(TRIAL_COUNT):
-        request = Digest(Scope(messages[0].recipient), 1, True)
+        request = Digest(Scope(messages[0].recipient), messages[-1].fingerprint, True)
         gossip._repair.receive_digest(request, sender.session.owner, 0, 1, ridge.now_us)
         body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
         gossip.relay.fill_turn(body, slot, False, ridge.now_us)
