@@ -2,7 +2,7 @@
 
 **Fixed.** Found by the benchmarks: without any fault, the generated canyon and handheld chain did not converge in 300 s
 at `beee6b0`, against 285 and 191 s at `7be78c5`. Only positions and telemetry differed. `7be78c5` has the same
-weights, so other random draws probably made the difference.
+weight for unchanged rows, so other random draws probably made the difference.
 
 ## Causes and fixes
 
@@ -14,7 +14,7 @@ weights, so other random draws probably made the difference.
    stay below any unsent change.
 3. **A relay did not forward what it recovered from a sketch,** nor correct the sketch's sender. It now sends those rows.
 4. **A radio that heard seven relays assumed parallel paths,** even if they were its own descendants. Their repeats then
-   suppressed its sends, and 60 of 83 nodes never got one owner's last telemetry. Half of them must now be repeaters.
+   suppressed its sends, and dozens of nodes never got one owner's last telemetry. Half of them must now be repeaters.
 
 **Wrong guess:** that 1 was the whole cause. With 1, 3 and 4, the mean time on 21 runs of seven meshes stayed at 156 s. With 2,
 sketches from a row's first send, and shorter strides, it was 123 s.
@@ -25,8 +25,8 @@ Convergence in seconds. Seeds 4 to 6 were not traced; they ran for 2,000 s on a 
 
 | Mesh | Before | After |
 |---|---|---|
-| The benchmarks' canyon, seed 31 | never | 239 |
-| The benchmarks' chain, seed 31 | never | 168 |
+| The benchmarks' canyon, seeds 31 and 32 | never, never | 239, 194 |
+| The benchmarks' chain, seeds 31 and 32 | never, never | 168, 118 |
 | That chain, seeds 4 to 6 | 268, 146, 197 | 92, 97, 94 |
 | A canyon of 5 hops and 50 radios, seeds 4 to 6 | 252, 161, 80 | 87, 70, 74 |
 

@@ -4,7 +4,7 @@
 not reproduced. In 36 in-process wipes of a quiet `crew`, most with restarts of other nodes, it took 70 to 400 s.
 
 **One stall, fixed.** The request for sessions waited behind four requests for old mail, each of which needs a token,
-while no row was of use. It now goes into the second frame. The mean fell from 159 to 150 s, which is within the noise.
+while no row was of use. It now goes into the second frame. The mean fell from 155 to 148 s, which is within the noise.
 Test: `test_wiped_reader_requests_sessions_in_its_second_frame`.
 
 **What remains**, from traces:
