@@ -18,11 +18,25 @@ Rows had no room in those turns, so each owner announced its session every 15 s,
 announcement, its acknowledgement and a beacon. [That is fixed](bug-overload-collapse.md), but it made the backlog
 no shorter: 141 copies were missing before.
 
-## Options not tried
+A relay below half of its bucket now sends requested messages before digests, requests and rows in 70% of its turns, at the cost of
+slower rows meanwhile. These are the copies that are missing in the test's workload, summed over seeds 1 to 12.
 
-- While the balance is low, repair one scope at a time, and keep a request until it is served.
-- A relaying radio spends a quarter of its airtime on reports and windows that repeat its turns.
+| After quiet of | 120 s | 300 s | 600 s |
+|---|---|---|---|
+| `5bce3e4`, which exceeds the limit | 453 | 162 | 68 |
+| Before | 1,021 | 599 | 149 |
+| **Messages first** | 918 | 392 | 0 |
+| Also no windows while the relay has a backlog; not kept | 869 | 361 | 3 |
+| Also a sync after each frame, so that a crash costs 1 s; not kept | 942 | 420 | 7 |
+| No airtime limit at all | 182 | 0 | 0 |
+
+So airtime alone cannot meet the two minutes: repair itself is too slow for a wiped reader of 100 messages.
+
+## Option not tried
+
+While the balance is low, repair one scope at a time, and keep a request until it is served.
 
 ## Test
 
-`test_radios_with_spent_airtime_exchange_their_messages_in_two_minutes`.
+`test_radios_with_spent_airtime_exchange_their_messages_in_two_minutes` is an expected failure.
+`test_relay_without_spare_airtime_sends_requested_messages_before_rows` shows the partial fix.
