@@ -170,6 +170,16 @@ def test_unsent_message_that_no_other_relay_holds_stays_queued(ana, relay_count)
     assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
 
 
+@pytest.mark.parametrize(("sender_count", "expected_count"), [(1, 1), (2, 1), (3, 0)])
+def test_direct_message_that_few_relays_have_sent_stays_queued(ana, sender_count, expected_count):
+    queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
+    queue.set_peers(set(), relay_count=20)
+    queue.add_item(message, 2, 0, 0)
+    for sender in range(sender_count):
+        queue.add_exposure(message.key, 0.4, sender)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == expected_count
+
+
 def test_old_receipt_of_a_held_message_is_forwarded_although_it_is_overheard(mesh, repeater):
     relay, now_us = repeater.node._gossip.relay, repeater.now_us
     message = ProtocolStack(mesh.get_host("radio-0").provisioning).send_message("radio-1", "text")

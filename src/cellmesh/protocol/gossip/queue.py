@@ -22,6 +22,7 @@ from cellmesh.protocol.entries import (
     Site,
     WalkIn,
 )
+from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.wire.frames import Fragment
 
 # journal/exposure.md has the measurements behind these.
@@ -40,6 +41,7 @@ OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
+MAX_FRONTIER_HOLDER_COUNT = 2  # So few senders often lie on one side of a relay.
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
 MAX_COUNTED_FRAGMENT_COUNT = 1024  # A ring of the longest messages.
@@ -61,6 +63,17 @@ class QueuedItem:
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
     has_had_window: bool = False
     is_promoted: bool = False  # It goes first in the backlog until it is sent.
+
+    def is_frontier_message(self) -> bool:
+        """Return whether this is an unsent message that may not have spread beyond this relay.
+
+        Relays compare no digests of direct messages, so one overheard send is too little for those.
+        """
+        if self.is_sent or not (self.is_new and isinstance(self.content, Message)):
+            return False
+        return not self.is_overheard or (
+            is_direct(self.content.recipient) and len(self.holders) <= MAX_FRONTIER_HOLDER_COUNT
+        )
 
     def get_backlog_rank(self) -> tuple[bool, ...]:
         """Sessions go first, since rows depend on them; then requests, and mail before cells."""
@@ -172,8 +185,7 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            is_unexposed = item.is_new and not (item.is_sent or item.is_overheard)
-            if is_unexposed and isinstance(item.content, Message):
+            if item.is_frontier_message():
                 item.queued_us = item.requested_us = now_us  # No other node may send it again.
                 deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
