@@ -28,6 +28,9 @@ The first row also had later announcements of sessions, which broke two tests an
 all other protocol changes since `7be78c5`. Of 24 fresh `medium` seeds from 8100000, 12 fail. 8100030 also had a false gone
 report, which was not traced and no longer occurs.
 
+With [the repair of rows](bug-unchanged-rows-displace-repair.md), 11 of those 24 fail, against 14 on the commit before it.
+Of 400 fresh `tiny` seeds from 9500000, 13 fail against 14.
+
 **Tried, and dropped.** All on `medium` seeds from 7000000.
 
 | Change | Failed without, with |

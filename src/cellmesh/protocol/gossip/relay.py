@@ -36,7 +36,14 @@ from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, SessionParity, Update
+from cellmesh.protocol.wire.frames import (
+    Fragment,
+    FrameOrigin,
+    Reservation,
+    Rows,
+    SessionParity,
+    Update,
+)
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
@@ -172,7 +179,8 @@ class Relay:
             self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
 
     def note_sent_turn(self, body: FrameBody, slot: int, now_us: int) -> None:
-        self._liveness.risks.note_turn(body.items, 1, body.origin.time_us)
+        row_items = [item for item in body.items if isinstance(item, Rows)]
+        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
         keys = [item.content.key for item in body.items if isinstance(item, Update)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
         self._lost_keys.difference_update(keys)
@@ -326,6 +334,11 @@ class Relay:
             sessions = [pair for pair in backlog if _is_requested_session(pair[1])]
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
+        if not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
+            # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
+            messages = [pair for pair in backlog if _is_due_message(pair[1])]
+            backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
+            self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT

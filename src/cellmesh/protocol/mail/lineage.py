@@ -1,7 +1,7 @@
 """Detects a restored disk: an owner that keeps its disk has one session in each epoch."""
 
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.entries import Session, get_short_id
+from cellmesh.protocol.entries import Message, Session, get_short_id
 
 ANCESTORS_KEY = "ancestors"
 OLDER_ANCESTORS_KEY = "older-ancestors"
@@ -66,6 +66,17 @@ class HeardSessions:
         self._sessions: dict[int, tuple[Session, ...]] = {
             int(owner): sessions for owner, sessions in records
         }
+        # By owner: the first message with each set of ancestors of each session.
+        self._messages: dict[int, list[Message]] = {}
+
+    def add_ancestors(self, message: Message) -> None:
+        """Take a stored message, also at each boot."""
+        if not message.ancestors:
+            return
+        messages = self._messages.setdefault(message.owner, [])
+        lineage = message.session, message.ancestors
+        if all((each.session, each.ancestors) != lineage for each in messages):
+            messages.append(message)
 
     def add_session(self, session: Session) -> None:
         if session not in (sessions := self._sessions.get(session.owner, ())):
@@ -74,11 +85,17 @@ class HeardSessions:
             self._context.defer_record(f"{HEARD_SESSIONS_KEY_PREFIX}{session.owner}", sessions)
 
     def list_conflicts(self, session: Session, ancestors: tuple[Ancestor, ...]) -> list[Session]:
-        """Return its history's other sessions with the epoch of `session` or of an ancestor."""
+        """Return its history's sessions whose lineage differs from that of `session`."""
         short_ids = dict((create_ancestor(session), *ancestors))
+        descendants: dict[Ancestor, Session] = {}  # The first one of each conflicting ancestor.
+        for message in self._messages.get(session.owner, ()):
+            if message.session.history_id == session.history_id:
+                for epoch, short_id in message.ancestors:
+                    if short_ids.get(epoch, short_id) != short_id:
+                        descendants.setdefault((epoch, short_id), message.session)
         return [
             other
             for other in self._sessions.get(session.owner, ())
             if other.history_id == session.history_id
             and short_ids.get(other.epoch) not in (None, get_short_id(other.session_id))
-        ]
+        ] + list(descendants.values())
