@@ -88,6 +88,21 @@ def test_unanswered_requests_back_off_while_the_sender_is_heard(ana, ben):
     assert 10 <= len(list_requests(ben)) <= 30
 
 
+def test_unsolved_digests_defer_the_request_until_the_gap_timeout_runs(ana, ben):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    requester, repair, _ = create_requester(ben)
+    receive_matching_digest(ben, repair, blocked.recipient)
+    since_us = ben.now_us
+    for now_us in range(since_us, 3600 * SECOND_US, ben.grid.lap_us):
+        repair.receive_digest(Digest(Scope(blocked.recipient), 1, False), 3, 1, 0, now_us)
+        requester.request_messages(now_us)
+        if list_requests(ben):
+            break
+    remaining_us = repair.gap_timer.get_deadline_us(blocked, since_us) - now_us
+    assert repair.gap_timer.timeout_us / 2 < remaining_us < repair.gap_timer.timeout_us
+
+
 def test_holder_answers_with_the_messages_to_that_reader(ana, ben, ridge):
     messages = [ana.send_message(name, "text") for name in ("ben", "cho", "#all", "ben")]
     ridge.merge_entries(*messages[:3])

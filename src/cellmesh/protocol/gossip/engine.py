@@ -22,7 +22,7 @@ from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS, Repair
 from cellmesh.protocol.gossip.row_sketch import merge_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.gossip.uplink import Uplink
-from cellmesh.protocol.gossip.window import Window
+from cellmesh.protocol.gossip.window import BACKLOG_ENTRY_COUNT, Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import Envelope, Frame, HeaderForm
@@ -398,9 +398,13 @@ class Gossip:
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
-        if len(self._neighbours.list_relays(now_us)) >= MAX_SPARSE_COUNT:
+        relays = set(self._neighbours.list_relays(now_us))
+        weight = self._window.count_own_messages() / BACKLOG_ENTRY_COUNT
+        if weight >= 1:  # Unlike offers, those are not supplied by a radio that already relays.
+            relays.intersection_update(self.grid.repeaters)
+        if len(relays) >= MAX_SPARSE_COUNT:
             return False
-        winner_count = SETTLE_ROUNDS * self.grid.lane_count
+        winner_count = SETTLE_ROUNDS * self.grid.lane_count / max(1, weight)
         return self._context.rng.random() * winner_count < len(
             self._turns.list_free_colours(now_us)
         )

@@ -107,6 +107,8 @@ class MessageRequester:
         timeout_us = repair.gap_timer.timeout_us
         interval_us = timeout_us / 2  # While the timeout runs, so that an answer precedes its end.
         if now_us + timeout_us <= repair.gap_timer.get_deadline_us(message, since_us):
+            if any(map(repair.has_unsolved_digest, topics)):
+                return 0  # The match is outdated, and every holder would answer in a window.
             interval_us = max(timeout_us, BACKOFF_SHARE * (now_us - since_us))
         idle_since_us = max(
             self._requested_us.get(link.get_message_id(sender), since_us),

@@ -57,6 +57,7 @@ REDELIVERY_RELAY_COUNT = 6  # Of the relays in range, so many take part in one a
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
+LONG_BACKLOG_COUNT = 8  # Due messages. Beyond it, the share of the other turns falls in proportion.
 SKETCH_SHARE = 0.7  # Of the idle turns. The others repeat rows.
 ROW_SHARE_EXPONENT = 0.25  # Unsent rows reserve four fifths of the free bits on average.
 HEARTBEAT_SHARE = 0.04  # Of a turn that carries session parity.
@@ -334,6 +335,7 @@ class Relay:
             sessions = [pair for pair in backlog if _is_requested_session(pair[1])]
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
+        message_count = sum(_is_due_message(item) for _, item in backlog)
         if not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
             # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
             messages = [pair for pair in backlog if _is_due_message(pair[1])]
@@ -389,7 +391,8 @@ class Relay:
             self._sort_messages(backlog)
         self._parity_requests.add_answer(body, overdue_bits, now_us)
         # Known differences mostly go first: finding more of them does not shorten a backlog.
-        if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
+        request_share = (1 - BACKLOG_FIRST_SHARE) / max(1, message_count / LONG_BACKLOG_COUNT)
+        if is_backlog_first := rng.random() < 1 - request_share:
             self._add_updates(body, backlog, reserved_bits)
         repair.add_requests(body, (body.free_bits + reserved_bits) // 2)
         repair.add_replies(body, reserved_bits)

@@ -358,6 +358,10 @@ class Repair:
         topics = self._state.inbox.recipient_names
         return self.has_requests() and any(each.topic in topics for each in self._requests)
 
+    def has_unsolved_digest(self, topic: int) -> bool:
+        """Return whether a relay has recently shown entries in `topic` that this node may lack."""
+        return any(scope.topic == topic for scope, _ in self._unsolved_digests)
+
     def get_match_us(self, topic: int) -> int:
         """Return when a relay last showed the same entries in `topic`."""
         return self._matched_us.get(topic, DISTANT_PAST_US)

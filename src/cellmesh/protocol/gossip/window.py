@@ -60,6 +60,13 @@ class Window:
         entry_count = len(self._state.unacknowledged_entries) + offer_count
         return entry_count >= BACKLOG_ENTRY_COUNT and now_us < self._echoed_us + self._settle_us
 
+    def count_own_messages(self) -> int:
+        """Return how many of the unacknowledged entries are messages that this node has sent."""
+        return sum(
+            isinstance(each, Message) and each.owner == self._context.address
+            for each in self._state.unacknowledged_entries.values()
+        )
+
     def offer_entry(self, entry: Entry, now_us: int) -> None:
         if entry.key not in self._state.unacknowledged_entries:
             self.offered_entries[entry.key], self._offered_us = entry, now_us
