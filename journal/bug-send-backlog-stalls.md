@@ -13,7 +13,7 @@ A turn has room for about four of these messages and carried about one. Each mes
 
 1. A radio took no turns for its backlog if it heard five relays. With four repeaters, the first radio that relayed
    denied the lease to all others, although colours were free. They shared windows with five frames in each, and
-   one sender uploaded 21 messages in 1,260 s.
+   one sender uploaded 21 messages in 1,240 s.
 2. Three turns in ten put digests ahead of the backlog, however long it was. Turns had three digests for each message.
 3. One matching digest let a blocked reader publish message requests for as long as it was blocked, even while its
    relays showed mail that it lacked. Every holder answers. Requests and answers were 30% of the frames in windows.

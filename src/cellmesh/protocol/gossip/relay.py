@@ -340,6 +340,7 @@ class Relay:
             # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
             messages = [pair for pair in backlog if _is_due_message(pair[1])]
             backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
+            self._sort_messages(messages)
             self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
