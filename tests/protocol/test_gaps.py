@@ -352,3 +352,43 @@ def test_outdated_digest_does_not_renew_the_wait(ana, ben, ridge, change):
         repair.gap_timer.get_deadline_us(blocked, 0) >= now_us + repair.gap_timer.timeout_us
     )
     assert is_renewed == (change is None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog(ana, ben, cho):
+    _, overtaken = (ana.send_message("#all", text) for text in ("lost", "overtaken"))
+    ben.merge_entries(ana.boot_successor({}).boot_successor().send_message("#all", "later"))
+    ben.merge_entries(overtaken, created_us=DISTANT_PAST_US)
+    for _ in range(10):
+        ben.now_us += 30 * SECOND_US
+        ben.merge_entries(cho.send_message("#all", "backlog"), created_us=DISTANT_PAST_US)
+    assert get_deadline_us(ben, overtaken, 0) <= ben.now_us
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_lost_message_that_no_link_names_gets_a_gap_notice(ana, ben):
+    ana.state.acknowledge_entry(ana.send_message("ben", "lost"))
+    successor = ana.send_message("cho", "number 2")
+    ana = ana.boot_successor({})
+    ben.merge_entries(ana.send_message("ben", "later"))
+    ana.merge_entries(successor)
+    events = describe_events(ben.merge_entries(ana.send_message("ben", "last")))
+    assert "gap 1-1" in (skip_gap(ben, ana) if ben.state.inbox.blocked_messages else events)
+
+
+def test_wait_is_bounded_if_a_restored_sender_recovered_the_link_during_its_shutdown(ana, ben):
+    ben.merge_entries(ana.send_message("#all", "first"))
+    ana.take_events()
+    snapshot = dict(ana.records)
+    _, recovered = ana.send_message("#all", "lost"), ana.send_message("cho", "recovered")
+    ana = ana.boot_successor(snapshot)
+    ana.state.owner.end_session(ana.now_us)
+    ana.merge_entries(recovered)
+    ana = ana.boot_successor()
+    ben.merge_entries(blocked := ana.send_message("#all", "new"), created_us=ben.now_us)
+    assert get_deadline_us(ben, blocked, 10 * GONE_TIMEOUT_US) < GONE_TIMEOUT_US
+    assert ana.boot_successor().session.history_id == ana.session.history_id

@@ -162,11 +162,22 @@ def test_weak_sender_persists_while_few_senders_wait(large_grid):
     assert create_congested_backoff(large_grid, 20).get_probability(slot, False) > 0.25
 
 
-def test_unsent_message_that_no_other_relay_holds_stays_queued(ana):
+@pytest.mark.parametrize("relay_count", [0, 2, 20])
+def test_unsent_message_that_no_other_relay_holds_stays_queued(ana, relay_count):
+    queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
+    queue.set_peers(set(), relay_count)
+    queue.add_item(message, 2, 0, 0)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
+
+
+@pytest.mark.parametrize(("sender_count", "expected_count"), [(1, 1), (2, 1), (3, 0)])
+def test_direct_message_that_few_relays_have_sent_stays_queued(ana, sender_count, expected_count):
     queue, message = GossipQueue(ana.grid.round_us), ana.send_message("ben", "text")
     queue.set_peers(set(), relay_count=20)
     queue.add_item(message, 2, 0, 0)
-    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
+    for sender in range(sender_count):
+        queue.add_exposure(message.key, 0.4, sender)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == expected_count
 
 
 def test_old_receipt_of_a_held_message_is_forwarded_although_it_is_overheard(mesh, repeater):

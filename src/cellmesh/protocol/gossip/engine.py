@@ -9,7 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
-from cellmesh.protocol.cells.rows import POSITION, TELEMETRY, TICK_US, Form, Row
+from cellmesh.protocol.cells.rows import TICK_US, Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.entries import Entry, Receipt, SessionEnd
@@ -22,7 +22,7 @@ from cellmesh.protocol.gossip.repair import SETTLE_ROUNDS, Repair
 from cellmesh.protocol.gossip.row_sketch import merge_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.gossip.uplink import Uplink
-from cellmesh.protocol.gossip.window import Window
+from cellmesh.protocol.gossip.window import BACKLOG_ENTRY_COUNT, Window
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
 from cellmesh.protocol.wire.envelope import Envelope, Frame, HeaderForm
@@ -193,7 +193,7 @@ class Gossip:
             elif isinstance(item, Sketch):
                 result = merge_sketch(state, item, origin, now_us)
                 if self.relay is not None:
-                    self.relay.note_row_differences(*result)
+                    self.relay.note_sketch(result, now_us)
             elif isinstance(item, SessionParity):
                 difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
                 if sender in self.grid.initial_colours and self._context.address in item.addresses:
@@ -207,6 +207,8 @@ class Gossip:
                 self._receive_liveness_set(item, frame, now_us)
             elif not isinstance(item, Congestion):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
+        if origin.is_turn and self.relay is not None:
+            self.relay.note_heard_turn(frame, exposure)
         if not origin.is_turn and self._is_sparse_relay():
             self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
@@ -219,7 +221,7 @@ class Gossip:
         exposure = demand = 0.0
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.lap_us:
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
                 self._repair.request_own_topics()
                 self._window.backoff.reset_probability()
             neighbour.turn_us = self._turn_us = now_us
@@ -383,27 +385,26 @@ class Gossip:
         self._entries.request_missing_messages(now_us)
 
     def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
-        """Return whether the parent lacks a held cell whose owner can no longer supply it."""
+        """Return whether the parent lacks a held row whose owner can no longer supply it."""
         route, replica = self._backbone.route, self._state.replica
         if route is None or route.parent != sender:
             return False
         interval_us = self.grid.get_report_interval_us(self._state.directory.count_members())
         return any(
-            cell is not None and held is not None and cell.sequence < held.sequence
+            replica.has_later_row(row)
             for row in rows
             if replica.heard_us[row.address] < now_us - LIVENESS_STEP_US - interval_us
-            and (record := replica.records[row.address])
-            for cell, held in (
-                (row.position, record.cells[POSITION]),
-                (row.telemetry, record.cells[TELEMETRY]),
-            )
         )
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
-        if len(self._neighbours.list_relays(now_us)) >= MAX_SPARSE_COUNT:
+        relays = set(self._neighbours.list_relays(now_us))
+        weight = self._window.count_own_messages() / BACKLOG_ENTRY_COUNT
+        if weight >= 1:  # Unlike offers, those are not supplied by a radio that already relays.
+            relays.intersection_update(self.grid.repeaters)
+        if len(relays) >= MAX_SPARSE_COUNT:
             return False
-        winner_count = SETTLE_ROUNDS * self.grid.lane_count
+        winner_count = SETTLE_ROUNDS * self.grid.lane_count / max(1, weight)
         return self._context.rng.random() * winner_count < len(
             self._turns.list_free_colours(now_us)
         )
@@ -561,7 +562,8 @@ class Gossip:
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
-        relay.set_peers(peers, len(self._neighbours.list_relays(now_us)), now_us)
+        relays = self._neighbours.list_relays(now_us)
+        relay.set_peers(peers, len(relays), now_us, len(relays.keys() - self.grid.repeaters))
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
         self._turns.is_site_pending = relay.repeat_site(now_us)
         self._window.are_turns_lost = self._turns.are_turns_lost()

@@ -22,6 +22,7 @@ from cellmesh.protocol.entries import (
     Site,
     WalkIn,
 )
+from cellmesh.protocol.mail.recipients import is_direct
 from cellmesh.protocol.wire.frames import Fragment
 
 # journal/exposure.md has the measurements behind these.
@@ -40,6 +41,8 @@ OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
+MIN_PATH_RETRY_COUNT = 2
+MAX_FRONTIER_HOLDER_COUNT = 2  # So few senders often lie on one side of a relay.
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
 MAX_COUNTED_FRAGMENT_COUNT = 1024  # A ring of the longest messages.
@@ -62,6 +65,17 @@ class QueuedItem:
     has_had_window: bool = False
     is_promoted: bool = False  # It goes first in the backlog until it is sent.
 
+    def is_frontier_message(self) -> bool:
+        """Return whether this is an unsent message that may not have spread beyond this relay.
+
+        Relays compare no digests of direct messages, so one overheard send is too little for those.
+        """
+        if self.is_sent or not (self.is_new and isinstance(self.content, Message)):
+            return False
+        return not self.is_overheard or (
+            is_direct(self.content.recipient) and len(self.holders) <= MAX_FRONTIER_HOLDER_COUNT
+        )
+
     def get_backlog_rank(self) -> tuple[bool, ...]:
         """Sessions go first, since rows depend on them; then requests, and mail before cells."""
         is_first = isinstance(self.content, Session) or self.is_promoted
@@ -77,9 +91,14 @@ class GossipQueue:
         self._fragment_send_counts: dict[Key, int] = {}  # They outlive the items.
         self.peers: set[int] = set()
 
-    def set_peers(self, peers: set[int], relay_count: int) -> None:
-        """The fewer relays this one hears, the fewer parallel paths its `peers` have."""
+    def set_peers(self, peers: set[int], relay_count: int, radio_count: int = 0) -> None:
+        """The fewer relays this one hears, the fewer parallel paths its `peers` have.
+
+        `radio_count` of them are radios, which relay only where the tree has no other path.
+        """
         self.peers, self._retry_count = peers, PATH_SEND_COUNT // (1 + relay_count)
+        if 2 * radio_count > relay_count:
+            self._retry_count = max(self._retry_count, MIN_PATH_RETRY_COUNT)
 
     def add_item(
         self, content: Entry | Fragment, limit: float, created_us: int, now_us: int
@@ -136,7 +155,7 @@ class GossipQueue:
             item.demand = 0
 
     def has_parallel_paths(self) -> bool:
-        return self._retry_count < 2
+        return self._retry_count < MIN_PATH_RETRY_COUNT
 
     def is_sole_copy(self, item: QueuedItem) -> bool:
         """Return whether no other relay is known to hold `item`, and no peer's retries cover it."""
@@ -172,8 +191,8 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if not item.is_sent and isinstance(item.content, Message) and self.is_sole_copy(item):
-                item.queued_us = item.requested_us = now_us  # Its sender has an acknowledgement.
+            if item.is_frontier_message():
+                item.queued_us = item.requested_us = now_us  # No other node may send it again.
                 deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
             if deficit or (is_needed and self._is_recent(item.requested_us, now_us)):

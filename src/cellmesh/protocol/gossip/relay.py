@@ -29,13 +29,21 @@ from cellmesh.protocol.gossip.queue import EXPOSURE_LIMITS, URGENT_ROUNDS, Gossi
 from cellmesh.protocol.gossip.redelivery import Redelivery
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
-from cellmesh.protocol.gossip.row_sketch import add_sketch
+from cellmesh.protocol.gossip.row_sketch import SketchResult, add_sketch
 from cellmesh.protocol.gossip.session_parity import SessionCoder
 from cellmesh.protocol.mail.recipients import list_recipients
 from cellmesh.protocol.state import ReplicatedState
 from cellmesh.protocol.store import HeldEntry
+from cellmesh.protocol.wire.envelope import Frame
 from cellmesh.protocol.wire.frame_codec import FrameBody, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Reservation, SessionParity, Update
+from cellmesh.protocol.wire.frames import (
+    Fragment,
+    FrameOrigin,
+    Reservation,
+    Rows,
+    SessionParity,
+    Update,
+)
 
 BEACON_SIZE_BYTES = 45  # The longest header, the tag, a route, the turn usage and a liveness set.
 MIN_ENTRY_SIZE_BITS = 48  # A session id, an address and an age.
@@ -49,6 +57,7 @@ REDELIVERY_RELAY_COUNT = 6  # Of the relays in range, so many take part in one a
 DIGEST_COUNT = 1  # In a frame that has no spare room.
 SPARE_DIGEST_COUNT = 4
 BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries precede new requests.
+LONG_BACKLOG_COUNT = 8  # Due messages. Beyond it, the share of the other turns falls in proportion.
 SKETCH_SHARE = 0.7  # Of the idle turns. The others repeat rows.
 ROW_SHARE_EXPONENT = 0.25  # Unsent rows reserve four fifths of the free bits on average.
 HEARTBEAT_SHARE = 0.04  # Of a turn that carries session parity.
@@ -129,9 +138,11 @@ class Relay:
             self._context.is_repeater and self._unsent_message_count > 0
         )
 
-    def set_peers(self, peers: set[int], relay_count: int, now_us: int) -> None:
+    def set_peers(
+        self, peers: set[int], relay_count: int, now_us: int, radio_count: int = 0
+    ) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
-        self.queue.set_peers(peers, relay_count)
+        self.queue.set_peers(peers, relay_count, radio_count)
         self._liveness.relay_count = relay_count
         self.rows.is_single_path = self._repair.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
@@ -164,7 +175,13 @@ class Relay:
         if is_awaited:
             self.acknowledgements.demands[entry.key] = demand
 
+    def note_heard_turn(self, frame: Frame, exposure: float) -> None:
+        if self.queue.has_parallel_paths():
+            self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
+
     def note_sent_turn(self, body: FrameBody, slot: int, now_us: int) -> None:
+        row_items = [item for item in body.items if isinstance(item, Rows)]
+        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
         keys = [item.content.key for item in body.items if isinstance(item, Update)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
         self._lost_keys.difference_update(keys)
@@ -305,6 +322,8 @@ class Relay:
         else:
             message_bits = self._count_message_bits(body, recent_items + backlog)
             self._liveness.add_set(body, now_us, message_bits)
+        if self.queue.has_parallel_paths():
+            self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
         overdue_bits = min(
             self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS,
             int(body.free_bits * OVERDUE_SHARE),
@@ -316,6 +335,13 @@ class Relay:
             sessions = [pair for pair in backlog if _is_requested_session(pair[1])]
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
+        message_count = sum(_is_due_message(item) for _, item in backlog)
+        if not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
+            # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
+            messages = [pair for pair in backlog if _is_due_message(pair[1])]
+            backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
+            self._sort_messages(messages)
+            self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
@@ -335,6 +361,12 @@ class Relay:
         due_bits = count_row_bits(body, rows[:due_count])
         is_idle = 2 * due_bits < body.free_bits and not backlog
         has_sketch = is_idle and has_spare_airtime and rng.random() < SKETCH_SHARE
+        if not (is_idle or backlog or self.rows.has_returning_reader(now_us)):
+            # In the same airtime, a sketch repairs several times as many copies as repeats do.
+            unsent_rows = self.rows.list_unsent_rows(rows)
+            has_room = 2 * count_row_bits(body, unsent_rows) < body.free_bits
+            if has_sketch := has_room and rng.random() < SKETCH_SHARE:
+                rows, due_count = unsent_rows, len(unsent_rows)
         # Digests are short, and a relay that has spent its airtime is the likeliest to differ.
         has_digest_room = is_idle and not has_sketch and (has_spare_airtime or self.queue.peers)
         repair.add_digests(body, SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT, now_us)
@@ -351,14 +383,17 @@ class Relay:
         messages = [pair for pair in backlog if _is_due_message(pair[1])]
         backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
         if reserved_bits > message_reserve_bits:
+            self._sort_messages(messages)
             self._add_updates(body, messages, message_reserve_bits)
             if has_mail_replies:
                 repair.add_replies(body, message_reserve_bits)
         else:
             backlog = sorted(messages + backlog, key=lambda pair: pair[1].get_backlog_rank())
+            self._sort_messages(backlog)
         self._parity_requests.add_answer(body, overdue_bits, now_us)
         # Known differences mostly go first: finding more of them does not shorten a backlog.
-        if is_backlog_first := rng.random() < BACKLOG_FIRST_SHARE:
+        request_share = (1 - BACKLOG_FIRST_SHARE) / max(1, message_count / LONG_BACKLOG_COUNT)
+        if is_backlog_first := rng.random() < 1 - request_share:
             self._add_updates(body, backlog, reserved_bits)
         repair.add_requests(body, (body.free_bits + reserved_bits) // 2)
         repair.add_replies(body, reserved_bits)
@@ -383,7 +418,9 @@ class Relay:
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
-    def note_row_differences(self, difference_count: int, row_count: int) -> None:
+    def note_sketch(self, result: SketchResult, now_us: int) -> None:
+        difference_count, row_count, recovered_cells = result
+        self.rows.note_differences(recovered_cells, now_us)
         self._row_density = self._smooth_density(self._row_density, difference_count, row_count)
 
     def note_session_differences(self, difference_count: int, session_count: int) -> None:
@@ -414,6 +451,18 @@ class Relay:
                 not self.queue.is_sole_copy(pair[1]),
             ),
         )
+
+    def _sort_messages(self, pairs: list[tuple[float, QueuedItem]]) -> None:
+        """Put each session's due messages in order, since a reader waits for the lowest number."""
+        streams: dict[Key, list[tuple[int, int]]] = {}  # (number, index in `pairs`)
+        for index, (_, item) in enumerate(pairs):
+            message_id = self._fragmenter.get_message_id(item.content)
+            if message_id is not None and not self._is_repeat(item):
+                streams.setdefault(message_id[:2], []).append((message_id.number, index))
+        for stream in streams.values():
+            sorted_pairs = [pairs[index] for _, index in sorted(stream)]
+            for (_, index), pair in zip(stream, sorted_pairs, strict=True):
+                pairs[index] = pair
 
     def _is_restart(self, content: Entry | Fragment) -> bool:
         """A few missing sessions make most turns useless, and readers solve for only one.

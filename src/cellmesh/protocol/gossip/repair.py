@@ -73,7 +73,7 @@ class Repair:
         # By (scope, relay): the (digest, time) that showed mail which this node still lacks.
         self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
         self._skipped_count = 0
-        self._heard_requests: dict[Scope, tuple[int, int]] = {}  # The last (sender, digest).
+        self._heard_requests: dict[Scope, tuple[int, int, int]] = {}  # Last (sender, digest, time).
         self._reader_requests_us: dict[int, int] = {}  # By reader: when it last asked for its mail.
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
@@ -201,8 +201,8 @@ class Repair:
                 self._offer_entry(held, demand, now_us)
         if is_request and self.is_relay:
             # The same request again shows that the solution may have been a false one.
-            is_repeated = self._heard_requests.get(scope) == (sender, value)
-            self._heard_requests[scope] = (sender, value)
+            is_repeated = self._heard_requests.get(scope, ())[:2] == (sender, value)
+            self._heard_requests[scope] = (sender, value, now_us)
             if not missing_entries or (
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
@@ -230,6 +230,8 @@ class Repair:
     ) -> None:
         """Offer what the sender lacks, and request the rest with a digest that it can solve."""
         scope, hashes = inventory.scope, set(inventory.hashes)
+        since_us = now_us - self.settle_us
+        self._listed_us = {key: each for key, each in self._listed_us.items() if each >= since_us}
         self._listed_us[scope] = now_us
         if scope in self._inventories:
             self._inventories[scope] -= exposure
@@ -264,7 +266,9 @@ class Repair:
         # Sites go first, because a repeater that lacks any sends in another one's turn.
         scopes.sort(key=lambda each: (each.topic != SITES_TOPIC, each.topic == CELLS_TOPIC))
         cell_scope = next((each for each in scopes if each.topic == CELLS_TOPIC), None)
-        if cell_scope is not None and self._skipped_count >= MAX_SKIPPED_COUNT:
+        if cell_scope is not None and self._skipped_count >= (
+            1 if self._lacks_sessions(cell_scope) else MAX_SKIPPED_COUNT
+        ):
             scopes.sort(key=lambda each: each != cell_scope)  # Mail may wait for an identity in it.
         item_count = len(body.items)
         for scope in scopes:
@@ -354,6 +358,10 @@ class Repair:
         topics = self._state.inbox.recipient_names
         return self.has_requests() and any(each.topic in topics for each in self._requests)
 
+    def has_unsolved_digest(self, topic: int) -> bool:
+        """Return whether a relay has recently shown entries in `topic` that this node may lack."""
+        return any(scope.topic == topic for scope, _ in self._unsolved_digests)
+
     def get_match_us(self, topic: int) -> int:
         """Return when a relay last showed the same entries in `topic`."""
         return self._matched_us.get(topic, DISTANT_PAST_US)
@@ -362,6 +370,11 @@ class Repair:
         """Request what blocks a message. Give it up once a relay lacks it too, or none is heard."""
         inbox = self._state.inbox
         self.retry_requests(now_us)
+        self._heard_requests = {
+            scope: request
+            for scope, request in self._heard_requests.items()
+            if request[2] > now_us - GONE_TIMEOUT_US
+        }
         self.gap_timer.update_contacts(now_us)
         for sender, messages in list(inbox.blocked_messages.items()):
             progress_us = inbox.get_progress_us(messages[0].message)
@@ -463,6 +476,14 @@ class Repair:
         return math.sqrt(
             max(1, len(list_recipients(self._context.network, scope.topic)) / CREW_SIZE)
         )
+
+    def _lacks_sessions(self, scope: Scope) -> bool:
+        """Return whether heard owners in `scope` lack sessions, which voids their frames' rows."""
+        bucket, heard_us = scope.get_bucket_scope(), self._state.replica.heard_us
+        size = 1 << ADDRESS_BITS - bucket.depth
+        addresses = range(bucket.prefix * size, (bucket.prefix + 1) * size)
+        owners = self._state.sessions.list_unknown_owners(addresses)
+        return sum(heard_us[owner] > 0 for owner in owners) > 1  # It can solve for one.
 
     def _is_audit(self, scope: Scope) -> bool:
         return scope[:2] == (UNDELIVERED_TOPIC, ADDRESS_BITS)
