@@ -1,6 +1,6 @@
 # A message of a lost disk is overtaken, and neither it nor its gap notice comes in time (open)
 
-**Found by** the fault search, as `loss_without_gap_notice` (seeds 4052100, 1133387, 4010595 and 4012037; 1101068 on another random stream).
+**Found by** the fault search, as `loss_without_gap_notice` (seeds 4052100, 1133387, 4010595, 4012037 and 5008991; 1101068 on another random stream).
 
 **Symptom.** A sender is wiped. Neither it nor the reader knows so, and the reader shows a new message without a reset notice. An earlier
 message to that reader has not followed when the run ends.
@@ -20,6 +20,7 @@ has no link to it. No node knows its recipient. In 1101068 the reader got a rese
 | Three unanswered requests end the wait, whatever is on the air | The same 6 of 100 runs have it, and 22 have a gap notice, against 18. |
 | The sender links to each unknown predecessor of a recovered message, for all readers | 30 of 68 runs have a gap notice, against 22. Each new message waits for messages that may be to others. |
 
+At `e5d928c`, with other changes to repair, only 5008991 of the first five seeds has the violation; both causes remain.
 Showing the held message at once would reorder it with its own predecessors.
 
 **Tests.** In tests/protocol/test_gaps.py, `test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog` and

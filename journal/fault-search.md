@@ -146,7 +146,7 @@ before its own restart. The one late gone report of the run at `97ca41b` is not 
 
 ### Wrong answers of seeds from 4000000
 
-Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped by hand, and are counted to their last failure.
+Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped by hand; those below 5000000 are counted to their last failure.
 
 | First seed | Commit | Seeds | Failed | Messages | Cells |
 |---|---|---|---|---|---|
@@ -156,6 +156,10 @@ Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped b
 | 4030000 | `ca0e0e7` | 1,896 | 59 | 4031590 | 4030053 |
 | 4040000 | `5324ed2` | 900 | 30 | 4040410, 4041110 | |
 | 4050000 | `cd7f921` | 2,599 | 78 | 4052100 | |
+| 5000600 | `1ef3e87` | 2,267 | 73 | | |
+| 5004000 | `caeb64b` | 464 | 15 | 5004482 | |
+| 5005000 | `2862fc7` | 1,010 | 28 | | |
+| 5007000 | `e5d928c` | 1,655 | 55 | 5008991 | |
 
 | Seeds | Cause | State |
 |---|---|---|
@@ -166,6 +170,8 @@ Each row is one search of fresh `tiny` seeds. All but that of 900 were stopped b
 | 4041110 | [The sender restarted every 6 s](bug-boot-loop-accrues-no-airtime.md), and so sent no frame for 768 s | Fixed |
 | 4040410 | Two holders at the end of a chain of radios [had not offered the message](bug-gap-notice-without-request.md) 413 s after the heal | Fixed |
 | 4010595, 4012037, 4052100, 1133387 | The reader holds messages of a lost disk, and still waits for their predecessors when the run ends. Unfinished repair renews that wait, and so does any old message on the air. | [Open](bug-overtaken-message-is-withheld.md) |
+| 5004482 | [A lost session that the reader knew only as an ancestor](bug-restore-looks-like-restart.md) | Fixed |
+| 5008991 | The reader holds the message, and still waits for its predecessors | [Open](bug-overtaken-message-is-withheld.md) |
 | 920720 | At `ca0e0e7` it only misses convergence | Not traced |
 
 ### Planted bugs in slotted gossip
