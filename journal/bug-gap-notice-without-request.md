@@ -18,5 +18,7 @@ by 5 minutes, and sends the messages. A request of another reader for the same m
 - Requests while earlier messages of the session are still arriving: they took room from the backlog that they asked for.
 
 **Cost.** A new wire item of 12 to 30 bytes, which every relay sends at least once. About one `tiny` seed in eight has any.
+Where radios have spent their airtime, requests slow a backlog. Three runs of an overloaded chain of six radios lacked 1,520 deliveries after
+1,300 s of quiet, against 1,307 without requests and 1,582 in the previous release. At two fifths of that load, none was missing after 600 s.
 
 **Tests.** tests/protocol/test_message_requests.py.
