@@ -34,8 +34,12 @@ Each variant below starts from the same state, with 263, 285 and 312 messages pe
 | Only repeaters count, with an unchanged probability | 0, 1, 51 | 10,546 |
 | Fixes 1 and 2 | 0, 0, 0 | 11,915 |
 
-With all three fixes from the start of the run, none is pending after 780 s. The inboxes have 12,368 to 13,254 entries
-after 1,300 s, of about 14,000.
+Whole runs of the same seeds, on a later commit with other changes to repair:
+
+| | Pending after 780 s | After 1,300 s | Inbox entries then, of about 14,000 |
+|---|---|---|---|
+| Before | 142, 173, 73 | 45, 112, 0 | 10,882 to 11,437 |
+| All three fixes | 0, 0, 0 | 0, 0, 0 | 12,368 to 13,254 |
 
 ## Cost
 
