@@ -19,7 +19,7 @@ from it has no later tick than the owner's evidence, so it revives no owner.
 
 **Cost.** One entry for each owner that times out, also behind a partition. A group publishes one in half of the catch-up time
 at most, so the positions of n radios that die together take n times as long: 1.7 minutes each in `crew`, 5.6 in `millbrook`.
-Without a repeater that doubles.
+Without a repeater that doubles, or [worse](bug-dead-crew-positions-are-slow.md).
 
 **Tests.** `test_last_position_is_shown_after_its_holders_restart` in tests/protocol/test_last_status.py, and
 tests/protocol/test_late_position.py.

@@ -27,6 +27,42 @@ def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
     assert (status in copies, position in copies) == (True, True)
 
 
+def start_reader_after_crew_dies(start_mesh, holder):
+    """Return the mesh, and a function that lists the owners whose last position "ben" lacks."""
+    owners = [f"radio-{index}" for index in range(12)]
+    mesh = start_mesh(("ben", "cho", *owners), duration_s=6000)
+    mesh.apply_action("crash", ["ben"])
+    copies = {owner: mesh.write_cell(owner, PositionWrite(45.003, -120.002)) for owner in owners}
+    mesh.wait_until(
+        lambda: all(mesh.read_cell(holder, name, POSITION) == copies[name] for name in owners), 600
+    )
+    mesh.apply_action("crash", ["ridge", "cho", *owners])
+    mesh.apply_action("start", [holder])
+    mesh.advance(960)
+    mesh.apply_action("start", ["ben"])
+    return mesh, lambda: [
+        name for name in owners if copies[name] not in mesh.get_owner("ben", name).unverified_copies
+    ]
+
+
+def test_repeater_publishes_one_position_per_interval_after_most_radios_die(start_mesh):
+    mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, "ridge")
+    interval_s = mesh.get_node("ridge")._state.replica.catch_up_us / 2 / SECOND_US
+    # 2 more intervals to rejoin, 1 for the first position to become due, 1 for the last to spread.
+    mesh.advance((len(list_missing_owners()) + 4) * interval_s)
+    assert list_missing_owners() == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-dead-crew-positions-are-slow.md"
+)
+@pytest.mark.parametrize("holder", ["ridge", "cho"])
+def test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes(start_mesh, holder):
+    mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, holder)
+    mesh.advance(600)
+    assert list_missing_owners() == []
+
+
 def test_isolated_node_publishes_no_position(start_mesh):
     mesh = start_mesh(duration_s=2000)
     mesh.apply_action("partition", ["ben"])

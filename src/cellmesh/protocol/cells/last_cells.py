@@ -22,8 +22,9 @@ def _create_row_write(session: Session, kind: int, cell: Cell) -> CellWrite:
 
 
 class LastCells:
-    def __init__(self, shown_rows: ShownRowLog) -> None:
+    def __init__(self, shown_rows: ShownRowLog, is_repeater: bool) -> None:
         self._shown_rows = shown_rows
+        self._is_repeater = is_repeater
         self.stored_writes: dict[tuple[int, int], CellWrite] = {}  # In entries, by (owner, kind).
         self._unpublished_addresses: set[int] = set()  # At the last `choose_position`.
         self._published_us = 0  # When this node last stored a position entry of any owner.
@@ -54,8 +55,9 @@ class LastCells:
     ) -> CellWrite | None:
         """Return a position to publish that no entry had at the previous call either.
 
-        A connected group publishes one in each `interval_us`. It publishes fewer if they outnumber
-        its `running_count` other nodes, since their owners are then probably beyond a partition.
+        A connected group publishes one in each `interval_us`. Without a repeater it publishes
+        fewer if they outnumber its `running_count` other nodes: it is then probably out of range,
+        and a mesh can have many such groups.
         """
         writes = {
             write.owner: write
@@ -67,7 +69,8 @@ class LastCells:
         self._unpublished_addresses = set(writes)
         if not due_addresses:
             return None
-        if now_us < self._published_us + interval_us * max(1, len(writes) / running_count):
+        interval_count = 1 if self._is_repeater else max(1, len(writes) / running_count)
+        if now_us < self._published_us + interval_us * interval_count:
             return None
         # All holders choose the same owner: the one with the newest status.
         return writes[

@@ -116,7 +116,7 @@ class Replica:
         self._gone_addresses = set(self._expired_values)
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
-        self._last_cells = LastCells(self._shown_rows)
+        self._last_cells = LastCells(self._shown_rows, context.is_repeater)
         self._position_review_us = 0
         self._unverified_copies: dict[int, list[CellCopy]] = {}  # As last reported, by address.
         self._silences = SilenceLog(context)
