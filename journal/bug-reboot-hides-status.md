@@ -20,7 +20,7 @@ Showing the wiped radio's write was rejected: its epoch is lower than the shown 
 the write must also be above the session on its disk.
 
 **Cost.** The first acknowledgement of a status or name after a boot can wait for the next echo of the owner's row. A text cell
-names up to three ancestors, at 3 bytes each.
+names up to three ancestors, at 3 bytes each, and [fewer if it is long](bug-stop-leaves-message-pending.md).
 
 **Limit.** If a reader has missed four boots of a dead owner, and every holder has restarted, nothing proves the order. The
 reader then lists the status as [unverified](bug-last-status-not-shown.md).

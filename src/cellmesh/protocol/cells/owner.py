@@ -42,6 +42,7 @@ from cellmesh.protocol.entries import (
     create_copy,
     get_short_id,
 )
+from cellmesh.protocol.gossip.fragments import count_windows
 from cellmesh.protocol.values import CellCopy
 
 SESSION_KEY = "session"
@@ -49,7 +50,8 @@ PARENT_SESSIONS_KEY = "parent-sessions"
 LOST_DISK_KEY = "lost-disk"
 WRITE_KEY_PREFIX = "write/"
 ORIGIN_KEY_PREFIX = "origin/"
-MAX_PARENT_COUNT = 3  # Each adds 3 bytes to a text cell, which should fit into one window.
+MAX_PARENT_COUNT = 3  # Each adds 3 bytes to a text cell.
+SEND_AGES_US = (0, 30 * SECOND_US)  # Of a new write, and at the end of a shutdown that follows it.
 CLOCKLESS_COUNTER_BITS = 16  # Without a wall clock, a text stamp is the epoch and a counter.
 MAX_STAMP_LEAD = 60 << TEXT_COUNTER_BITS  # A minute of the wall clock, or 60 clockless epochs.
 # Each doubling of a cell's age adds two bits to a row, so an old cell overflows a report slot.
@@ -307,8 +309,9 @@ class Owner:
             self._clock.advance_to((sequence >> SUBTICK_BITS) * TICK_US, now_us)
         else:
             sequence = 1 if previous is None else previous.sequence + 1
-            write = msgspec.structs.replace(write, earlier_sessions=self._parent_sessions)
         write = msgspec.structs.replace(write, session=self.session, sequence=sequence)
+        if kind in TEXT_KINDS:
+            write = self._add_ancestors(write)
         self._writes[kind], self.cells[kind] = write, Cell(sequence, write.value)
         copy = self._create_copy(write)
         self._context.store_record(f"{WRITE_KEY_PREFIX}{kind}", write, copy)
@@ -318,6 +321,18 @@ class Owner:
             written_us = now_us if previous is None else self.written_us.get(kind, DISTANT_PAST_US)
             self._publish_entry(write, now_us, written_us)
         return copy
+
+    def _add_ancestors(self, write: CellWrite) -> CellWrite:
+        """Name the parent session, and as many older ones as need no additional window."""
+        network = self._context.network
+        candidates = (
+            msgspec.structs.replace(write, earlier_sessions=self._parent_sessions[-count:])
+            for count in range(MAX_PARENT_COUNT, 0, -1)
+        )
+        return min(
+            candidates,
+            key=lambda each: sum(count_windows(network, each, age_us) for age_us in SEND_AGES_US),
+        )
 
     def _create_copy(self, write: CellWrite) -> CellCopy:
         cell = Cell(write.sequence, write.value)

@@ -3,15 +3,22 @@
 import hashlib
 from functools import lru_cache
 
-from cellmesh.protocol.entries import Entry, Message
+from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
+from cellmesh.protocol.entries import CellWrite, Entry, Message
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import ENTRY_HASH_BITS, decode_entry, encode_entry
-from cellmesh.protocol.wire.frames import Fragment, Item, Update
+from cellmesh.protocol.wire.frame_codec import (
+    ENTRY_HASH_BITS,
+    FrameBody,
+    decode_entry,
+    encode_entry,
+)
+from cellmesh.protocol.wire.frames import Fragment, FrameOrigin, Item, Update
 
 # A header with the session, a tag, and at most 10 bytes of age, hash, index, count and size.
 FRAGMENT_OVERHEAD_BYTES = 20
+ENTRY_OVERHEAD_BYTES = 10  # The header and the tag alone.
 MAX_TRACKED_ENTRY_COUNT = 256  # Of each kind: incomplete, and complete. The oldest is forgotten.
 HEAD_SIZE_BYTES = 8  # Two entries get the same masks with a probability of 2^-64.
 
@@ -95,3 +102,12 @@ class Fragmenter:
         if len(self._entries) > MAX_TRACKED_ENTRY_COUNT:
             del self._entries[next(iter(self._entries))]
         return entry_hash
+
+
+def count_windows(network: Network, write: CellWrite, age_us: int) -> int:
+    """Return how many windows the owner of `write` needs to send it once, at `age_us`."""
+    size_bytes = get_slot_grid(network).sizes_bytes[SlotKind.WINDOW]
+    origin = FrameOrigin(write.owner, write.session.session_id, time_us=age_us, is_turn=False)
+    if FrameBody(network, origin, size_bytes - ENTRY_OVERHEAD_BYTES).add_item(Update(write, 0)):
+        return 1
+    return len(Fragmenter(network, size_bytes).split_entry(write))
