@@ -9,3 +9,7 @@ walk-ins after another 420 s. Neither run was traced.
 
 In simulated runs, sessions and sites take over half of the turns for the first 10 minutes, and walk-ins' identities
 still spread after 25. [Cold start](cold-start.md) has the options that were tried.
+
+One cause is fixed: identities left the relays' queues unsent, [as direct messages did](bug-direct-message-stops-midway.md). On `thousand`,
+seed 1, at 1,500 s, 4 of 23 are unknown to over 200 nodes, instead of 14. These are single runs, between which other fixes were merged too.
+Test: `test_identity_that_one_relay_has_sent_stays_queued`.

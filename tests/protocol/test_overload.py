@@ -9,7 +9,7 @@ from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import SUBTICK_BITS, TICK_US, Cell, Form, Row
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
-from cellmesh.protocol.entries import Receipt, Session, Site
+from cellmesh.protocol.entries import Receipt, Session, Site, WalkIn
 from cellmesh.protocol.gossip.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.gossip.queue import GossipQueue
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
@@ -178,6 +178,14 @@ def test_direct_message_that_few_relays_have_sent_stays_queued(ana, sender_count
     for sender in range(sender_count):
         queue.add_exposure(message.key, 0.4, sender)
     assert len(queue.list_due_items(GONE_TIMEOUT_US)) == expected_count
+
+
+def test_identity_that_one_relay_has_sent_stays_queued(ana):
+    queue, identity = GossipQueue(ana.grid.round_us), WalkIn(ana.context.member)
+    queue.set_peers(set(), relay_count=20)
+    queue.add_item(identity, 2, 0, 0)
+    queue.add_exposure(identity.key, 0.4, 0)
+    assert len(queue.list_due_items(GONE_TIMEOUT_US)) == 1
 
 
 def test_old_receipt_of_a_held_message_is_forwarded_although_it_is_overheard(mesh, repeater):

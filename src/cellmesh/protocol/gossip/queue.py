@@ -41,8 +41,8 @@ OLD_EXPOSURE_LIMIT = 1.0  # An old entry came by repair, so most neighbours have
 AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 BACKLOG_AGEING_ROUNDS = 24  # The same for the items that wait for room.
 PATH_SEND_COUNT = 14
-MIN_PATH_RETRY_COUNT = 2
 MAX_FRONTIER_HOLDER_COUNT = 2  # So few senders often lie on one side of a relay.
+MIN_PATH_RETRY_COUNT = 2
 URGENT_ROUNDS = 20  # A message or a cell that is younger than this goes before the rows.
 PROMOTION_ROUNDS = 10  # A requested write is dropped after twice as many.
 MAX_COUNTED_FRAGMENT_COUNT = 1024  # A ring of the longest messages.
@@ -65,15 +65,17 @@ class QueuedItem:
     has_had_window: bool = False
     is_promoted: bool = False  # It goes first in the backlog until it is sent.
 
-    def is_frontier_message(self) -> bool:
-        """Return whether this is an unsent message that may not have spread beyond this relay.
+    def is_at_frontier(self) -> bool:
+        """Return whether this unsent message or identity may not have spread beyond this relay.
 
-        Relays compare no digests of direct messages, so one overheard send is too little for those.
+        Relays compare no digests of direct messages, and hardly any in a cold start.
         """
-        if self.is_sent or not (self.is_new and isinstance(self.content, Message)):
+        content = self.content
+        if self.is_sent or not (self.is_new and isinstance(content, Message | WalkIn)):
             return False
+        lacks_repair = isinstance(content, WalkIn) or is_direct(content.recipient)
         return not self.is_overheard or (
-            is_direct(self.content.recipient) and len(self.holders) <= MAX_FRONTIER_HOLDER_COUNT
+            lacks_repair and len(self.holders) <= MAX_FRONTIER_HOLDER_COUNT
         )
 
     def get_backlog_rank(self) -> tuple[bool, ...]:
@@ -191,7 +193,7 @@ class GossipQueue:
                 AGEING_ROUNDS if item.is_urgent else BACKLOG_AGEING_ROUNDS
             )
             deficit = max(0, item.deficit - (now_us - item.queued_us) / ageing_us)
-            if item.is_frontier_message():
+            if item.is_at_frontier():
                 item.queued_us = item.requested_us = now_us  # No other node may send it again.
                 deficit = item.deficit
             is_needed = item.demand > 0 or (item.retry_count > 0 and self.peers - item.holders)
