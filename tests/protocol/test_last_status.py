@@ -179,6 +179,27 @@ def test_cells_that_a_gone_report_removed_do_not_return_as_unverified(start_mesh
     assert not mesh.get_owner("ben", "ana").unverified_copies
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize("values", [(LAST_STATUS, "all clear"), ("all clear", LAST_STATUS)])
+def test_later_write_of_an_expired_value_is_unverified(ana, ben, values, has_restarted):
+    address = ana.session.owner
+    key = ("cell", address, STATUS)
+    ana.state.owner.write_cell(0, STATUS, values[0])
+    ben.merge_entries(ana.state.store.get_entry(key), created_us=0)
+    ben.now_us = 1000 * SECOND_US
+    ben.state.replica.expire_owners(ben.now_us)
+    for value in reversed(values):
+        if has_restarted:
+            ben.context.flush_deferred_records()
+            ben = ben.boot_successor()
+        ana = ana.boot_successor()
+        expected = ana.state.owner.write_cell(0, STATUS, value)
+        ben.merge_entries(ana.state.store.get_entry(key), created_us=DISTANT_PAST_US)
+        ben.state.replica.expire_owners(ben.now_us)
+        assert ben.state.replica.get_state(address) is OwnerState.GONE
+        assert ben.state.replica.list_unverified_copies(address, ben.now_us) == [expected]
+
+
 def test_status_after_many_missed_boots_is_unverified_once_its_owner_is_silent(ana, ben):
     address, replica = ana.session.owner, ben.state.replica
     key = ("cell", address, STATUS)

@@ -107,9 +107,9 @@ class Replica:
         self._alive_addresses: set[int] = set()
         self._ended_addresses: set[int] = set()  # A superset of `list_awaited_owners`.
         self._late_addresses: set[int] = set()  # Gone, with entries since the last scan.
-        # By address and kind: the values that a gone report made unreadable. Earlier releases
-        # stored True.
-        self._expired_values: dict[int, dict[int, int | str]] = {
+        # By address and kind: the value that a gone report made unreadable, and the highest stamp
+        # that was held then. Earlier releases stored True.
+        self._expired_values: dict[int, dict[int, tuple[int | str, int]]] = {
             int(key): {} if values is True else values
             for key, values in context.load_records(GONE_KEY_PREFIX)
         }
@@ -314,25 +314,33 @@ class Replica:
         }
 
     def list_unverified_copies(self, address: int, now_us: int) -> list[CellCopy]:
-        """Return a silent owner's newest cells, except for values that are or were readable."""
+        """Return a silent owner's newest cells, except for readable values and expired writes."""
         record = self.records[address]
         is_overdue = self._get_last_evidence_us(address) + self.catch_up_us <= now_us
         if record is None or not (is_overdue or address in self._gone_addresses):
             return []
-        held, values = SessionCells(record.session, record.cells), self._get_read_values(address)
-        copies = (
-            create_copy(
-                self._context.network, write.session, kind, Cell(write.sequence, write.value)
-            )
-            for kind in CELL_KINDS
-            if (write := self._last_cells.get_newest_write(held, kind))
-        )
-        return [copy for copy in copies if copy.value != values.get(copy.kind)]
+        held, copies = SessionCells(record.session, record.cells), []
+        views, expired_values = self.get_cells(address, 0), self._expired_values.get(address, {})
+        for kind in CELL_KINDS:
+            if (write := self._last_cells.get_newest_write(held, kind)) is None:
+                continue
+            cell = Cell(write.sequence, write.value)
+            copy = create_copy(self._context.network, write.session, kind, cell)
+            value, max_stamp = expired_values.get(kind, (None, -1))
+            if view := views.get(CellKind(kind)):
+                value, max_stamp = view.copy.value, write.stamp
+            if copy.value != value or write.stamp > max_stamp:
+                copies.append(copy)
+        return copies
 
-    def _get_read_values(self, address: int) -> dict[int, int | str]:
-        """Return the last readable value of each kind."""
-        values = {int(kind): view.copy.value for kind, view in self.get_cells(address, 0).items()}
-        return self._expired_values.get(address, {}) | values
+    def _expire_values(self, address: int) -> None:
+        """Add the readable values to `_expired_values`."""
+        values = self._expired_values[address] = dict(self._expired_values.get(address, {}))
+        if (record := self.records[address]) is not None:
+            held = SessionCells(record.session, record.cells)
+            for kind, view in self.get_cells(address, 0).items():
+                write = self._last_cells.get_newest_write(held, kind)
+                values[int(kind)] = view.copy.value, -1 if write is None else write.stamp
 
     def _review_last_cells(self, record: OwnerRecord, now_us: int) -> None:
         """Report what has arrived of a silent owner, for which no further row will vouch."""
@@ -644,11 +652,11 @@ class Replica:
         self._context.emit_event(GoneWithdrawn(address))
 
     def _report_gone(self, address: int, now_us: int) -> None:
-        values = self._expired_values[address] = self._get_read_values(address)
+        self._expire_values(address)
         self._alive_addresses.discard(address)
         self._gone_addresses.add(address)
         if (record := self.records[address]) is not None and record.ended_us is None:
             record.hidden_kinds = frozenset(record.shown_cells)
             record.required_cell_us = now_us
-        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", values)
+        self._context.store_record(f"{GONE_KEY_PREFIX}{address}", self._expired_values[address])
         self._context.emit_event(OwnerGone(address))
