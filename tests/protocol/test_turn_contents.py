@@ -137,3 +137,22 @@ def test_relay_without_spare_airtime_sends_requested_messages_before_rows(start_
         contents = [item.content for item in body.items if type(item) is Update]
         counts[has_spare_airtime] += sum(content in messages for content in contents)
     assert counts[False] > 1.1 * counts[True]
+
+
+def test_backlog_does_not_starve_the_rows_of_a_radio_without_spare_airtime(start_mesh):
+    mesh = start_mesh([f"radio-{index}" for index in range(20)])
+    radio = DetachedNode(mesh, mesh.get_node("ridge")._gossip._backbone.route.parent)
+    sender = ProtocolStack(mesh.get_host("radio-0").provisioning)
+    messages = [sender.send_message("#all", create_raw_text(5, index)) for index in range(30)]
+    gossip, turn_count, row_turn_count = radio.node._gossip, 300, 0
+    assert not gossip.relay.queue.has_parallel_paths()
+    slot = gossip.grid.find_slot(SlotKind.TURN, 500)
+    for _ in range(turn_count):
+        gossip.relay.rows._lags = [[0.5] * 1024 for _ in Form]
+        for message in messages:
+            gossip.relay.queue.request_item(message, DISTANT_PAST_US, 1, radio.now_us)
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, radio.now_us)
+        row_bits = sum(body.count_bits(item) for item in body.items if type(item) is Rows)
+        row_turn_count += row_bits > 0.45 * (body.writer.size_bits + body.free_bits)
+    assert row_turn_count > 0.2 * turn_count

@@ -60,6 +60,7 @@ BACKLOG_FIRST_SHARE = 0.7  # Of the turns, those in which requested entries prec
 LONG_BACKLOG_COUNT = 8  # Due messages. Beyond it, the share of the other turns falls in proportion.
 SKETCH_SHARE = 0.7  # Of the idle turns. The others repeat rows.
 ROW_SHARE_EXPONENT = 0.25  # Unsent rows reserve four fifths of the free bits on average.
+PATH_ROW_SHARE = 2 / 3  # Of the free bits, between the message turns of a radio on a single path.
 HEARTBEAT_SHARE = 0.04  # Of a turn that carries session parity.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 MAX_PARITY_SHARE = 0.95  # Of the turns.
@@ -336,7 +337,7 @@ class Relay:
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
         message_count = sum(_is_due_message(item) for _, item in backlog)
-        if not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
+        if is_message_turn := not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
             # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
             messages = [pair for pair in backlog if _is_due_message(pair[1])]
             backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
@@ -375,6 +376,10 @@ class Relay:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
         # The share varies, so that the largest entries fit at times.
         message_reserve_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
+        is_single_path_radio = not (self._context.is_repeater or self.queue.has_parallel_paths())
+        if is_single_path_radio and not (has_spare_airtime or is_message_turn):
+            # The message turns reserve few bits for rows, and each hop would add to their delay.
+            message_reserve_bits = min(due_bits, int(body.free_bits * PATH_ROW_SHARE))
         reserved_bits = max(
             message_reserve_bits,
             min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
