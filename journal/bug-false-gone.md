@@ -107,5 +107,5 @@ alike, so no protocol can remove the last of these; a shorter cycle could remove
 
 ## Tests
 
-`tests/protocol/test_liveness.py`, `test_vouching.py` and `test_congestion.py`. The remainder is
-`test_overloaded_mesh_reports_no_running_radio_gone`.
+`tests/protocol/test_liveness.py`, `test_expiry_risks.py`, `test_vouching.py`, `test_congestion.py` and
+`test_overloaded_mesh_reports_no_running_radio_gone`. The remainder is `test_churn_reports_no_running_radio_gone`.

@@ -21,7 +21,7 @@ failure, with a row in the README's known issues.
 | 14 | Copies pass 60 s from about 30 radios | [Open](bug-stale-copies.md): `test_no_copy_of_district_is_over_a_minute_stale` |
 | 15 | The metrics count only settled pairs, allow a gone report 30 s, and call it false only after 8 connected minutes | Impossible without some tolerance: a pair that has just connected or booted has exchanged no frame. The 120 s are the brief's time to converge. The 300 s after a boot, the 30 s and the 8 minutes are chosen, not shown to be minimal. The protocol's timeout is 15 minutes, and `excluded_share` states what is left out. Even with them, 14 and 17 are open. |
 | 16 | Evidence that is carried between partitions keeps an owner alive | [Impossible](../docs/guarantees.md#evidence-through-a-carrier): the owner was heard, and a reader cannot tell a carrier from a slow relay |
-| 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md), also [in chains](bug-chain-evidence-lost.md). Open in large meshes under faults or overload: `test_overloaded_mesh_reports_no_running_radio_gone`. [Open](bug-duty-limit-starves-messages.md) under a low duty cycle limit: `test_lowest_duty_cycle_limit_gives_no_false_gone_report` |
+| 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md), also [in chains](bug-chain-evidence-lost.md). Open in large meshes under faults or overload: `test_churn_reports_no_running_radio_gone`. [Open](bug-duty-limit-starves-messages.md) under a low duty cycle limit: `test_lowest_duty_cycle_limit_gives_no_false_gone_report` |
 | 18 | Convergence only if the backlog fits the channel | Impossible otherwise: 120 s at 1 kbit/s carry 15 kB |
 | 19 | Meshes of 30 or more converge late | [Open](bug-slow-convergence.md): `test_district_converges_within_two_minutes_of_quiet`, and [after faults](bug-slow-convergence-after-faults.md) `test_medium_meshes_converge` |
 | 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/fault-search.md#what-fails-a-seed) |

@@ -36,6 +36,11 @@ def test_surge_gets_its_messages_through(tmp_path):
 
 
 @expect_failure("false-gone")
+def test_churn_reports_no_running_radio_gone(tmp_path):
+    for seed in (1, 2, 3):
+        assert run_reference(tmp_path, "churn", 3000, seed)["false_gone_count"] == 0
+
+
 def test_overloaded_mesh_reports_no_running_radio_gone(tmp_path):
     assert run_reference(tmp_path, "thousand", 1000)["false_gone_count"] == 0
 
