@@ -39,6 +39,9 @@ values are readable or were so at the gone report. That needs no proof, and has 
 those values, so that a restart does not bring them back. Passing them as late cells was rejected: the page would replace a later
 value with them.
 
+**Open.** Such a status is listed, not shown, and the Meshtastic gateway omits it:
+`test_reader_that_boots_after_the_stop_shows_the_last_status`.
+
 **Search.** tests/protocol/test_last_cells_search.py applies random restarts, partitions, wipes and restores before and after an
 owner's death. Each reader must end with the last status and position that any disk has, shown or unverified.
 On `beee6b0`, 26 of its first 40 seeds fail. [One case](bug-wiped-owner-last-position.md) is open.

@@ -12,7 +12,7 @@ failure, with a row in the README's known issues.
 | 5 | A cell's second copy is only in memory | [Fixed](bug-shown-row-forgotten.md) for a position or telemetry that its holder shows; text cells were already synced. Other copies stay in memory, which the brief allows. |
 | 6 | An acknowledged message stays undelivered for many minutes | [Fixed in part](bug-walk-in-identity-starves.md). [Open](bug-slow-convergence.md) under load: `test_medium_meshes_converge`, `test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet`. [Open](bug-spent-airtime.md) after frequent restarts: `test_radios_with_spent_airtime_exchange_their_messages_in_two_minutes` |
 | 7 | Messages have no order across a sender's lost disk | [Impossible](bug-newest-message-marked-late.md). The reader says "order unknown". |
-| 8 | A message is overtaken with no notice when both ends lose a disk | [Fixed](bug-lost-disk-not-announced.md) if either end knows of the loss. Impossible, as in 7, if neither has a trace of the lost session. [Open](bug-restore-looks-like-restart.md) if the reader has one, and the new message does not name its epoch: `test_restore_is_noticed_after_two_sessions_in_another_partition` |
+| 8 | A message is overtaken with no notice when both ends lose a disk | [Fixed](bug-lost-disk-not-announced.md) if either end knows of the loss. Impossible, as in 7, if neither has a trace of the lost session. [Open](bug-restore-looks-like-restart.md) if the reader has one, and the new message does not name its epoch: `test_restore_is_noticed_after_nine_sessions_in_another_partition` |
 | 9 | A gap notice comes for a message that a holder still has | [Fixed](bug-gap-notice-for-running-sender.md) for a running sender. [Open](bug-gap-notice-for-silent-holder.md) for a silent holder: `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` |
 | 10 | A wiped or restored reader repeats or omits a message | Impossible: only the lost disk knew what it had shown. |
 | 11 | Once every copy is wiped, any later gap notice suffices | [Fixed](bug-gap-hides-session.md): the checker no longer excuses it |

@@ -156,6 +156,20 @@ def test_status_is_acknowledged_only_once_its_session_is_held(ana):
     assert expected in ana.take_events()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-last-status-not-shown.md"
+)
+def test_reader_that_boots_after_the_stop_shows_the_last_status(start_mesh):
+    mesh = start_mesh()
+    values = record_shown_values(mesh, "ben")
+    mesh.apply_action("crash", ["ben"])
+    stop_after_status(mesh)
+    mesh.advance(60)
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(400)
+    assert LAST_STATUS in values
+
+
 def test_reader_that_boots_after_the_stop_lists_the_last_status_as_unverified(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("crash", ["ben"])
