@@ -1,6 +1,6 @@
 # Running radios are reported gone
 
-**Fixed without faults; open under overload, and rarely under faults.** Found by the checker on the
+**Fixed without faults; open, and rare, under faults.** Found by the checker on the
 reference scenarios.
 
 ## The budget
@@ -93,8 +93,12 @@ Whole runs, worst of seeds 1 to 3: before (`526bfea`), with fixes 1 to 5 (`c3759
 | `thousand` | 1,295,570, 1,081, **5,454** | 0.99998, 0.99996, 0.99998 | 2,596, 3,636, 2,857 |
 | `surge` | 212,681, 37,974, 204 | 0.95341, 0.83492, 0.99998 | 2,239, 4,147, 2,678 |
 
-The rise on `thousand` is one seed, on which about 500 readers reported nine owners gone just after 900 s. It is not traced. The other
-seeds have 1,159 and 508, and an earlier commit with the same fixes had 1,086 on that seed. Nearly all fall between 900 and 1,300 s.
+The rise on `thousand` was one seed's cold start: causes 8 and 9. With their fixes and that of the
+[parent selection](bug-unheard-radio-keeps-weak-parents.md), at `d303026`, the worst seeds have 13 false reports on `churn`, 5 on `settle` and 1 on
+`implosion`, and the other seven scenarios none. Those on `settle` are new, and not traced.
+
+The message p99 of `make gate` went from 43.6 s to 50.9, 44.4, 46.7 and 53.2 s over four merges of these and other fixes, so its baseline is now 53 s.
+Whether a fix or the redrawn collisions caused that is not traced.
 
 ## What remains
 
