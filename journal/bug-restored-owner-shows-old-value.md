@@ -1,4 +1,4 @@
-# A restored owner shows its own old value (open in part)
+# A restored owner shows its own old value (open)
 
 **Found by** the audit, as `own_earlier_write_shown`.
 
@@ -8,12 +8,7 @@ one. A reader that has lost the later write with its own disk shows the old one 
 **Cause.** A restored node has exactly the disk and the inputs of one that was switched off at the snapshot. That node
 must show its stored cells: a confirmed write survives a crash, and a cell stays readable while its owner restarts.
 
-**Fix, where only the database is replaced.** A live node keeps its newest readable cells in a file beside its
-database (`live/cell_watermark.py`). If the database has another value and does not know that version, the node lists its own cell
-as unverified, until it adopts the later value or a client writes. An ordinary restart withholds nothing. It costs one more synced file for
-each own write. tests/live/test_restored_cells.py shows it.
-
-**No fix is possible if every file goes back.** Take two runs with a snapshot at time t, whose status is X.
+**No fix is possible.** Take two runs with a snapshot at time t, whose status is X.
 
 | | Until the boot | After the boot | Promised |
 |---|---|---|---|
@@ -38,3 +33,15 @@ The checker excuses the case only where both disks have lost the write (`are_lat
 
 **Test.** `test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back` in
 tests/protocol/test_write_order.py, an expected failure.
+
+## A watermark of the own cells, tried and undone
+
+Commits `dd1816b` and `a3da946` kept the newest own cells in a file outside the database, and a restored node listed older ones as unverified.
+One audit of `crew` then had no `own_earlier_write_shown`. An independent tester (a model) of the fixes found two worse faults:
+
+- If the later status had never left the radio, nothing ended that state. The radio's page showed "need help" indefinitely, while every reader had "all clear".
+- After a share returned to its first machine, the outdated file there hid the newest status.
+
+It also raised the median `set_status` from about 2 to 3.5 ms. Writing the file's value again at the boot is still to be tried.
+
+Without it, the page's own status also goes back after the restore of a backup that was copied from the running node.

@@ -101,7 +101,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
     final_versions: dict[str, list[Version | None]] = {}
     for node in index.node_names:
         for _, views in index.iterate_polls(node):
-            final_versions[node] = _list_versions(views[node], True)
+            final_versions[node] = _list_versions(views[node])
     for reader in index.node_names:
         delays_s = dict.fromkeys(final_versions, math.inf)
         poll_count = 0
@@ -110,7 +110,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
                 continue
             poll_count += 1
             for owner, expected in final_versions.items():
-                is_current = _list_versions(views.get(owner), owner == reader) == expected
+                is_current = _list_versions(views.get(owner)) == expected
                 delay_s = min(delays_s[owner], read.start_s - quiet_s)
                 delays_s[owner] = delay_s if is_current else math.inf
         if poll_count > 1:
@@ -122,10 +122,8 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
             _add_convergence_finding(timing, reader, quiet_s, delays_s[owner], f"{owner}'s cells")
 
 
-def _list_versions(view: NodeView | None, is_own: bool) -> list[Version | None]:
-    """An owner publishes the cells that it lists as unverified, so its readers must show them."""
-    unverified = view.unverified_cells if view and is_own else None
-    cells = (getattr(view, name, None) or getattr(unverified, name, None) for name in CELL_NAMES)
+def _list_versions(view: NodeView | None) -> list[Version | None]:
+    cells = (getattr(view, name, None) for name in CELL_NAMES)
     return [cell.version if cell else None for cell in cells]
 
 

@@ -157,8 +157,7 @@ def test_scenario_events_act_on_real_processes_and_disks(tmp_path):
         assert [node.partition for node in mesh.get_status().nodes] == [0, 1, 2, 0]
         with mesh.connect("ana") as ana, mesh.connect("ben") as ben:
             assert ben.get_info().inbox_id != inbox_id
-            view = ana.get_node("ana")
-            assert (view.status, view.unverified_cells.status.value) == (None, "old")
+            assert wait_until(lambda: ana.get_node("ana").status).value == "old"
 
 
 def test_full_ring_refuses_send_and_survives_kill(live_mesh):

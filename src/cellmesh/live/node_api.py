@@ -35,7 +35,7 @@ from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult
 from cellmesh.protocol import effects as events
-from cellmesh.protocol.interface import MeshNode, OwnerState, OwnerView, WriteState
+from cellmesh.protocol.interface import MeshNode, OwnerState, WriteState
 from cellmesh.protocol.values import CellCopy, MessageId, WriteRefusedError
 
 # The cells that the scenario writes periodically, unless a client has set them.
@@ -106,10 +106,10 @@ class NodeApi:
             case requests.GetInfo():
                 return self._get_info(node, now_us)
             case requests.ListNodes():
-                return [self._convert_owner(owner) for owner in node.list_owners(now_us)]
+                return [views.convert_owner(owner) for owner in node.list_owners(now_us)]
             case requests.GetNode(name):
                 if owner := node.get_owner(now_us, self._manifest.get_address(name)):
-                    return self._convert_owner(owner)
+                    return views.convert_owner(owner)
                 raise InputError(f"node {self._member.name!r} has not heard of {name!r}")
             case requests.SetPosition(latitude, longitude):
                 return await self._write(writes.PositionWrite(latitude, longitude))
@@ -150,11 +150,6 @@ class NodeApi:
         time_us = self._driver.advance_to_now()
         assert self._host.node is not None  # The process exits when its node stops.
         return self._host.node, self._host.clock.to_monotonic_us(time_us)
-
-    def _convert_owner(self, owner: OwnerView) -> NodeView:
-        if owner.member.address == self._member.address:
-            owner = self._store.cell_watermark.mark_outdated_cells(owner)
-        return views.convert_owner(owner)
 
     def _get_info(self, node: MeshNode, now_us: int) -> NodeInfo:
         return NodeInfo(
@@ -271,7 +266,7 @@ class NodeApi:
                 if changed_writes:
                     self._store.sync()  # As for `GetCellState`.
                 owners = (node.get_owner(now_us, address) for address in addresses)
-                changed_views = [self._convert_owner(owner) for owner in owners if owner]
+                changed_views = [views.convert_owner(owner) for owner in owners if owner]
                 items: list[InboxItem] = []
                 if "inbox" in subscriber.topics:
                     items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)
@@ -303,7 +298,6 @@ class NodeApi:
         for event in effects.events:
             match event:
                 case events.CellStored(copy):
-                    self._store.cell_watermark.record_store(event, self._cell_states.get_state)
                     self._cell_states.record_store(event, copy.kind not in self._own_copies)
                     if previous := self._own_copies.get(copy.kind):
                         write = self._cell_states.describe_write(previous)

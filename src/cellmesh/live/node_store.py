@@ -10,7 +10,6 @@ from typing import get_args
 import msgspec
 
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMessage
-from cellmesh.live.cell_watermark import CellWatermark
 from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
@@ -50,7 +49,6 @@ class NodeStore(SqliteStore):
     settings: _Settings
     sent_messages: dict[str, SentMessage]  # By message id, oldest first.
     cell_records: dict[str, bytes]  # Those of `write_cell_record`, as `open` found them.
-    cell_watermark: CellWatermark
     next_idempotency_key: str | None = None  # Stored in the transaction of the next sent message.
     last_write_id: WriteId  # Of the scenario's latest write that the node has handled.
     client_status_time_us: int  # The mesh time of the latest status that a client has set.
@@ -98,7 +96,6 @@ class NodeStore(SqliteStore):
             self._write_value(_SETTINGS_KEY, self.settings)
         self.sync()  # The watermark must not name an `inbox_id` that a crash can undo.
         self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
-        self.cell_watermark = CellWatermark(self._directory)
         self.cell_records = {
             key.removeprefix(_CELL_PREFIX): value
             for key, value in records.items()
