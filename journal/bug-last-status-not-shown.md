@@ -39,7 +39,13 @@ values are readable or were so at the gone report. That needs no proof, and has 
 those values, so that a restart does not bring them back. Passing them as late cells was rejected: the page would replace a later
 value with them.
 
-**Open.** Such a status is listed, not shown, and the Meshtastic gateway omits it:
+**Meshtastic clients** got none of these values, since the gateway ignored `unverified_cells`. It now sends a `[cellmesh]` text
+that calls them unverified, with a packet ID from their versions. A position packet was rejected, because clients show it as the
+current position; so was a suffix of the long name, which would no longer be the display name. The cost: a node that boots out
+of everyone's range sends its clients one notice for each radio that it then reports gone. The tests are in
+tests/gateways/test_meshtastic_unverified_cells.py.
+
+**Open.** Such a status is listed, not shown:
 `test_reader_that_boots_after_the_stop_shows_the_last_status`.
 
 **Search.** tests/protocol/test_last_cells_search.py applies random restarts, partitions, wipes and restores before and after an

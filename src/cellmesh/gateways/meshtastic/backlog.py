@@ -19,7 +19,8 @@ EntryId = tuple[int, float]  # An inbox entry's `cursor` and `received_at`.
 
 class ReadState(msgspec.Struct, frozen=True):
     position: InboxPosition = INBOX_START  # Of the last entry that was read.
-    expired_message_ids: frozenset[str] = frozenset()  # Whose expiry notices were read.
+    # Whose expiry notices were read, and the keys of the read notices of unverified cells.
+    expired_message_ids: frozenset[str] = frozenset()
     # Of every read entry. They still apply if a restore loses the entry at `position`.
     entry_ids: frozenset[EntryId] = frozenset()
     format_version: Literal[1] = 1

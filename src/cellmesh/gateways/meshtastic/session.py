@@ -40,7 +40,11 @@ from cellmesh.gateways.meshtastic.schema import (
     decode_message,
 )
 from cellmesh.gateways.meshtastic.short_names import assign_short_names
-from cellmesh.gateways.meshtastic.translation import Translator, encode_queue_status
+from cellmesh.gateways.meshtastic.translation import (
+    Translator,
+    encode_queue_status,
+    get_unverified_notice_key,
+)
 from cellmesh.gateways.meshtastic.waiting_clients import (
     UnacknowledgedPacket,
     WaitingClients,
@@ -70,7 +74,7 @@ class Session(NodeFollower):
         self._max_earlier_cursor = 0
         self._forwarded_entry_ids: list[EntryId] = []  # In the order of their forwarding.
         self._waiting_clients = waiting_clients
-        self._expired_message_ids: frozenset[str] = frozenset()  # Whose notices were handled.
+        self._expired_message_ids: frozenset[str] = frozenset()  # As in `ReadState`.
         self._connection = connection
         self._is_closed = False
         self._wait_state_lock = threading.Lock()  # `_lock` may be held during a blocked send.
@@ -115,8 +119,11 @@ class Session(NodeFollower):
         with self._lock:
             self._translator.set_info(info)
             self._translator.record_request()
-            for view in node.list_nodes():
+            views = node.list_nodes()
+            for view in views:
                 self._report_view(view)
+            for view in views:
+                self._report_unverified_cells(node, view)
             self._send_acknowledgements(node)
             for message in node.list_sent_messages():
                 self._report_expiry(node, message)
@@ -136,6 +143,7 @@ class Session(NodeFollower):
                 view = self._read_view(node, change.name)
                 if view.state != "gone" or change.state == "gone":  # After the final view.
                     self._report_view(view)
+                    self._report_unverified_cells(node, view)
             elif isinstance(change, SentMessage | CellWrite):
                 self._send_acknowledgements(node)
                 if isinstance(change, SentMessage):
@@ -279,6 +287,15 @@ class Session(NodeFollower):
         payload = self._translator.encode_expiry_notice(message, address, is_earlier)
         self._forward_text(node, payload, address)
         self._expired_message_ids |= {message.message_id}
+
+    def _report_unverified_cells(self, node: NodeClient, view: NodeView) -> None:
+        key = get_unverified_notice_key(view)
+        if key is None or key in self._expired_message_ids:
+            return
+        is_earlier = key in self._initial_read_state.expired_message_ids
+        payload = self._translator.encode_unverified_notice(view, key, is_earlier)
+        self._forward_text(node, payload, view.address)
+        self._expired_message_ids |= {key}
 
     def _send_acknowledgements(self, node: NodeClient) -> None:
         for packet in list(self._unacknowledged_packets):

@@ -5,7 +5,7 @@ import time
 import zlib
 from collections.abc import Sequence
 
-from cellmesh.client.model import InboxGap, InboxItem, NodeInfo, NodeView, SentMessage
+from cellmesh.client.model import InboxGap, InboxItem, LateCells, NodeInfo, NodeView, SentMessage
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     ONLY_NODES_CONFIG_ID,
@@ -22,6 +22,7 @@ from cellmesh.gateways.presentation import (
     convert_age_to_timestamp,
     describe_delay,
     describe_gap,
+    describe_unverified_values,
     get_inbox_key,
     replace_control_characters,
     truncate_text,
@@ -198,6 +199,22 @@ class Translator:
             timestamp=message.sent_at if is_earlier else None,  # The node stores no expiry time.
         )
 
+    def encode_unverified_notice(self, view: NodeView, key: str, is_earlier: bool) -> bytes:
+        """A text, because clients would show a position packet as the owner's current position."""
+        cells = view.unverified_cells or LateCells()
+        description = describe_unverified_values(
+            cells.status.value if cells.status else None,
+            cells.position.value if cells.position else None,
+        )
+        text = f"{NOTICE_PREFIX} {view.name} is silent. Unverified, and possibly outdated: "
+        return _encode_packet(
+            get_node_number(view.address),
+            self.node_number,
+            PortNumber.TEXT_MESSAGE_APP,
+            _encode_text(text + description, is_earlier),
+            packet_id=zlib.crc32(key.encode()),
+        )
+
     def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
         """Clients report a delivery unless `sender` is the local node number."""
         return self._encode_routing(packet_id, sender, RoutingError.NONE)
@@ -256,6 +273,19 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
         "device_metrics": {"battery_level": max(1, view.telemetry.value.battery_percent)},
         "environment_metrics": {"temperature": view.telemetry.value.temperature_c},
     }
+
+
+def get_unverified_notice_key(view: NodeView) -> str | None:
+    """Return an identifier of the unverified status and position, or None if no notice is due.
+
+    A position alone waits for the gone report, since running radios of a large mesh can be overdue.
+    """
+    cells = view.unverified_cells
+    if cells is None or not (cells.status or (cells.position and view.state == "gone")):
+        return None
+    versions = [cell.version for cell in (cells.status, cells.position) if cell]
+    parts = [f"{version.session_id}-{version.sequence}" for version in versions]
+    return "/".join(["unverified", str(view.address), *parts])
 
 
 def _prepend_warning(text: str, warning: str, is_earlier: bool) -> str:
