@@ -15,4 +15,11 @@
   `test_new_inbox_id_of_an_intact_inbox_repeats_no_text`.
 - **Restore of the whole data directory:** The node [detects the copy](bug-cursor-alone-skips-entries.md)
   and takes a new `inbox_id`: `test_restore_that_loses_an_idempotency_key_changes_the_inbox_id` in
-  `tests/live/test_write_outcomes.py`. It cannot detect the rollback of a snapshot, which is open there.
+  `tests/live/test_write_outcomes.py`.
+- **Rollback of a snapshot, or restore of a directory of `7be78c5` or earlier:** These keep `inbox_id`, and the node
+  cannot detect a rollback. The browser can, because its storage does not go back. The node stores a random id for each
+  of its last 64 boots, and the page stores the newest with each attempt. It warns if the node's list lacks that one:
+  `tests/gateways/test_web_rollback.py`. A warning after every restart was rejected, since a restart is the usual
+  reason for a retry. The cost is one record in the first sync of each boot.
+- **Impossible:** A snapshot from the same boot, before the send. The disk then equals that of a node which crashed
+  before it stored the message, and the page has seen the same in both cases.

@@ -93,6 +93,7 @@ class NodeInfo(Struct, frozen=True):
     max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
     restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
     migrated_inbox: tuple[str, int] | None = None  # `inbox_id` and last cursor under dd29bf4.
+    boot_ids: tuple[str, ...] = ()  # Of this disk's last 64 boots, oldest first.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

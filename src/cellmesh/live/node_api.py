@@ -168,6 +168,7 @@ class NodeApi:
             max_reused_cursor=self._store.get_max_reused_cursor(),
             restored_cursor=self._store.get_restored_cursor(),
             migrated_inbox=self._store.settings.migrated_inbox,
+            boot_ids=self._store.settings.boot_ids,
         )
 
     def _resolve_recipient(self, recipient: str) -> str:

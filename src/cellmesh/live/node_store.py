@@ -23,6 +23,7 @@ _SENT_PREFIX = f"{_API_PREFIX}sent/"
 _CELL_PREFIX = f"{_API_PREFIX}cell/"
 _LAST_WRITE_ID_KEY = f"{_API_PREFIX}last-write-id"
 _CLIENT_STATUS_TIME_KEY = f"{_API_PREFIX}client-status-time"
+_MAX_BOOT_ID_COUNT = 64
 _MESSAGE_STATES = get_args(MessageState)
 
 _logger = logging.getLogger(__name__)
@@ -32,6 +33,7 @@ class _Settings(msgspec.Struct):
     inbox_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     manual_cells: set[str] = set()  # msgspec copies an empty default.
     migrated_inbox: tuple[str, int] | None = None  # See `NodeInfo`.
+    boot_ids: tuple[str, ...] = ()
 
 
 def _is_record_format_1(records: dict[str, bytes]) -> bool:
@@ -76,11 +78,11 @@ class NodeStore(SqliteStore):
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
-        if _SETTINGS_KEY not in records:
-            self._write_value(_SETTINGS_KEY, self.settings)
-        elif not self.settings.migrated_inbox and _is_record_format_1(records):
+        has_inbox_id = _SETTINGS_KEY in records
+        if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
             self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
-            self._write_value(_SETTINGS_KEY, self.settings)
+        boot_ids = (*self.settings.boot_ids, secrets.token_hex(4))
+        self.settings.boot_ids = boot_ids[-_MAX_BOOT_ID_COUNT:]
         self.sent_messages, self._sent_indexes = {}, {}
         for key, value in records.items():
             if key.startswith(_SENT_PREFIX):
@@ -93,7 +95,7 @@ class NodeStore(SqliteStore):
                 "%s was wiped or replaced, or is a copy; its inbox_id changes", self._directory
             )
             self.settings.inbox_id = _Settings().inbox_id
-            self._write_value(_SETTINGS_KEY, self.settings)
+        self._write_value(_SETTINGS_KEY, self.settings)
         self.sync()  # The watermark must not name an `inbox_id` that a crash can undo.
         self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
         self.cell_records = {

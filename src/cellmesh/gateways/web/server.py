@@ -45,6 +45,7 @@ class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
     text: str
     idempotency_key: IdempotencyKey | None = None
     inbox_id: str = ""  # Of the disk on which a retry expects its key to be.
+    boot_id: str = ""  # A disk without this boot was rolled back, and may lack the key.
 
 
 async def serve_page(
@@ -139,7 +140,8 @@ async def send_message(request: web.Request) -> web.Response:
 
     def write_message(body: SendRequest) -> SentMessage:
         with request.app[MIRROR_KEY].locator.connect() as node:
-            if body.inbox_id and body.inbox_id != node.get_info().inbox_id:
+            info = node.get_info()
+            if body.inbox_id not in ("", info.inbox_id) or body.boot_id not in ("", *info.boot_ids):
                 raise UnavailableError("your radio's disk was replaced")
             return node.send_message(body.recipient, body.text, body.idempotency_key)
 

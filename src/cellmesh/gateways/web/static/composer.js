@@ -41,6 +41,7 @@ export class Composer {
   #otherChannels = [];
   #recipients = [];
   #inboxId = ""; // Identifies the node's disk, which holds the idempotency keys.
+  #bootIds = []; // Of that disk, oldest first. A rollback keeps `#inboxId`, but loses the newest.
   #isRecipientTyped = false; // For the next message, so it is not left from an earlier one.
   #isSending = false;
   #errorText = "";
@@ -107,6 +108,12 @@ export class Composer {
     this.#renderForm();
   }
 
+  setBootIds(bootIds) {
+    if (!bootIds.length || bootIds.at(-1) === this.#bootIds.at(-1)) return;
+    this.#bootIds = bootIds;
+    this.#renderForm();
+  }
+
   hasOtherDraft(recipient) {
     return this.#otherDrafts.value.some((draft) => isSameRecipient(draft.recipient, recipient));
   }
@@ -138,7 +145,10 @@ export class Composer {
   }
 
   #mayRepeat(request) {
-    return Boolean(request?.inbox_id && this.#inboxId && request.inbox_id !== this.#inboxId);
+    const isReplaced = request?.inbox_id && this.#inboxId && request.inbox_id !== this.#inboxId;
+    const isRolledBack =
+      request?.boot_id && this.#bootIds.length && !this.#bootIds.includes(request.boot_id);
+    return Boolean(isReplaced || isRolledBack);
   }
 
   #findRequest(key) {
@@ -232,8 +242,12 @@ export class Composer {
   /** No attempt may reach a disk before the stored request names it, or a wipe goes unnoticed. */
   async #addInboxId(request) {
     const inbox_id = this.#inboxId || (await requestJson("/api/inbox-id"));
+    return this.#updateStoredRequest(request, { inbox_id });
+  }
+
+  #updateStoredRequest(request, fields) {
     const updateRequest = (other) =>
-      other?.idempotency_key === request.idempotency_key ? { ...other, inbox_id } : other;
+      other?.idempotency_key === request.idempotency_key ? { ...other, ...fields } : other;
     this.#unconfirmedRequests.value = this.#unconfirmedRequests.value.map(updateRequest);
     this.#draft.value = { ...this.#draft.value, request: updateRequest(this.#draft.value.request) };
     return updateRequest(request);
@@ -244,12 +258,14 @@ export class Composer {
     this.#handleEdit();
     try {
       if (!request.inbox_id) request = await this.#addInboxId(request);
+      const boot_id = this.#bootIds.at(-1) ?? request.boot_id ?? "";
+      if (!this.#mayRepeat(request)) request = this.#updateStoredRequest(request, { boot_id });
       // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
       const inbox_id = isRetry ? this.#inboxId || request.inbox_id : "";
       const message = await requestJson("/api/messages", {
         method: "POST",
         headers: { "Content-Type": "application/json" },
-        body: JSON.stringify({ ...request, inbox_id }),
+        body: JSON.stringify({ ...request, inbox_id, boot_id: isRetry ? boot_id : "" }),
       });
       this.confirmRequest(request.idempotency_key);
       this.#handleSent(message);

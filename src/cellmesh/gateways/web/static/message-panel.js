@@ -93,6 +93,7 @@ export class MessagePanel {
 
   #mergePage(page) {
     this.#composer.setInboxId(page.inbox_id);
+    this.#composer.setBootIds(page.boot_ids);
     if (page.mirror_id !== this.#mirrorId) this.#unverifiedKeys = new Set(this.#entries.keys());
     else if (!page.entries.length && page.is_complete === this.#isComplete) return;
     this.#mirrorId = page.mirror_id;
