@@ -1,6 +1,7 @@
 """A silent radio's unverified cells reach each client with a label, and replace no other value."""
 
 import msgspec
+import pytest
 from playwright.sync_api import expect
 
 from cellmesh.cli.client_text import format_node_row
@@ -11,7 +12,8 @@ from cellmesh.live.views import convert_owner
 from cellmesh.protocol.interface import OwnerState, OwnerView
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.values import CellCopy, CellKind, pack_position
-from tests.support.gateways import open_node_page
+from tests.support.gateways import get_json, open_node_page, read_page_radios, run_gateway
+from tests.support.live_mesh import wait_until
 from tests.support.stub_node import create_view, remove_cells
 
 DESCRIPTION = 'status "MAYDAY", position 39.50000, -121.50000'
@@ -63,3 +65,65 @@ def test_roll_call_labels_the_unverified_cells(browser, stub_node):
     stub_node.set_view(create_gone_view(Version(9, 9, 1)))
     with open_node_page(browser, stub_node.data_directory, "base") as page:
         expect(page.locator("#radio-list li").first).to_contain_text(f"Unverified: {DESCRIPTION}")
+
+
+def test_gpx_lists_the_values_of_a_radio_without_a_waypoint():
+    alive_view = create_view(1, "ana", position=None, status="all clear")
+    document = encode_gpx([merge_views(alive_view, create_gone_view(Version(9, 9, 1)))]).decode()
+    assert "<wpt" not in document
+    assert f'ana (gone; status "all clear"; unverified: {DESCRIPTION})' in document
+
+
+def create_other_gone_view(version, status, position):
+    cells = LateCells(status=Cell(status, version, None), position=Cell(position, version, None))
+    return msgspec.structs.replace(create_gone_view(version), unverified_cells=cells)
+
+
+def read_unverified_values(stub_node, gateway):
+    stub_node.start()
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
+    radio = read_page_radios(gateway)["ana"]
+    stub_node.stop()
+    wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
+    return radio["unverified_status"], (radio["unverified_position"] or {}).get("latitude")
+
+
+@pytest.mark.parametrize("status", ["all clear", "resting"])
+@pytest.mark.parametrize(
+    ("version", "boot_ids", "is_replaced"),
+    [
+        (Version(9, 9, 1), ("first", "second", "third"), False),
+        (Version(8, 8, 5), ("first", "after the restore"), False),
+        (Version(9, 9, 3), ("first", "after the restore"), True),
+        (Version(10, 3, 1), ("first", "after the restore"), True),
+        (Version(1, 3, 1), ("first", "second", "third"), True),  # The owner was wiped.
+    ],
+)
+def test_only_a_later_cell_replaces_a_logged_unverified_one(
+    stub_node, status, version, boot_ids, is_replaced
+):
+    is_logged = status == "all clear"
+    position = ALIVE_VIEW.position.value if is_logged else Position(39.6, -121.6)
+    stub_node.views[1], stub_node.boot_ids = ALIVE_VIEW, ("first", "second")
+    stub_node.stop()
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        assert read_unverified_values(stub_node, gateway) == (None, None)
+        stub_node.views[1] = create_gone_view(Version(9, 9, 2))
+        assert read_unverified_values(stub_node, gateway) == ("MAYDAY", 39.5)
+    stub_node.views[1] = create_other_gone_view(version, status, position)
+    stub_node.boot_ids = boot_ids
+    replaced = (None, None) if is_logged else (status, position.latitude)
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        expected = replaced if is_replaced else ("MAYDAY", 39.5)
+        assert read_unverified_values(stub_node, gateway) == expected
+
+
+def test_log_omits_an_unverified_position_that_precedes_the_logged_one():
+    version = msgspec.structs.replace(ALIVE_VIEW.position.version, sequence=0)
+    assert merge_views(ALIVE_VIEW, create_gone_view(version)).unverified_position is None
+
+
+def test_logged_value_does_not_erase_an_unverified_one_that_9b6f197_stored_without_a_version():
+    stored = msgspec.structs.replace(merge_views(ALIVE_VIEW), unverified_status="MAYDAY")
+    view = create_other_gone_view(ALIVE_VIEW.status.version, "all clear", Position(39.6, -121.6))
+    assert merge_view(stored, view, 1, 0).unverified_status == "MAYDAY"

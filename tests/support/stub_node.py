@@ -60,6 +60,7 @@ class StubNode:
         self.views = list(views)
         self.speed = speed
         self.inbox_id = "first-disk"
+        self.boot_ids = ()
         self.inbox = []
         self.sent_messages = []
         self.handle_list_request = lambda: None  # Runs before the response is sent.
@@ -171,7 +172,8 @@ class StubNode:
             case requests.GetInfo():
                 view = self.views[0]
                 identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
-                return NodeInfo(*identity, self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
+                state = (self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
+                return NodeInfo(*identity, *state, boot_ids=self.boot_ids)
             case requests.ListNodes():
                 self.handle_list_request()
                 return self.views

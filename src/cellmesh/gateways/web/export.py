@@ -62,7 +62,7 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
 def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
     """A waypoint needs a position, so the file's description lists the radios without one."""
     root = ElementTree.Element("gpx", xmlns=GPX_NAMESPACE, version="1.1", creator="cellmesh")
-    if omitted := [f"{each.name} ({each.state})" for each in sightings if each.latitude is None]:
+    if omitted := [_describe_omitted_radio(each) for each in sightings if each.latitude is None]:
         description = ElementTree.SubElement(ElementTree.SubElement(root, "metadata"), "desc")
         description.text = replace_control_characters(
             f"No known position, and so no waypoint: {', '.join(omitted)}"
@@ -95,6 +95,15 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
     ElementTree.indent(root)
     document: bytes = ElementTree.tostring(root, encoding="utf-8", xml_declaration=True)
     return document
+
+
+def _describe_omitted_radio(sighting: Sighting) -> str:
+    texts = [sighting.state]
+    if sighting.status:
+        texts.append(f'status "{sighting.status}"')
+    if unverified_text := _describe_unverified_values(sighting):
+        texts.append(f"unverified: {unverified_text}")
+    return f"{sighting.name} ({'; '.join(texts)})"
 
 
 def _describe_unverified_values(sighting: Sighting) -> str:

@@ -96,7 +96,6 @@ class NodeMirror(NodeFollower):
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
-        self._boot_ids: tuple[str, ...] = ()
         self._mirror_id = secrets.token_hex(8)
         self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
         self._entries_by_key: dict[str, MessageEntry] = {}
@@ -146,11 +145,12 @@ class NodeMirror(NodeFollower):
             self.inbox_position.inbox_id,
             entries,
             has_more,
-            self._boot_ids,
+            self._sighting_log.node_boot_ids,
         )
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
-        self._initial_cursor, self._boot_ids = info.inbox_cursor, info.boot_ids
+        self._initial_cursor = info.inbox_cursor
+        self._sighting_log.node_boot_ids = info.boot_ids
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
         self._poll_views(node, info.speed)

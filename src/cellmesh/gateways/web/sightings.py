@@ -4,14 +4,14 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import LateCells, NodeView, Position, Version
+from cellmesh.client.model import Cell, LateCells, NodeView, Position, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -22,6 +22,11 @@ MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a di
 MIN_CLOCK_STEP_S = 1
 
 logger = logging.getLogger(__name__)
+
+
+class CellOrigin(Struct, frozen=True):
+    version: Version
+    boot_id: str | None  # Of the node, when it last listed the cell.
 
 
 class Sighting(Struct):
@@ -50,16 +55,25 @@ class Sighting(Struct):
     heard_shift_s: float = 0
     fix_shift_s: float = 0
     status_version: Version | None = None
+    position_version: Version | None = None
     # The node's `unverified_cells`, where they differ from the values above.
     unverified_status: str | None = None
     unverified_position: Position | None = None
+    unverified_status_origin: CellOrigin | None = None
+    unverified_position_origin: CellOrigin | None = None
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
         return (now - self.heard_at) * speed + self.heard_offset_s if self.heard_at else 0
 
 
-def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s: float) -> Sighting:
+def merge_view(
+    previous: Sighting,
+    view: NodeView,
+    speed: float,
+    request_time_s: float,
+    boot_ids: Sequence[str] = (),
+) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
     sighting = msgspec.structs.replace(
         previous, kind=view.kind, channels=view.channels, state=view.state
@@ -80,6 +94,7 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     if view.status:
         sighting.status, sighting.status_version = view.status.value, view.status.version
     if view.position:
+        sighting.position_version = view.position.version
         sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
         if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
             sighting.fix_at = None
@@ -91,26 +106,47 @@ def merge_view(previous: Sighting, view: NodeView, speed: float, request_time_s:
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
-    _merge_unverified_cells(sighting, view)
+    _merge_unverified_cells(sighting, view, boot_ids)
     return sighting
 
 
-def _merge_unverified_cells(sighting: Sighting, view: NodeView) -> None:
-    """Keep each value until `view` has a cell of its kind, since the node may lose it."""
-    cells, logged_version = view.unverified_cells or LateCells(), sighting.status_version
-    if status := cells.status or view.status:
-        is_logged = status.value == sighting.status or (
-            logged_version is not None
-            and logged_version.session_id == status.version.session_id
-            and logged_version.sequence > status.version.sequence
-        )
-        sighting.unverified_status = None if is_logged else status.value
-    if position := cells.position or view.position:
-        is_logged = msgspec.structs.astuple(position.value) == (
-            sighting.latitude,
-            sighting.longitude,
-        )
-        sighting.unverified_position = None if is_logged else position.value
+def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_ids: Sequence[str]) -> None:
+    """Keep each value until `view` has a later cell of its kind, since the node may lose it."""
+    cells, boot_id = view.unverified_cells or LateCells(), boot_ids[-1] if boot_ids else None
+
+    def is_outdated(cell: Cell[Any], origin: CellOrigin | None, logged: Version | None) -> bool:
+        if origin is None:  # Earlier releases stored none.
+            return view.state != "alive" and cell.version == logged
+        # A wiped owner's later cell can have a lower epoch, so a node with the same disk decides.
+        is_restored = view.state != "alive" and origin.boot_id not in boot_ids
+        if is_restored and cell.version.session_id != origin.version.session_id:
+            return cell.version.epoch <= origin.version.epoch
+        return _is_earlier_in_session(cell.version, origin.version)
+
+    status, version = cells.status or view.status, sighting.status_version
+    if status and not is_outdated(status, sighting.unverified_status_origin, version):
+        if status.value == sighting.status or _is_earlier_in_session(status.version, version):
+            sighting.unverified_status = sighting.unverified_status_origin = None
+        else:
+            sighting.unverified_status = status.value
+            sighting.unverified_status_origin = CellOrigin(status.version, boot_id)
+    position, version = cells.position or view.position, sighting.position_version
+    if position and not is_outdated(position, sighting.unverified_position_origin, version):
+        coordinates = (sighting.latitude, sighting.longitude)
+        is_logged = msgspec.structs.astuple(position.value) == coordinates
+        if is_logged or _is_earlier_in_session(position.version, version):
+            sighting.unverified_position = sighting.unverified_position_origin = None
+        else:
+            sighting.unverified_position = position.value
+            sighting.unverified_position_origin = CellOrigin(position.version, boot_id)
+
+
+def _is_earlier_in_session(version: Version, other: Version | None) -> bool:
+    return (
+        other is not None
+        and version.session_id == other.session_id
+        and version.sequence < other.sequence
+    )
 
 
 def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:
@@ -190,6 +226,7 @@ class SightingLog:
     def __init__(self, path: Path, own_address: int | None = None) -> None:
         self._path = path
         self._own_address = own_address
+        self.node_boot_ids: tuple[str, ...] = ()  # See `NodeInfo`.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -280,7 +317,9 @@ class SightingLog:
             newer_view = (
                 msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
             )
-            sightings[view.address] = merge_view(previous, newer_view, self.speed, request_time_s)
+            sightings[view.address] = merge_view(
+                previous, newer_view, self.speed, request_time_s, self.node_boot_ids
+            )
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
 
