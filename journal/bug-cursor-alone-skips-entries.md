@@ -13,7 +13,8 @@
   inbox's size.
 - **Restore of an earlier release's directory:** It has no marker. If its watermark, or without one its
   database, was born after its last modification, it is a copy by `cp -a`, `tar` or `rsync -a`, and the
-  commands refuse the same cursors. `inbox_id` stays, since an upgrade must keep it.
+  commands refuse the same cursors. So they do if the database was born after its newest inbox entry, which shows a
+  copy by `cp -r`. `inbox_id` stays, since an upgrade must keep it.
 - **Options:** Continuing the numbers after a wipe would break the rule that cursors count from 1.
   Refusing in the API would break the clients that rightly check `inbox_id` instead.
 - **Cost:** After a wipe, a script that passes a cursor alone must read from 0 until the new inbox is
@@ -28,5 +29,5 @@
   so the node reads exactly what it reads after a restart. The request is the same too. A program must
   therefore refuse a cursor alone after every restart, or accept it after a rollback.
   `test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file` is an expected failure.
-- **Not detected either:** a copy of an earlier release's directory that has new modification times
-  (`cp -r`), or is on a filesystem without birth times.
+- **Not detected either:** a copy of an earlier release's directory that is on a filesystem without birth times, or
+  has new modification times and an empty inbox. Refusing after every such upgrade would refuse every cursor for good.

@@ -143,3 +143,14 @@ def test_first_boot_adds_the_file_id_to_an_earlier_marker(birth_time_directory):
     boot_store(birth_time_directory)
     subprocess.run(["chmod", "-R", "go-rwx", birth_time_directory], check=True)
     assert boot_store(birth_time_directory) == expected
+
+
+@pytest.mark.parametrize("release", ["dd29bf4", "5bce3e4", "7be78c5"])
+def test_copy_without_a_marker_or_file_times_is_detected(birth_time_directory, release):
+    copy_directory = birth_time_directory / "copy"
+    source_directory = extract_release(birth_time_directory, release)
+    subprocess.run(["cp", "-r", source_directory, copy_directory], check=True)
+    for _ in range(2):
+        with contextlib.closing(NodeStore(copy_directory / "1")) as store:
+            store.open()
+            assert store.get_restored_cursor() == store.get_inbox_size() > 0

@@ -44,6 +44,12 @@ def is_file_copied(path: Path) -> bool:
     return birth_time_ns is not None and birth_time_ns > path.stat().st_mtime_ns
 
 
+def read_original_birth_time_s(path: Path) -> float | None:
+    """Return None if the birth time is unknown, or is that of a copy for `is_file_copied`."""
+    birth_time_ns = read_birth_time_ns(path)
+    return None if birth_time_ns is None or is_file_copied(path) else birth_time_ns / 1e9
+
+
 def remove_marker(store_directory: Path, marker: CopyMarker) -> None:
     """A restore that skips unchanged files, as rsync does, must then create the file again."""
     path = _get_path(store_directory, marker.index)

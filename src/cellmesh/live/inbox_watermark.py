@@ -15,6 +15,7 @@ from cellmesh.live.copy_marker import (
     create_marker,
     is_file_copied,
     is_marker_intact,
+    read_original_birth_time_s,
     remove_marker,
 )
 from cellmesh.storage.birth_time import read_birth_time_ns
@@ -74,9 +75,11 @@ class InboxWatermark:
         self._is_unmarked_copy = is_file_copied(
             self._path if os.path.exists(self._path) else store_directory / DATABASE_NAME
         )
+        self._database_birth_time_s = read_original_birth_time_s(store_directory / DATABASE_NAME)
 
     def is_inbox_intact(self, inbox_id: str, sent_message_ids: Container[str]) -> bool:
         """Return whether the store has every entry and idempotency key that clients rely on."""
+        self._is_unmarked_copy |= self._is_database_newer_than_inbox()
         try:
             contents = self._path.read_bytes()
             self._stored = decode_versioned_json(self._path, contents, _Watermark, FORMAT_VERSION)
@@ -121,6 +124,12 @@ class InboxWatermark:
             self._stored = watermark
             if previous_marker:
                 remove_marker(self._store_directory, previous_marker)
+
+    def _is_database_newer_than_inbox(self) -> bool:
+        """Detect a copy with new modification times, as `cp -r` makes, if it has an entry."""
+        if self._database_birth_time_s is None or not (size := self._store.get_inbox_size()):
+            return False
+        return self._store.read_inbox(size - 1, 1)[0].wall_clock_s < self._database_birth_time_s
 
     def _is_marker_outdated(self, marker: CopyMarker | None) -> bool:
         """Earlier releases stored no marker, or one without `file_id`."""
