@@ -15,12 +15,17 @@ cursor alone. A database without a watermark there gets a new `inbox_id`.
 **Wrong guess:** That only a new directory needs this. A second tester showed the same loss when the
 share returned to its first machine, and an unchanged `inbox_id` if the backup preceded the first boot.
 
+**At an upgrade:** A third tester, of operations, gave the share to a new machine at the first launch after an upgrade
+from `beee6b0`, which recorded no runs. A missing list counted as "no host yet". A new mesh now starts with an empty
+list, and without a list a host with a new directory counts as a replacement. So does the first host ever of an earlier
+release's share, which costs it the cursor alone.
+
 **Options:** Refusing for any database with an unknown `inbox_id` would miss empty databases, and would
 also refuse after the second restore of one backup, where the watermark is exact. Comparing host names and
 paths would refuse after a rename.
 
 **Cost:** Such a machine needs `--after-received-at` for good. Each run of `host` writes one synced file on
-both machines. A change of host is detected only if the launcher has recorded the earlier one.
+both machines. A change to a machine that had the share before is detected only if the launcher has recorded the last one.
 
-**Tests:** `test_cursor_alone_is_refused_only_after_a_change_of_host` in tests/live/test_reconnection.py, and
+**Tests:** each with `change_of_host` in its name in tests/live/test_reconnection.py, and
 `test_backup_that_boots_first_on_a_replacement_machine_changes_its_inbox_id` in tests/live/test_copy_marker.py.

@@ -248,3 +248,19 @@ def test_cursor_alone_is_refused_only_after_a_change_of_host(create_mesh, tmp_pa
                 with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
                     assert ana.get_info().restored_cursor == expected_cursor
             wait_for_state(mesh, "unreachable")
+
+
+@pytest.mark.parametrize(("name", "expected_cursor"), [("share", None), ("replacement", 0)])
+def test_change_of_host_is_detected_without_the_run_ids_that_earlier_releases_lack(
+    create_mesh, tmp_path, name, expected_cursor
+):
+    with create_mesh() as mesh:
+        with start_host(mesh, tmp_path / "share"):
+            wait_for_state(mesh, "running")
+        wait_for_state(mesh, "unreachable")
+        for directory in (mesh.data_directory, tmp_path / "share"):
+            (directory / "host-runs-1.json").unlink()
+        with start_host(mesh, tmp_path / name):
+            wait_for_state(mesh, "running")
+            with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
+                assert ana.get_info().restored_cursor == expected_cursor

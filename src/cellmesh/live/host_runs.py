@@ -10,6 +10,7 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.storage.files import write_private_file
 
 MAX_RUN_COUNT = 100
+UNKNOWN_RUN_ID = "unknown"  # No host has it among its own.
 
 _logger = logging.getLogger(__name__)
 
@@ -19,12 +20,29 @@ class _HostRuns(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+def create_run_list(directory: DataDirectory, share: int) -> None:
+    """Record that `share` has had no host yet."""
+    write_private_file(_get_path(directory, share), msgspec.json.encode(_HostRuns([])))
+
+
+def read_last_run_id(directory: DataDirectory, share: int, is_new_host: bool) -> str | None:
+    """Without a list, as after an upgrade, a new host may be replacing an unrecorded one."""
+    run_ids = _read_run_list(directory, share)
+    if run_ids is None and is_new_host:
+        return UNKNOWN_RUN_ID
+    return run_ids[-1] if run_ids else None
+
+
 def read_run_ids(directory: DataDirectory, share: int) -> list[str]:
-    """Return no ids if the file is missing or unreadable."""
+    return _read_run_list(directory, share) or []
+
+
+def _read_run_list(directory: DataDirectory, share: int) -> list[str] | None:
+    """Return None if the file is missing or unreadable."""
     try:
         return msgspec.json.decode(_get_path(directory, share).read_bytes(), type=_HostRuns).run_ids
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
-        return []
+        return None
 
 
 def record_run_id(directory: DataDirectory, share: int, run_id: str) -> None:

@@ -14,6 +14,7 @@ import msgspec
 
 from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.errors import InputError
+from cellmesh.live.host_runs import create_run_list
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
@@ -168,6 +169,8 @@ def write_mesh(directory: DataDirectory, mesh: StoredMesh) -> None:
         sync_directory(scenario_directory)
         write_private_file(directory.path / KEYS_NAME, msgspec.json.encode(mesh.keys))
         write_private_file(directory.path / TIME_NAME, TimeCheckpoint.encode_time(0))
+        for share in range(1, mesh.manifest.share_count):
+            create_run_list(directory, share)
         write_private_file(directory.manifest_path, msgspec.json.encode(mesh.manifest))
         (directory.path / CREATION_MARKER_NAME).unlink(missing_ok=True)
     except OSError as error:

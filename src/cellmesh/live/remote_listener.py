@@ -11,7 +11,7 @@ from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.live.accepting import accept_stream
 from cellmesh.live.agent import STOP_TIMEOUT_S
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.host_runs import read_run_ids, record_run_id
+from cellmesh.live.host_runs import read_last_run_id, record_run_id
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
@@ -153,7 +153,7 @@ class RemoteListener:
         assignment = self._create_assignment(join.share, session.nodes)
         # Nodes that ran through another claim restart, because their sessions are superseded.
         assignment.launch_id += f"/{claim_number}"
-        assignment.last_run_id = next(reversed(read_run_ids(self._directory, join.share)), None)
+        assignment.last_run_id = read_last_run_id(self._directory, join.share, join.mesh_id is None)
         session.link.send_message(assignment)
 
     def _find_join_error(self, join: Join) -> str | None:
