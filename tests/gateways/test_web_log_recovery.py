@@ -14,7 +14,7 @@ from cellmesh.gateways.web.sightings import SightingLog
 from tests.gateways.test_web_server import JSON_HEADERS, simulate_reboot
 from tests.support.gateways import get_json, run_gateway, send_request
 from tests.support.live_mesh import wait_until
-from tests.support.stub_node import create_view
+from tests.support.stub_node import create_view, remove_cells
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])
@@ -85,3 +85,36 @@ def test_restored_status_is_shown_once_the_node_is_in_contact(tmp_path, peer_sta
     restored_view = replace(view, status=Cell("old", Version(1, 8, 1), None))
     log.record_views([restored_view, create_view(1, "ana", state=peer_state)], speed=1)
     assert log.sightings[0].status == expected
+
+
+RUNNING_VIEW = create_view(1, "ana")
+STORED_GONE_VIEW = remove_cells(RUNNING_VIEW, "gone", None)
+
+
+def test_gone_report_from_a_backup_does_not_apply_to_a_radio_heard_since(tmp_path, monkeypatch):
+    log = SightingLog(tmp_path / "page.sqlite")
+    log.record_views([RUNNING_VIEW], speed=1)
+    for _ in range(2):
+        log.record_views([STORED_GONE_VIEW], speed=1)
+        log.record_view(STORED_GONE_VIEW, time.monotonic())
+        assert log.sightings[1].state == "catching_up"
+        log = SightingLog(tmp_path / "page.sqlite")
+    later_s = time.time() + 900
+    monkeypatch.setattr(time, "time", lambda: later_s)
+    log.record_views([STORED_GONE_VIEW], speed=1)
+    assert log.sightings[1].state == "gone"
+
+
+def test_new_gone_report_applies_after_one_from_a_backup(tmp_path):
+    log = SightingLog(tmp_path / "page.sqlite")
+    for view in RUNNING_VIEW, STORED_GONE_VIEW, remove_cells(RUNNING_VIEW, "gone", 3):
+        log.record_views([view], speed=1)
+    log.record_views([STORED_GONE_VIEW], speed=1)
+    assert log.sightings[1].state == "gone"
+
+
+def test_stored_gone_report_from_while_no_gateway_ran_applies(tmp_path):
+    for view in RUNNING_VIEW, STORED_GONE_VIEW:
+        log = SightingLog(tmp_path / "page.sqlite")
+        log.record_views([view], speed=1)
+    assert log.sightings[1].state == "gone"

@@ -500,3 +500,17 @@ def test_history_loads_in_bounded_responses_and_a_failure_is_shown(page, stub_no
     expect(page.get_by_text("mayday")).to_be_visible()
     expect(page.get_by_text("newer ones may be missing")).to_be_hidden()
     page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize("state", ["acknowledged", "delivered"])
+def test_restore_does_not_take_the_state_of_a_message_back(page, stub_node, state):
+    with NodeClient(stub_node.data_directory, "base") as node:
+        pending = node.send_message("ben", "evacuate")
+    stub_node.set_message_state(0, state)
+    expect(page.locator("#message-list")).to_contain_text(state.title())
+    stub_node.stop()
+    stub_node.sent_messages[0] = pending
+    stub_node.start()
+    expect(page.locator("#message-list")).to_contain_text(f"Was {state}")
+    stub_node.set_message_state(0, "delivered")
+    expect(page.locator("#message-list")).to_contain_text("✓ Delivered")

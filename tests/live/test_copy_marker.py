@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -154,3 +155,13 @@ def test_copy_without_a_marker_or_file_times_is_detected(birth_time_directory, r
         with contextlib.closing(NodeStore(copy_directory / "1")) as store:
             store.open()
             assert store.get_restored_cursor() == store.get_inbox_size() > 0
+
+
+def test_copy_from_before_the_first_boot_is_detected(birth_time_directory):
+    original, copy = birth_time_directory / "mesh", birth_time_directory / "copy"
+    original.mkdir()
+    (original / "mesh.json").touch()
+    assert boot_store(original / "nodes", 1)[1] is None
+    time.sleep(0.05)  # Longer than a tick of the clock of file times.
+    shutil.copytree(original, copy, ignore=shutil.ignore_patterns("nodes"))
+    assert [boot_store(copy / "nodes", 1)[1] for _ in range(2)] == [0, 0]

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live.copy_marker import (
     CopyMarker,
@@ -72,9 +73,10 @@ class InboxWatermark:
         self.restored_cursor = 0 if self._is_watermark_lost else None
         self._is_copy = False  # Of the stored watermark.
         # Earlier releases wrote no marker, and the earliest no watermark.
-        self._is_unmarked_copy = is_file_copied(
-            self._path if os.path.exists(self._path) else store_directory / DATABASE_NAME
-        )
+        # A node that had not booted before the copy has no file of its own.
+        manifest_path = DataDirectory(store_directory.parent.parent).manifest_path
+        paths = filter(os.path.exists, (self._path, store_directory / DATABASE_NAME))
+        self._is_unmarked_copy = is_file_copied(next(paths, manifest_path))
         self._database_birth_time_s = read_original_birth_time_s(store_directory / DATABASE_NAME)
 
     def is_inbox_intact(self, inbox_id: str, sent_message_ids: Container[str]) -> bool:

@@ -64,7 +64,7 @@ class MessageEntry(Struct, frozen=True):
     delay_warning: str | None = None
     idempotency_key: str | None = None
     sort_key: float = 0  # `timestamp`, unless a step of the clock would reorder the entries.
-    is_unlisted: bool = False  # It reached its final state, but the node no longer lists it.
+    is_unlisted: bool = False  # It reached this state, but the node no longer lists it so.
 
     def is_unfinished(self) -> bool:
         is_direct = not self.recipient.startswith("#")
@@ -210,6 +210,8 @@ class NodeMirror(NodeFollower):
     def _create_sent_entry(self, message: SentMessage, min_sort_key: float) -> MessageEntry:
         entry = create_entry(message, self.locator.node_name)
         if previous := self._entries_by_key.get(entry.key):
+            if _is_state_reverted(previous, entry):
+                return replace(previous, is_unlisted=True)
             sort_key = previous.sort_key
         else:
             sort_key = max(entry.timestamp, min_sort_key)
@@ -253,6 +255,13 @@ class NodeMirror(NodeFollower):
             self._entries_by_key[entry.key] = entry
             self._entries.append(entry)
             self._newest_sort_key = max(self._newest_sort_key, entry.sort_key)
+
+
+def _is_state_reverted(previous: MessageEntry, entry: MessageEntry) -> bool:
+    """A restored node lists the state at the time of its backup."""
+    if previous.state == "delivered":
+        return entry.state != "delivered"
+    return (previous.state, entry.state) == ("acknowledged", "pending")
 
 
 def create_entry(item: SentMessage | InboxMessage | InboxGap, node_name: str) -> MessageEntry:

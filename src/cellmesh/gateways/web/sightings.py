@@ -61,6 +61,7 @@ class Sighting(Struct):
     unverified_position: Position | None = None
     unverified_status_origin: CellOrigin | None = None
     unverified_position_origin: CellOrigin | None = None
+    is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
@@ -88,6 +89,8 @@ def merge_view(
             sighting.heard_offset_s, sighting.is_heard_age_minimum = 0, False
     if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
         sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
+    if view.state == "gone" and previous.is_gone_report_outdated:
+        sighting.state = "catching_up"
     # After its boot, a node shows an owner as alive before it can vouch for every cell.
     if view.display_name:
         sighting.display_name = view.display_name.value
@@ -227,6 +230,7 @@ class SightingLog:
         self._path = path
         self._own_address = own_address
         self.node_boot_ids: tuple[str, ...] = ()  # See `NodeInfo`.
+        self._alive_addresses: set[int] = set()  # In any poll since this log was opened.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -288,6 +292,13 @@ class SightingLog:
             age_s = sightings[address].compute_heard_age_s(time.time(), speed) or uptime_s
             if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
                 sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
+        self._alive_addresses.update(view.address for view in views if view.state == "alive")
+        for view in views:
+            if previous := sightings.get(view.address):
+                is_outdated = self._is_gone_report_outdated(previous, view)
+                sightings[view.address] = msgspec.structs.replace(
+                    previous, is_gone_report_outdated=is_outdated
+                )
         self._merge_views(sightings, views, request_time_s or time.monotonic())
         self.store_changes()
 
@@ -303,6 +314,14 @@ class SightingLog:
             self._store_log()
         except (OSError, sqlite3.Error, InputError) as error:
             logger.warning("Cannot write %s; retrying at the next update: %s", self._path, error)
+
+    def _is_gone_report_outdated(self, previous: Sighting, view: NodeView) -> bool:
+        """A report from the node's disk has no age. This log would have seen a recent one made."""
+        if view.state != "gone" or view.last_heard_s is not None or previous.state == "gone":
+            return False
+        is_followed = previous.is_gone_report_outdated or view.address in self._alive_addresses
+        age_s = previous.compute_heard_age_s(time.time(), self.speed)
+        return is_followed and 0 < age_s * 1e6 < GONE_TIMEOUT_US
 
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
