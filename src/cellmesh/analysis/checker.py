@@ -10,6 +10,7 @@ from cellmesh.analysis.checks.owners import check_owners
 from cellmesh.analysis.checks.stuck import check_stuck_copies
 from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
 from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.history.scenario_hashes import validate_scenario_files
 from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
 from cellmesh.analysis.intervals import SECOND_US
 from cellmesh.analysis.metrics.airtime import measure_airtime
@@ -60,6 +61,7 @@ def check_run(
     """
     results_directory = results_directory or output_directory
     history = History(output_directory)
+    validate_scenario_files(output_directory, history.manifest)
     run = Run(history)
     readers = ReaderPass(run)
     totals = readers.process_readers(job_count)

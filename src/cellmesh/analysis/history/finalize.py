@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from cellmesh.analysis.history.recorder import get_part_path
+from cellmesh.analysis.history.scenario_hashes import hash_scenario_files
 from cellmesh.analysis.history.schema import (
     CHUNK_HEADER_STRUCT,
     COPIES_DIRECTORY_NAME,
@@ -351,6 +352,7 @@ def finalize_history(
         copy_writer.file_count,
         removed_nodes,
         removed_message_count,
+        hash_scenario_files(output_directory),
     )
     (history_directory / MANIFEST_FILE_NAME).write_bytes(
         msgspec.json.format(msgspec.json.encode(manifest))

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from cellmesh.analysis.history.scenario_hashes import validate_scenario_files
 from cellmesh.analysis.history.schema import (
     FORMAT_VERSION,
     HISTORY_DIRECTORY_NAME,
@@ -142,6 +143,7 @@ class History:
         self.frame_rows = _convert_table(self._read_table("frame_rows"))
         self.actions = [Action(**row) for row in self._read_table("actions").to_pylist()]
         self._validate_indexes()
+        validate_scenario_files(output_directory, self.manifest, ["nodes.csv"])
         self._row_groups_by_reader: dict[int, tuple[str, int]] = {}
         for file_index in range(self.manifest.copy_file_count):
             self._index_row_groups(get_copy_table_name(file_index))

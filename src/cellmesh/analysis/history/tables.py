@@ -19,6 +19,7 @@ class Manifest(msgspec.Struct, frozen=True):
     copy_file_count: int
     removed_nodes: tuple[str, ...] = ()
     removed_message_count: int = 0
+    scenario_sha256_by_file: dict[str, str] = {}  # msgspec copies an empty default.
 
 
 TABLE_SCHEMAS: dict[str, pa.Schema] = {

@@ -15,6 +15,8 @@ from msgspec import Struct
 
 from cellmesh.analysis.checker import SUMMARY_FILE_NAME, SUMMARY_FORMAT_VERSION, check_run
 from cellmesh.analysis.details import DETAILS_DIRECTORY_NAME
+from cellmesh.analysis.history.reading import load_manifest
+from cellmesh.analysis.history.scenario_hashes import validate_scenario_files
 from cellmesh.analysis.history.schema import (
     HISTORY_DIRECTORY_NAME,
     MANIFEST_FILE_NAME,
@@ -169,6 +171,8 @@ def load_results(output_directory: Path, results_directory: Path | None = None) 
                 check_run(output_directory, results_directory=Path(directory))
                 return load_results(output_directory, Path(directory))
         summary = msgspec.convert(fields, Summary)
+    if history_path.exists():
+        validate_scenario_files(output_directory, load_manifest(output_directory))
     scenario = load_written_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
     names = {escape_formula(node.name): node.name for node in scenario.nodes}
     names = {escaped: name for escaped, name in names.items() if escaped != name}
