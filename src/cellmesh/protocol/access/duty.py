@@ -30,6 +30,10 @@ class AirtimeBudget:
         self._updated_us = 0
         self._initial_us = self._balance_us
         self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
+        spare_us = max(0, self._capacity_us - self._frame_balance_us)
+        max_jitter_us = min(grid.airtimes_us[SlotKind.TURN], spare_us) // 2
+        self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
+        self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
         # Then the record has no margin for unsynced frames, so the next frame needs a sync.
         self.is_record_exact = (
             context.radio.max_duty_cycle >= 1 and self._balance_us <= self._frame_balance_us
@@ -39,6 +43,11 @@ class AirtimeBudget:
         """Call this on proof of a lost disk, whose sessions may have spent that balance."""
         balance_us = max(0, self.get_balance_us(now_us) - self._initial_us)
         self._balance_us, self._updated_us, self._initial_us = balance_us, now_us, 0
+
+    def draw_turn_jitter(self) -> None:
+        """Limited relays have one period, so two that share a colour would collide in each turn."""
+        if self._max_jitter_us:
+            self.turn_jitter_us = round(self._context.rng.random() * self._max_jitter_us)
 
     def get_balance_us(self, now_us: int) -> float:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)

@@ -74,6 +74,7 @@ class SlotGrid:
         # The time between a relay's turns, which a legal duty cycle limit can extend beyond a lap.
         limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
         self.turn_interval_us = max(self.lap_us, limited_us)
+        self.are_turns_limited = limited_us > self.lap_us
 
     def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
         self.airtimes_us = airtimes_us = {

@@ -88,7 +88,7 @@ class TurnScheduler:
         """Return whether a peer misses this relay's turns, or none has received one yet."""
         missed_counts = map(self.get_missed_count, self.peers)
         # A usage covers one lap, so it seldom confirms turns that a duty cycle limit makes rare.
-        is_confirmed = self._is_claim_confirmed or self._grid.turn_interval_us > self._grid.lap_us
+        is_confirmed = self._is_claim_confirmed or self._grid.are_turns_limited
         return (
             bool(self.peers)
             and not self._is_colour_fixed

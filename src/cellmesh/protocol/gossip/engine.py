@@ -427,8 +427,9 @@ class Gossip:
         if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
             self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
-            return
-        if is_probe:
+            if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
+                frame = self._build_liveness_turn(slot, now_us)
+        elif is_probe:
             frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
@@ -460,6 +461,8 @@ class Gossip:
         if self._state.owner.is_ended:
             return airtimes_us[kind]
         balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
+        if self.relay is not None:
+            balance_us += self._budget.turn_jitter_us
         # A radio's turns may reach no relay, so it can use one window between any two of them.
         has_free_window = kind is SlotKind.WINDOW and self._has_free_window
         if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
@@ -573,6 +576,7 @@ class Gossip:
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
+        self._budget.draw_turn_jitter()
         self._update_peers(relay, now_us)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
@@ -610,6 +614,17 @@ class Gossip:
         # Among many relays, a colour that seems free is one whose senders collide here.
         may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
+        return form, body
+
+    def _build_liveness_turn(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
+        form, radio = HeaderForm.WITH_SESSION, self._context.radio
+        body = self._envelope.create_body(form, slot)
+        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
+        reserved_bits = 8 * (self.grid.get_size_bytes(slot) - radio.get_max_size_bytes(balance_us))
+        if not self._liveness.add_urgent_set(body, reserved_bits, now_us):
+            return None
+        self._turns.note_sent_turn(slot)
         return form, body
 
     def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:

@@ -13,6 +13,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, MIN_CATCH_UP_US, Re
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.gossip.expiry_risks import ExpiryRisks
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -75,10 +76,12 @@ class Liveness:
         self._context = context
         self._clock = clock
         self._replica = replica
-        self.set_report_interval(get_slot_grid(context.network).cycle_us)
+        self._grid = get_slot_grid(context.network)
+        self.set_report_interval(self._grid.cycle_us)
         self.relay_count = 0  # The other relays that this node hears.
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
+        self._sent_steps: NDArray[np.int64] | None = None  # Of the last turn, if its set is exact.
 
     def set_report_interval(self, interval_us: int) -> None:
         catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * interval_us
@@ -110,6 +113,11 @@ class Liveness:
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
+        if self._grid.are_turns_limited:
+            is_added = self._add_exact_set(body, steps, reserved_bits)
+            self._sent_steps = steps if is_added else None
+            if is_added:
+                return
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
@@ -133,6 +141,22 @@ class Liveness:
                 return
             part_count *= 2
 
+    def add_urgent_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
+        """Add an exact set if it renews evidence that expires soon; return whether it is added."""
+        if self._sent_steps is None:
+            return False
+        steps = self._compute_steps(now_us)
+        # Readers count the timeout of an owner without evidence from their boot.
+        sent_steps = np.full(MAX_NODE_COUNT, self._clock.offset_us // LIVENESS_STEP_US)
+        sent_steps[: len(self._sent_steps)] = np.maximum(self._sent_steps, sent_steps[0])
+        sent_steps = sent_steps[: len(steps)]
+        is_expiring = sent_steps <= body.origin.time_us // LIVENESS_STEP_US - MAX_AGE_STEPS
+        if not (is_expiring & (steps > sent_steps)).any():
+            return False
+        if is_added := self._add_exact_set(body, steps, reserved_bits):
+            self._sent_steps = None  # The next turn is a whole one, so that messages do not starve.
+        return is_added
+
     def add_window_set(self, body: FrameBody, now_us: int) -> None:
         """Add the newest set of all owners that fits into the free bits of `body`, if any."""
         steps, frame_step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US
@@ -144,6 +168,14 @@ class Liveness:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
         return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
+
+    def _add_exact_set(self, body: FrameBody, steps: NDArray[np.int64], reserved_bits: int) -> bool:
+        """Add a set with the age of every owner; return whether it fits.
+
+        Where turns are minutes apart, evidence that each hop dates to an older step expires.
+        """
+        step = max(0, body.origin.time_us // LIVENESS_STEP_US - 1)
+        return self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
