@@ -1,12 +1,13 @@
 """Relays that are in range of each other, but do not receive each other's turns."""
 
 import math
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
 
 
 def start_line(names, seed=1, other_pairs=()):
@@ -51,3 +52,31 @@ def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
     mesh.advance(600)
     mesh.set_link_blocked("east", "west", True)
     mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)
+
+
+def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeaters():
+    """The repeaters send with 14 dB more, so "far" hears them at 3 dB, and they miss it by 11."""
+    repeaters, (base, near, far) = range(3), range(3, 6)
+    nodes = [
+        Node(f"peak-{index}", NodeKind.REPEATER, 45 + index / 50, -120, 15, 36, ())
+        for index in repeaters
+    ] + [
+        Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",))
+        for name in ("base", "near", "far")
+    ]
+    margins_db = {(near, far): 7} | {
+        (repeater, other): -11 if other == far else 25
+        for repeater in repeaters
+        for other in range(repeater + 1, len(nodes))
+    }
+    links = tuple(
+        Link(*pair, 153.5 - margins_db.get(pair, -math.inf))
+        for pair in combinations(range(len(nodes)), 2)
+    )
+    mesh = Simulation(RunSetup(Scenario("peaks", Settings(), tuple(nodes), links=links)))
+    mesh.advance(400)
+    mesh.apply_action("partition", [far])
+    mesh.advance(300)
+    mesh.apply_action("heal")
+    mesh.send_message(far, "base", "help")
+    mesh.wait_until(lambda: read_texts(mesh, base) == ["help"], 120)

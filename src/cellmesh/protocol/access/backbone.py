@@ -17,6 +17,7 @@ HOP_COST = 1  # The unit. A link costs 11 at a margin of 4 dB, 37 at 2 dB and 61
 RADIO_COST = 8  # For a parent that is a radio: a repeater at 5 dB is better.
 RECRUIT_COST = 20  # For a parent that does not relay yet: a repeater at 3 dB is better.
 BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB is worse.
+ONE_WAY_COST = 6  # For each dB below 0, without echoes: from -4 dB, a radio at 5 dB is better.
 HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
 MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
@@ -245,11 +246,14 @@ class Backbone:
     def _compute_link_cost(self, neighbour: Neighbour) -> int:
         """The cost follows the margin in the weaker direction."""
         margin_db, power_dbm = neighbour.margin_db, self._context.provisioning.max_tx_power_dbm
-        margin_db -= self._interference_db
         if neighbour.route is not None:
             margin_db -= max(0, neighbour.route.tx_power_dbm - power_dbm)
-        shortfall_db = max(0, GOOD_MARGIN_DB - margin_db) + neighbour.failure_count
-        return HOP_COST + round(min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db)
+        shortfall_db = max(0, GOOD_MARGIN_DB + self._interference_db - margin_db)
+        shortfall_db += neighbour.failure_count
+        cost = min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db
+        # The estimate takes all weak links to the cap, but one below 0 dB fails in idle slots too.
+        cost += ONE_WAY_COST * max(0, -margin_db) * self._interference_db / MAX_INTERFERENCE_DB
+        return HOP_COST + round(cost)
 
     def _find_best_route(
         self, neighbours: dict[int, Neighbour], default_route: Route | None, now_us: int
