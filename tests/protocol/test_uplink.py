@@ -6,6 +6,7 @@ from cellmesh.node.writes import TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
+from cellmesh.protocol.wire.envelope import FORM_SHIFT, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Shutdown
 from tests.support.detached_node import DetachedNode
@@ -150,3 +151,31 @@ def test_pending_messages_leave_windows_for_a_notice_that_exceeds_a_report(start
         mesh.send_message(radio, "#all", create_raw_text(190, index))
     mesh.apply_action("shutdown", [radio])
     mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 120)
+
+
+def test_repeated_announcements_do_not_delay_the_requests_for_mail(start_mesh):
+    """Each announcement costs a whole token, and a row that acknowledges it is no echo."""
+    ana = DetachedNode(start_mesh(), "ana")
+    ana.reboot()
+    gossip = ana.node._gossip
+    slot = gossip.grid.find_slot(SlotKind.REPORT, ana.wait_for_slot())
+    for _ in range(2):
+        assert gossip.uplink.build_report(slot, True, ana.now_us)
+    ana.state.acknowledge_entry(ana.state.owner.session)
+    gossip._repair.request_own_topics()
+    assert gossip.uplink.draw_extra_slot(slot, ana.now_us) is not None
+
+
+def test_windows_of_a_radio_that_hears_no_node_show_its_clock(start_mesh):
+    """A neighbour on a later clock can open no other header, and so does not answer."""
+    ana = DetachedNode(start_mesh(), "ana")
+    ana.reboot()
+    ana.node.send_message(0, "ben", "help")
+    ana.advance(180)
+    grid = ana.node._gossip.grid
+    forms = {
+        int.from_bytes(transmission.payload[:2]) >> FORM_SHIFT
+        for mesh_us, transmission in ana.transmissions
+        if grid.get_kind(grid.find_next_slot(mesh_us)) is SlotKind.WINDOW
+    }
+    assert HeaderForm.WITH_CLOCK in forms

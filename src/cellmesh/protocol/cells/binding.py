@@ -7,7 +7,6 @@ same value. If exactly one of its sessions is missing or outdated, it can also s
 
 import hashlib
 import struct
-from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
 from operator import mul
@@ -35,7 +34,7 @@ class SessionTable:
         self._sessions: dict[int, Session] = {}
         self._ids = [0] * MAX_NODE_COUNT
         self._lineages = [0] * MAX_NODE_COUNT
-        self._candidate_ids: dict[int, deque[tuple[int, int]]] = {}  # (session id, salt)
+        self._candidate_ids: dict[int, list[tuple[int, int]]] = {}  # (session id, salt)
 
     def set_session(self, session: Session) -> None:
         self._sessions[session.owner] = session
@@ -78,8 +77,9 @@ class SessionTable:
             inverse = pow(id_coefficient, -1, SESSION_ID_MODULUS)
             id_error = (error - lineage_coefficient * lineage_error) * inverse
             session_id = (self._ids[owner] + id_error) % SESSION_ID_MODULUS
-            candidate_ids = self._candidate_ids.setdefault(owner, deque(maxlen=MAX_CANDIDATE_COUNT))
+            candidate_ids = self._candidate_ids.setdefault(owner, [])
             if any(each == session_id and other != salt for each, other in candidate_ids):
                 return Session(owner, epoch, session_id, history_id)
             candidate_ids.append((session_id, salt))
+            del candidate_ids[:-MAX_CANDIDATE_COUNT]  # A deque would take 760 bytes for each owner.
         return None

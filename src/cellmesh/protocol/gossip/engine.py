@@ -557,6 +557,11 @@ class Gossip:
         ):
             if window.are_turns_lost:  # They were the only path for its subtree's evidence.
                 self._liveness.add_window_set(frame[1], now_us)
+            # A root without a neighbour may be on another clock, and its turns may all collide.
+            is_isolated = self._backbone.is_root and self._backbone.get_parent() is None
+            extra_bits = 8 * (HeaderForm.WITH_CLOCK.size_bytes - frame[0].size_bytes)
+            if is_isolated and frame[1].free_bits >= extra_bits:
+                return HeaderForm.WITH_CLOCK, frame[1]
             return frame
         if relay is None:
             return None

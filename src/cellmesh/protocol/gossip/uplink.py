@@ -92,6 +92,7 @@ class Uplink:
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
         self._has_boot_token = True
+        self._has_announcement_debt = False  # Tokens were spent on a restart that has no answer.
         self._parent_parity_us = 0  # When the parent last sent session parity.
 
     def note_turn(self, origin: FrameOrigin, has_parity: bool, now_us: int) -> None:
@@ -141,6 +142,10 @@ class Uplink:
         if self._repair.has_progress:
             self._repair.has_progress, self._repair.unanswered_count = False, 0
             self.add_token()
+        if self._has_announcement_debt and not self._is_restart_unannounced():
+            # A row or a digest that acknowledges the session is an answer too, like an echo.
+            self._has_announcement_debt = False
+            self._token_us = min(self._token_us, now_us - self._mail_cost_us)
         if (
             self._is_parity_request_due(now_us)
             or (
@@ -392,6 +397,7 @@ class Uplink:
             return None
         if is_extra:
             self._spend_token(now_us, has_mail)
+            self._has_announcement_debt |= self._is_restart_unannounced()
             if is_due:
                 self._retry_us = (
                     now_us + SPREAD_ROUNDS * self._grid.round_us if receipts else NEVER_US
