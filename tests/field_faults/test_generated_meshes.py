@@ -25,12 +25,11 @@ def test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report(tmp_pa
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-burst-drains-slowly.md")
 def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     scenario = generate_scenario(GeneratorSettings(56, repeater_count=8, duration_s=3000))
+    start_s = scenario.settings.warmup_s + 100  # The summary omits the messages of the warm-up.
     messages = tuple(
-        Message(700 + number, sender, scenario.nodes[8].name, f"copy {number}")
+        Message(start_s + number, sender, scenario.nodes[8].name, f"copy {number}")
         for number in range(8)
         for sender in range(9, 64)
     )
     mesh = Simulation(RunSetup(replace(scenario, messages=messages, events=())), tmp_path)
-    delay_s = mesh.finish().summary["message_delay_s"]["p99"]
-    assert delay_s is not None
-    assert delay_s <= 600
+    assert mesh.finish().summary["message_delay_s"]["p99"] <= 600
