@@ -298,3 +298,11 @@ def test_restore_of_one_node_changes_the_inbox_id_if_it_loses_a_key(live_mesh, t
     with live_mesh.connect("ana") as ana:
         assert len(ana.list_sent_messages()) == 1
         assert (ana.get_info().inbox_id != inbox_id) == bool(lost_key)
+
+
+def test_received_at_that_is_not_finite_does_not_bypass_the_cursor_checks(live_mesh):
+    replace_inbox(live_mesh)
+    arguments = ["--data-directory", str(live_mesh.data_directory), "--node", "ben", "--after", "1"]
+    for command, value in [("inbox", "nan"), ("inbox", "inf"), ("watch", "nan")]:
+        result = CliRunner().invoke(main, [command, *arguments, "--after-received-at", value])
+        assert (result.exit_code, "must be finite" in result.output) == (2, True)

@@ -165,6 +165,7 @@ class NodeClient(_ConnectionOwner):
         With `after_received_at`, the request is refused unless the entry at `after_cursor` has
         that `received_at`, which proves that the inbox is still the one that was read.
         """
+        _validate_received_at(after_received_at)
         items: list[InboxItem] = []
         while True:
             request = requests.ReadInbox(after_cursor, after_received_at=after_received_at)
@@ -187,6 +188,7 @@ class NodeClient(_ConnectionOwner):
         `CellWrite` for each write of this node and each change of its state. `after_received_at`
         is as for `read_inbox`.
         """
+        _validate_received_at(after_received_at)
         connection = self._connect()
         try:
             connection.send_request(
@@ -214,3 +216,9 @@ class NodeClient(_ConnectionOwner):
 
     def _send_request(self, request: requests.NodeRequest, result_type: type[T]) -> T:
         return cast(T, self._connection.send_request(request, result_type))
+
+
+def _validate_received_at(after_received_at: float | None) -> None:
+    """JSON would encode NaN or infinity as null, which disables the node's check."""
+    if after_received_at is not None and not math.isfinite(after_received_at):
+        raise RequestRefusedError(f"{after_received_at=} must be finite")

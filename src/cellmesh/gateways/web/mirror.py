@@ -101,6 +101,7 @@ class NodeMirror(NodeFollower):
         self._entries_by_key: dict[str, MessageEntry] = {}
         self._newest_sort_key = 0.0
         self._inbox_sort_key = 0.0  # The highest in the present inbox.
+        self._replaced_entries: dict[str, MessageEntry] = {}  # Received; not in the present inbox.
         self._entries_path = locator.get_state_path("page-messages", "json")
         stored = read_state_file(self._entries_path, StoredEntries, "lost messages are not listed")
         self._stored_entries = stored.entries if stored else ()
@@ -189,6 +190,11 @@ class NodeMirror(NodeFollower):
         elif isinstance(change, InboxMessage | InboxGap):
             if change.cursor == 1:  # A restored inbox may start before the entries that are shown.
                 self._inbox_sort_key = 0
+                self._replaced_entries = {
+                    key: entry
+                    for key, entry in self._entries_by_key.items()
+                    if entry.state == "received"
+                }
             is_new = change.cursor > self._initial_cursor
             self._add_inbox_item(change, newest_sort_key if is_new else self._inbox_sort_key)
 
@@ -200,12 +206,31 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
-        entry = create_entry(item, self.locator.node_name)
-        if previous := self._entries_by_key.get(entry.key):  # A replaced disk got it again.
+        if previous := self._entries_by_key.get(get_inbox_key(item)):  # A replaced disk had it.
+            self._replaced_entries.pop(previous.key, None)
             self._inbox_sort_key = max(self._inbox_sort_key, previous.sort_key)
         else:
-            self._inbox_sort_key = max(entry.timestamp, min_sort_key)
+            self._inbox_sort_key = max(item.received_at, min_sort_key)
+            if isinstance(item, InboxMessage):
+                item = self._mark_order(item, self._inbox_sort_key)
+            entry = create_entry(item, self.locator.node_name)
             self._add_entry(replace(entry, sort_key=self._inbox_sort_key))
+
+    def _mark_order(self, message: InboxMessage, sort_key: float) -> InboxMessage:
+        """The node's marks do not cover the messages of a replaced disk, which stand above."""
+        session, _, number = message.message_id.rpartition("-")
+        is_order_unknown = False
+        for entry in self._replaced_entries.values():
+            if entry.sender != message.sender or entry.sort_key > sort_key:
+                continue
+            other_session, _, other_number = entry.key.rpartition("-")
+            if other_session != session:
+                is_order_unknown |= message.sent_at is None or message.sent_at < entry.timestamp
+            elif int(other_number) > int(number):
+                return replace(message, is_late=True, is_order_unknown=False)
+        if is_order_unknown and not message.is_late:
+            return replace(message, is_order_unknown=True)
+        return message
 
     def _create_sent_entry(self, message: SentMessage, min_sort_key: float) -> MessageEntry:
         entry = create_entry(message, self.locator.node_name)
