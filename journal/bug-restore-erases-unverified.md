@@ -5,7 +5,8 @@
   from an earlier backup, the page, its log and the exports had only "all clear" and the old position.
 - **Cause:** The log stored no version for an unverified value, so any cell that the node listed replaced it.
 - **Fix:** The log stores the version, and the node's boot in which it was listed. An earlier cell of the same session never
-  replaces it. Nor does one of another session without a higher epoch, if the node's `boot_ids` lack that boot.
+  replaces it. Nor does one of another session without a higher epoch, if the node has booted since it last listed the value.
+- **Wrong guess:** That a restored node's `boot_ids` lack that boot. A tester of the fix used a backup of the running node.
 - **Rejected:** Comparing epochs always. A wiped radio's last status can have a lower epoch than its earlier one.
 - **Unchanged:** For the same reason, a restored node's cell of an earlier session is still listed as unverified beside a later
   verified one. The label says that it may be outdated. Within one session, an earlier position is now omitted, as a status was.

@@ -7,5 +7,9 @@
 - **Fix:** A report from the disk has no age. If the gateway has seen the radio alive, and no gone report since, the log has it as
   `catching_up` until 15 minutes after it was last heard, or until a report with an age.
 - **Limit:** A gateway that started after the restore believes the node, since the radio may have shut down while none ran.
-- **Cost:** If the node is killed between a gone report and the gateway's reading of it, the page shows that up to 15 minutes late.
+- **Regression, found by a tester of the fix:** A plain restart also loses the age, so a report that no poll had seen counted as
+  a backup's. A report in the stream, and a boot that the gateway missed, now make it believe the node:
+  `tests/gateways/test_web_stored_gone_report.py`.
+- **Cost:** If the node is killed between making a gone report and streaming it, and then hears no other, the page shows the
+  report up to 15 minutes late.
 - **Test:** `test_gone_report_from_a_backup_does_not_apply_to_a_radio_heard_since` in `tests/gateways/test_web_log_recovery.py`.

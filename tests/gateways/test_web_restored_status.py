@@ -70,3 +70,15 @@ def test_status_from_after_a_wipe_replaces_the_logged_one(tmp_path):
         mesh.run_drill("kill", "ana")
         mesh.run_drill("start", "ana")
         wait_for_status("need help")
+
+
+def test_status_from_the_mirror_replaces_the_logged_one(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"), mesh.connect("ana") as ana:
+            ana.set_status("all clear")
+            with run_gateway("web", mesh.data_directory, "ana") as gateway:
+                assert read_page_radios(gateway)["ana"]["status"] == "all clear"
+            ana.set_status("need help")
+        with run_gateway("web", mesh.data_directory, "ana") as gateway:
+            assert read_page_radios(gateway)["ana"]["status"] == "need help"

@@ -130,3 +130,40 @@ def test_restore_of_the_whole_directory_shows_no_earlier_status(tmp_path):
         write_cells(mesh, "need help", 39.38)
         restore_backup(mesh, tmp_path / "backup")
         assert read_cells(mesh)[0] != "all clear"
+
+
+def test_restore_keeps_a_manual_value_from_after_the_backup(tmp_path):
+    with LiveMesh(tmp_path, speed=20) as mesh:
+        backup_path = copy_running_database(mesh, tmp_path / "backup")
+        with mesh.connect("ana") as ana:
+            ana.set_telemetry(7, 20)
+        replace_database(mesh, backup_path)
+        with mesh.connect("ana") as ana:
+            wait_until(lambda: ana.get_info().uptime_s > 300)  # Two periodic writes were due.
+            assert ana.get_node("ana").telemetry.value.battery_percent == 7
+
+
+def test_restore_keeps_a_release_from_after_the_backup(tmp_path):
+    with LiveMesh(tmp_path, speed=20) as mesh:
+        with mesh.connect("ana") as ana:
+            ana.set_telemetry(7, 20)
+            backup_path = copy_running_database(mesh, tmp_path / "backup")
+            ana.release_cell("telemetry")
+        replace_database(mesh, backup_path)
+        with mesh.connect("ana") as ana:
+            wait_until(lambda: ana.get_info().uptime_s > 300)
+            assert ana.get_node("ana").telemetry.value.battery_percent != 7
+
+
+def test_write_that_was_pending_in_the_backup_is_not_called_superseded(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        with mesh.connect("ana") as ana:
+            write = ana.set_status("all clear")
+            backup_path = copy_running_database(mesh, tmp_path / "backup")
+            mesh.run_drill("heal")
+            assert ana.wait_for_cell(write, TIMEOUT_S).state == "acknowledged"
+            ana.set_status("need help")
+        replace_database(mesh, backup_path)
+        with mesh.connect("ana") as ana:
+            assert ana.get_cell_state(write) == "unknown"

@@ -94,6 +94,7 @@ class NodeInfo(Struct, frozen=True):
     restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
     migrated_inbox: tuple[str, int] | None = None  # `inbox_id` and last cursor under dd29bf4.
     boot_ids: tuple[str, ...] = ()  # Of this disk's last 64 boots, oldest first.
+    recovered_cells: tuple[CellName, ...] = ()  # At this boot, from after a restored database.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

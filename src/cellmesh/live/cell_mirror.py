@@ -5,18 +5,23 @@ A restored database gets the later writes from it, so the node neither shows nor
 
 import logging
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from pathlib import Path
 
 import msgspec
 
+from cellmesh.client.model import CellName
 from cellmesh.errors import InputError
+from cellmesh.live.views import CELL_NAMES
 from cellmesh.protocol.cells.mirrored_records import CELL_KEY_PREFIXES, MIRROR_KEY_PREFIX
+from cellmesh.protocol.cells.owner import WRITE_KEY_PREFIX
+from cellmesh.protocol.entries import CellWrite
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
+_MANUAL_CELLS_KEY = "client-api/manual-cells"
 
 _logger = logging.getLogger(__name__)
 
@@ -40,18 +45,47 @@ def _compute_checksum(records: dict[str, bytes]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(records))
 
 
+def _read_stamp(records: Mapping[str, bytes], kind: int) -> int | None:
+    """Return None if `records` have no write of `kind`, or are of another protocol."""
+    try:
+        return msgspec.msgpack.decode(records[f"{WRITE_KEY_PREFIX}{kind}"], type=CellWrite).stamp
+    except (KeyError, msgspec.DecodeError):
+        return None
+
+
 class CellMirror:
     def __init__(
-        self, store_directory: Path, database_id: str, stored_records: Mapping[str, bytes]
+        self,
+        store_directory: Path,
+        database_id: str,
+        stored_records: Mapping[str, bytes],
+        manual_cells: Set[str] = frozenset(),
     ) -> None:
         self._path = _get_path(store_directory)
         self._database_id = database_id
         self._records = {
             key: value for key, value in stored_records.items() if key.startswith(CELL_KEY_PREFIXES)
         }
+        self.manual_cells = set(manual_cells)
+        self.recovered_cells: list[CellName] = []  # Of which the file has a later write.
 
     def read_records(self) -> dict[str, bytes]:
-        """Return the records for the protocol's boot; none if the file is of another database."""
+        """Return the records for the protocol's boot, and update the attributes from the file."""
+        records = self._read_file()
+        manual_record = records.pop(_MANUAL_CELLS_KEY, None)
+        for kind, cell in CELL_NAMES.items():
+            stamp, stored_stamp = _read_stamp(records, kind), _read_stamp(self._records, kind)
+            if stamp is None or (stored_stamp is not None and stamp < stored_stamp):
+                continue
+            if stamp != stored_stamp:
+                self.recovered_cells.append(cell)
+            if manual_record is not None:  # A release changes it without a write.
+                self.manual_cells -= {cell}
+                self.manual_cells |= {cell} & set(msgspec.json.decode(manual_record))
+        return {MIRROR_KEY_PREFIX + key: value for key, value in records.items()}
+
+    def _read_file(self) -> dict[str, bytes]:
+        """Return no records if the file is of another database."""
         try:
             contents = self._path.read_bytes()
             mirror = decode_versioned_json(self._path, contents, _MirrorFile, FORMAT_VERSION)
@@ -64,17 +98,19 @@ class CellMirror:
             return {}
         except InputError as error:
             raise StoreError(str(error)) from error
-        if mirror.database_id != self._database_id:
-            return {}
-        return {MIRROR_KEY_PREFIX + key: value for key, value in mirror.records.items()}
+        return mirror.records if mirror.database_id == self._database_id else {}
 
-    def write_records(self, records: Mapping[str, bytes | None]) -> None:
+    def write_records(
+        self, records: Mapping[str, bytes | None], manual_cells: Set[str] = frozenset()
+    ) -> None:
         """Call after the database has committed `records`, and before a client can read them."""
         changes = {key: data for key, data in records.items() if key.startswith(CELL_KEY_PREFIXES)}
-        if not changes:
+        if not changes and manual_cells == self.manual_cells:
             return
+        self.manual_cells = set(manual_cells)
         self._records = {key: data for key, data in {**self._records, **changes}.items() if data}
-        mirror = _MirrorFile(self._database_id, self._records, _compute_checksum(self._records))
+        mirrored = self._records | {_MANUAL_CELLS_KEY: msgspec.json.encode(sorted(manual_cells))}
+        mirror = _MirrorFile(self._database_id, mirrored, _compute_checksum(mirrored))
         try:
             write_private_file(self._path, msgspec.json.encode(mirror))
         except OSError as error:  # An outdated file replaces no later write.

@@ -39,7 +39,7 @@ class CellStates:
         return writes
 
     def record_store(self, event: CellStored, is_of_boot: bool = False) -> None:
-        """With `is_of_boot`, the value is from this disk, even if a crash has lost its record."""
+        """A value `is_of_boot` is the mirror's, or this disk's even if a crash lost its record."""
         cell, version = CELL_NAMES[event.copy.kind], get_version(event.copy)
         writes = self._writes[cell]
         index = next(reversed(writes), 0)
@@ -48,7 +48,8 @@ class CellStates:
             self._add_version(current, version)
             self._set_write(cell, index, current)
             return
-        if event.origin and current and not (current.acknowledged_count or is_of_boot):
+        is_of_this_disk = is_of_boot and cell not in self._store.get_recovered_cells()
+        if event.origin and current and not (current.acknowledged_count or is_of_this_disk):
             # The node has adopted a write from a lost disk, which alone knew the outcome.
             self._set_write(cell, index, None)
         origins = [get_version(event.origin)] if event.origin else []

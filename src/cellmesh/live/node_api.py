@@ -169,6 +169,7 @@ class NodeApi:
             restored_cursor=self._store.get_restored_cursor(),
             migrated_inbox=self._store.settings.migrated_inbox,
             boot_ids=self._store.settings.boot_ids,
+            recovered_cells=self._store.get_recovered_cells(),
         )
 
     def _resolve_recipient(self, recipient: str) -> str:

@@ -9,7 +9,7 @@ from typing import get_args
 
 import msgspec
 
-from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMessage
+from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellName, MessageState, SentMessage
 from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.live.messages import WriteId
@@ -80,8 +80,11 @@ class NodeStore(SqliteStore):
         self._verify_contents(self, records, self.settings.inbox_id)
         if not records:
             self.settings.database_id = secrets.token_hex(8)
-        self._cell_mirror = CellMirror(self._directory, self.settings.database_id, records)
+        self._cell_mirror = CellMirror(
+            self._directory, self.settings.database_id, records, self.settings.manual_cells
+        )
         records |= self._cell_mirror.read_records()
+        self.settings.manual_cells = set(self._cell_mirror.manual_cells)
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
@@ -137,6 +140,9 @@ class NodeStore(SqliteStore):
         cursor = self.get_inbox_size()
         self._watermark.record_cursor(self.settings.inbox_id, cursor, self._keyed_message_id)
         return cursor
+
+    def get_recovered_cells(self) -> tuple[CellName, ...]:
+        return tuple(self._cell_mirror.recovered_cells)
 
     def get_max_reused_cursor(self) -> int:
         return self._watermark.max_reused_cursor
@@ -204,7 +210,7 @@ class NodeStore(SqliteStore):
         self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
     ) -> None:
         super()._commit(records, inbox)
-        self._cell_mirror.write_records(records)
+        self._cell_mirror.write_records(records, self.settings.manual_cells)
 
     def _find_keyed_message_id(self) -> str | None:
         messages = reversed(self.sent_messages.values())

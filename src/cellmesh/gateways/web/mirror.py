@@ -151,7 +151,7 @@ class NodeMirror(NodeFollower):
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         self._initial_cursor = info.inbox_cursor
-        self._sighting_log.node_boot_ids = info.boot_ids
+        self._sighting_log.record_connection(info)
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
         self._poll_views(node, info.speed)
@@ -163,6 +163,8 @@ class NodeMirror(NodeFollower):
         self._poll_views(node, self._sighting_log.speed)
 
     def handle_streamed_view(self, view: NodeView) -> None:
+        if view.state == "gone" and view.last_heard_s is not None:
+            self._sighting_log.record_gone_report(view.address)
         # The node may restart before the next poll, and never show these cells again.
         now_s, speed = time.monotonic(), self._sighting_log.speed
         if newer_view := self._polled_versions.select_newer_cells(view, speed, now_s):

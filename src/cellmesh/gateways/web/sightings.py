@@ -4,14 +4,14 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import Cell, LateCells, NodeView, Position, Version
+from cellmesh.client.model import Cell, LateCells, NodeInfo, NodeView, Position, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -73,7 +73,7 @@ def merge_view(
     view: NodeView,
     speed: float,
     request_time_s: float,
-    boot_ids: Sequence[str] = (),
+    boot_id: str | None = None,
 ) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
     sighting = msgspec.structs.replace(
@@ -109,20 +109,20 @@ def merge_view(
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
-    _merge_unverified_cells(sighting, view, boot_ids)
+    _merge_unverified_cells(sighting, view, boot_id)
     return sighting
 
 
-def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_ids: Sequence[str]) -> None:
+def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_id: str | None) -> None:
     """Keep each value until `view` has a later cell of its kind, since the node may lose it."""
-    cells, boot_id = view.unverified_cells or LateCells(), boot_ids[-1] if boot_ids else None
+    cells = view.unverified_cells or LateCells()
 
     def is_outdated(cell: Cell[Any], origin: CellOrigin | None, logged: Version | None) -> bool:
         if origin is None:  # Earlier releases stored none.
             return view.state != "alive" and cell.version == logged
-        # A wiped owner's later cell can have a lower epoch, so a node with the same disk decides.
-        is_restored = view.state != "alive" and origin.boot_id not in boot_ids
-        if is_restored and cell.version.session_id != origin.version.session_id:
+        # A wiped owner's later cell can have a lower epoch, so the node decides within one boot.
+        may_be_restored = view.state != "alive" and origin.boot_id != boot_id
+        if may_be_restored and cell.version.session_id != origin.version.session_id:
             return cell.version.epoch <= origin.version.epoch
         return _is_earlier_in_session(cell.version, origin.version)
 
@@ -230,7 +230,8 @@ class SightingLog:
         self._path = path
         self._own_address = own_address
         self.node_boot_ids: tuple[str, ...] = ()  # See `NodeInfo`.
-        self._alive_addresses: set[int] = set()  # In any poll since this log was opened.
+        self._alive_addresses: set[int] = set()  # Polled alive, and no gone report since.
+        self._is_status_recovered = False  # The node's own, from after its restored database.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -261,6 +262,20 @@ class SightingLog:
             return sightings
         apply_step = _shift_timestamps if step_s < 0 else _apply_reboot_step
         return {address: apply_step(sighting, step_s) for address, sighting in sightings.items()}
+
+    def record_connection(self, info: NodeInfo) -> None:
+        if self.node_boot_ids and self.node_boot_ids[-1] in info.boot_ids[:-2]:
+            self._alive_addresses.clear()  # A boot that this log missed may have made a report.
+        self.node_boot_ids = info.boot_ids
+        self._is_status_recovered = "status" in info.recovered_cells
+
+    def record_gone_report(self, address: int) -> None:
+        """Call for a new report in the stream. The node may restart before the next poll."""
+        self._alive_addresses.discard(address)
+        sightings = self.sightings
+        if address in sightings and sightings[address].is_gone_report_outdated:
+            sighting = msgspec.structs.replace(sightings[address], is_gone_report_outdated=False)
+            self._state = sightings | {address: sighting}, _read_clock_offset_s()
 
     def record_views(
         self,
@@ -326,6 +341,7 @@ class SightingLog:
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
     ) -> None:
+        boot_id = self.node_boot_ids[-1] if self.node_boot_ids else None
         states = {address: sighting.state for address, sighting in sightings.items()}
         states |= {view.address: view.state for view in views}
         # In contact, the node's status is what others read, so the log must not hide it.
@@ -334,10 +350,12 @@ class SightingLog:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
             is_restored = view.address == self._own_address and _has_restored_status(previous, view)
             newer_view = (
-                msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
+                msgspec.structs.replace(view, status=None)
+                if is_restored and is_isolated and not self._is_status_recovered
+                else view
             )
             sightings[view.address] = merge_view(
-                previous, newer_view, self.speed, request_time_s, self.node_boot_ids
+                previous, newer_view, self.speed, request_time_s, boot_id
             )
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
