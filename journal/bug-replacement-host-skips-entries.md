@@ -20,6 +20,9 @@ from `beee6b0`, which recorded no runs. A missing list counted as "no host yet".
 list, and without a list a host with a new directory counts as a replacement. So does the first host ever of an earlier
 release's share, which costs it the cursor alone.
 
+**A backup from before the first host** has the empty list, as a tester of that fix showed. A copy of it that kept its file times now
+counts as no list: `test_copied_empty_list_of_runs_does_not_prove_that_a_host_is_the_first`.
+
 **Options:** Refusing for any database with an unknown `inbox_id` would miss empty databases, and would
 also refuse after the second restore of one backup, where the watermark is exact. Comparing host names and
 paths would refuse after a rename.

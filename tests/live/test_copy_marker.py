@@ -9,7 +9,9 @@ import time
 
 import pytest
 
+from cellmesh.client.directory import DataDirectory
 from cellmesh.live import inbox_watermark
+from cellmesh.live.host_runs import UNKNOWN_RUN_ID, create_run_list, read_last_run_id
 from cellmesh.live.node_store import NodeStore
 from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.values import MessageId
@@ -165,3 +167,12 @@ def test_copy_from_before_the_first_boot_is_detected(birth_time_directory):
     time.sleep(0.05)  # Longer than a tick of the clock of file times.
     shutil.copytree(original, copy, ignore=shutil.ignore_patterns("nodes"))
     assert [boot_store(copy / "nodes", 1)[1] for _ in range(2)] == [0, 0]
+
+
+def test_copied_empty_list_of_runs_does_not_prove_that_a_host_is_the_first(birth_time_directory):
+    original, copy = (DataDirectory(birth_time_directory / name) for name in ("mesh", "copy"))
+    original.path.mkdir()
+    create_run_list(original, 1)
+    time.sleep(0.05)  # Longer than a tick of the clock of file times.
+    shutil.copytree(original.path, copy.path)
+    assert [read_last_run_id(each, 1, True) for each in (original, copy)] == [None, UNKNOWN_RUN_ID]

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from cellmesh.client.directory import DataDirectory
+from cellmesh.live.copy_marker import is_file_copied
 from cellmesh.storage.files import write_private_file
 
 MAX_RUN_COUNT = 100
@@ -26,11 +27,12 @@ def create_run_list(directory: DataDirectory, share: int) -> None:
 
 
 def read_last_run_id(directory: DataDirectory, share: int, is_new_host: bool) -> str | None:
-    """Without a list, as after an upgrade, a new host may be replacing an unrecorded one."""
+    """After an upgrade, or with a copy of an empty list, a new host may replace an earlier one."""
     run_ids = _read_run_list(directory, share)
-    if run_ids is None and is_new_host:
-        return UNKNOWN_RUN_ID
-    return run_ids[-1] if run_ids else None
+    if run_ids:
+        return run_ids[-1]
+    is_unknown = run_ids is None or is_file_copied(_get_path(directory, share))
+    return UNKNOWN_RUN_ID if is_unknown and is_new_host else None
 
 
 def read_run_ids(directory: DataDirectory, share: int) -> list[str]:
