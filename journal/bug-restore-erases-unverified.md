@@ -5,8 +5,11 @@
   from an earlier backup, the page, its log and the exports had only "all clear" and the old position.
 - **Cause:** The log stored no version for an unverified value, so any cell that the node listed replaced it.
 - **Fix:** The log stores the version, and the node's boot in which it was listed. An earlier cell of the same session never
-  replaces it. Nor does one of another session without a higher epoch, if the node has booted since it last listed the value.
-- **Wrong guess:** That a restored node's `boot_ids` lack that boot. A tester of the fix used a backup of the running node.
+  replaces it. Nor does one of another session without a higher epoch, if the node's `boot_ids` lack that boot, or if the
+  node has booted since and the log saw that session first.
+- **Wrong guesses,** both shown by a tester of the fix: That a restored node always lacks that boot; a backup of the running node has it.
+  And that any boot may count as a restore; that hid a wiped radio's later status.
+- **Limit:** A backup of the running node whose cell is of a session that the log never saw still replaces the value.
 - **Rejected:** Comparing epochs always. A wiped radio's last status can have a lower epoch than its earlier one.
 - **Unchanged:** For the same reason, a restored node's cell of an earlier session is still listed as unverified beside a later
   verified one. The label says that it may be outdated. Within one session, an earlier position is now omitted, as a status was.

@@ -96,7 +96,8 @@ def read_unverified_values(stub_node, gateway):
         (Version(8, 8, 5), ("first", "after the restore"), False),
         (Version(9, 9, 3), ("first", "after the restore"), True),
         (Version(10, 3, 1), ("first", "after the restore"), True),
-        (Version(8, 8, 5), ("first", "second", "after the restore"), False),
+        (Version(1, 7, 5), ("first", "second", "after the restore"), False),  # Of `ALIVE_VIEW`.
+        (Version(1, 3, 1), ("first", "second", "third"), True),  # The owner was wiped.
         (Version(1, 3, 1), ("first", "second"), True),  # The owner was wiped.
     ],
 )

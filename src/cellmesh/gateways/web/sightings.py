@@ -1,10 +1,11 @@
 """The page's own log: the last known values of each radio, kept after its cells are gone."""
 
 import contextlib
+import itertools
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ FORMAT_VERSION = 1
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 MIN_CLOCK_STEP_S = 1
+MAX_SESSION_COUNT = 16
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +63,7 @@ class Sighting(Struct):
     unverified_position: Position | None = None
     unverified_status_origin: CellOrigin | None = None
     unverified_position_origin: CellOrigin | None = None
+    session_ids: tuple[int, ...] = ()  # Of the last statuses and positions, by first appearance.
     is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
@@ -73,7 +76,7 @@ def merge_view(
     view: NodeView,
     speed: float,
     request_time_s: float,
-    boot_id: str | None = None,
+    boot_ids: Sequence[str] = (),
 ) -> Sighting:
     """Return `previous` with every value that is readable in `view` replaced."""
     sighting = msgspec.structs.replace(
@@ -109,20 +112,29 @@ def merge_view(
     if view.telemetry:
         sighting.battery_percent = view.telemetry.value.battery_percent
         sighting.temperature_c = view.telemetry.value.temperature_c
-    _merge_unverified_cells(sighting, view, boot_id)
+    _merge_unverified_cells(sighting, view, boot_ids)
     return sighting
 
 
-def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_id: str | None) -> None:
+def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_ids: Sequence[str]) -> None:
     """Keep each value until `view` has a later cell of its kind, since the node may lose it."""
-    cells = view.unverified_cells or LateCells()
+    cells, boot_id = view.unverified_cells or LateCells(), boot_ids[-1] if boot_ids else None
+    for each in view.status, view.position, cells.status, cells.position:
+        if each and each.version.session_id not in sighting.session_ids:
+            session_ids = (*sighting.session_ids, each.version.session_id)
+            sighting.session_ids = session_ids[-MAX_SESSION_COUNT:]
 
     def is_outdated(cell: Cell[Any], origin: CellOrigin | None, logged: Version | None) -> bool:
         if origin is None:  # Earlier releases stored none.
             return view.state != "alive" and cell.version == logged
-        # A wiped owner's later cell can have a lower epoch, so the node decides within one boot.
-        may_be_restored = view.state != "alive" and origin.boot_id != boot_id
-        if may_be_restored and cell.version.session_id != origin.version.session_id:
+        # A wiped owner's later cell can have a lower epoch, so this needs evidence of a restore.
+        # A backup of the running node has the boot, but lists a session that this log saw earlier.
+        earlier_ids = itertools.takewhile(origin.version.session_id.__ne__, sighting.session_ids)
+        is_restored = origin.boot_id not in boot_ids or (
+            origin.boot_id != boot_id and cell.version.session_id in earlier_ids
+        )
+        is_other_session = cell.version.session_id != origin.version.session_id
+        if is_restored and is_other_session and view.state != "alive":
             return cell.version.epoch <= origin.version.epoch
         return _is_earlier_in_session(cell.version, origin.version)
 
@@ -341,7 +353,6 @@ class SightingLog:
     def _merge_views(
         self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
     ) -> None:
-        boot_id = self.node_boot_ids[-1] if self.node_boot_ids else None
         states = {address: sighting.state for address, sighting in sightings.items()}
         states |= {view.address: view.state for view in views}
         # In contact, the node's status is what others read, so the log must not hide it.
@@ -355,7 +366,7 @@ class SightingLog:
                 else view
             )
             sightings[view.address] = merge_view(
-                previous, newer_view, self.speed, request_time_s, boot_id
+                previous, newer_view, self.speed, request_time_s, self.node_boot_ids
             )
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
