@@ -9,7 +9,11 @@
   node has booted since and the log saw that session first.
 - **Wrong guesses,** both shown by a tester of the fix: That a restored node always lacks that boot; a backup of the running node has it.
   And that any boot may count as a restore; that hid a wiped radio's later status.
-- **Limit:** A backup of the running node whose cell is of a session that the log never saw still replaces the value.
+- **A session that the log never saw:** A node whose cell mirror shows that it was restored drops the backup's last boot from
+  `boot_ids`: `test_boot_ids_omit_the_boot_whose_later_writes_a_restore_lost` in `tests/live/test_restored_cells.py`.
+- **Open:** If the node wrote no own cell after that backup, or lost its mirror, the gateway gets the same answers as for a
+  wiped radio's later status, and takes the older one. Listing both values was not tried.
+  `test_unnoticed_restore_with_an_unseen_session_keeps_the_unverified_status` is an expected failure.
 - **Rejected:** Comparing epochs always. A wiped radio's last status can have a lower epoch than its earlier one.
 - **Unchanged:** For the same reason, a restored node's cell of an earlier session is still listed as unverified beside a later
   verified one. The label says that it may be outdated. Within one session, an earlier position is now omitted, as a status was.

@@ -129,3 +129,12 @@ def test_logged_value_does_not_erase_an_unverified_one_that_9b6f197_stored_witho
     stored = msgspec.structs.replace(merge_views(ALIVE_VIEW), unverified_status="MAYDAY")
     view = create_other_gone_view(ALIVE_VIEW.status.version, "all clear", Position(39.6, -121.6))
     assert merge_view(stored, view, 1, 0).unverified_status == "MAYDAY"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-erases-unverified.md"
+)
+def test_unnoticed_restore_with_an_unseen_session_keeps_the_unverified_status():
+    sighting = merge_view(Sighting(1, "ana"), create_gone_view(Version(9, 9, 2)), 1, 0, ["first"])
+    view = create_other_gone_view(Version(8, 8, 5), "all clear", Position(39.6, -121.6))
+    assert merge_view(sighting, view, 1, 0, ["first", "restored"]).unverified_status == "MAYDAY"

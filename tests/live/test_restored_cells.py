@@ -167,3 +167,14 @@ def test_write_that_was_pending_in_the_backup_is_not_called_superseded(tmp_path)
         replace_database(mesh, backup_path)
         with mesh.connect("ana") as ana:
             assert ana.get_cell_state(write) == "unknown"
+
+
+def test_boot_ids_omit_the_boot_whose_later_writes_a_restore_lost(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        backup_path = copy_running_database(mesh, tmp_path / "backup")
+        with mesh.connect("ana") as ana:
+            (boot_id,) = ana.get_info().boot_ids
+            ana.set_telemetry(7, 20)
+        replace_database(mesh, backup_path)
+        with mesh.connect("ana") as ana:
+            assert boot_id not in ana.get_info().boot_ids

@@ -91,6 +91,8 @@ class NodeStore(SqliteStore):
         has_inbox_id = _SETTINGS_KEY in records
         if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
             self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
+        if self._cell_mirror.recovered_cells:  # The backup may lack the end of its last boot.
+            self.settings.boot_ids = self.settings.boot_ids[:-1]
         boot_ids = (*self.settings.boot_ids, secrets.token_hex(4))
         self.settings.boot_ids = boot_ids[-_MAX_BOOT_ID_COUNT:]
         self.sent_messages, self._sent_indexes = {}, {}
