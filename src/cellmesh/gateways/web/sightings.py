@@ -1,6 +1,7 @@
 """The page's own log: the last known values of each radio, kept after its cells are gone."""
 
 import contextlib
+import itertools
 import logging
 import sqlite3
 import time
@@ -11,7 +12,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import Cell, LateCells, NodeView, Position, Version
+from cellmesh.client.model import Cell, LateCells, NodeInfo, NodeView, Position, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
@@ -20,6 +21,7 @@ FORMAT_VERSION = 1
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 MIN_CLOCK_STEP_S = 1
+MAX_SESSION_COUNT = 16
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +63,7 @@ class Sighting(Struct):
     unverified_position: Position | None = None
     unverified_status_origin: CellOrigin | None = None
     unverified_position_origin: CellOrigin | None = None
+    session_ids: tuple[int, ...] = ()  # Of the last statuses and positions, by first appearance.
     is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
@@ -116,13 +119,22 @@ def merge_view(
 def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_ids: Sequence[str]) -> None:
     """Keep each value until `view` has a later cell of its kind, since the node may lose it."""
     cells, boot_id = view.unverified_cells or LateCells(), boot_ids[-1] if boot_ids else None
+    for each in view.status, view.position, cells.status, cells.position:
+        if each and each.version.session_id not in sighting.session_ids:
+            session_ids = (*sighting.session_ids, each.version.session_id)
+            sighting.session_ids = session_ids[-MAX_SESSION_COUNT:]
 
     def is_outdated(cell: Cell[Any], origin: CellOrigin | None, logged: Version | None) -> bool:
         if origin is None:  # Earlier releases stored none.
             return view.state != "alive" and cell.version == logged
-        # A wiped owner's later cell can have a lower epoch, so a node with the same disk decides.
-        is_restored = view.state != "alive" and origin.boot_id not in boot_ids
-        if is_restored and cell.version.session_id != origin.version.session_id:
+        # A wiped owner's later cell can have a lower epoch, so this needs evidence of a restore.
+        # A backup of the running node has the boot, but lists a session that this log saw earlier.
+        earlier_ids = itertools.takewhile(origin.version.session_id.__ne__, sighting.session_ids)
+        is_restored = origin.boot_id not in boot_ids or (
+            origin.boot_id != boot_id and cell.version.session_id in earlier_ids
+        )
+        is_other_session = cell.version.session_id != origin.version.session_id
+        if is_restored and is_other_session and view.state != "alive":
             return cell.version.epoch <= origin.version.epoch
         return _is_earlier_in_session(cell.version, origin.version)
 
@@ -230,7 +242,8 @@ class SightingLog:
         self._path = path
         self._own_address = own_address
         self.node_boot_ids: tuple[str, ...] = ()  # See `NodeInfo`.
-        self._alive_addresses: set[int] = set()  # In any poll since this log was opened.
+        self._alive_addresses: set[int] = set()  # Polled alive, and no gone report since.
+        self._is_status_recovered = False  # The node's own, from after its restored database.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
@@ -261,6 +274,20 @@ class SightingLog:
             return sightings
         apply_step = _shift_timestamps if step_s < 0 else _apply_reboot_step
         return {address: apply_step(sighting, step_s) for address, sighting in sightings.items()}
+
+    def record_connection(self, info: NodeInfo) -> None:
+        if self.node_boot_ids and self.node_boot_ids[-1] in info.boot_ids[:-2]:
+            self._alive_addresses.clear()  # A boot that this log missed may have made a report.
+        self.node_boot_ids = info.boot_ids
+        self._is_status_recovered = "status" in info.recovered_cells
+
+    def record_gone_report(self, address: int) -> None:
+        """Call for a new report in the stream. The node may restart before the next poll."""
+        self._alive_addresses.discard(address)
+        sightings = self.sightings
+        if address in sightings and sightings[address].is_gone_report_outdated:
+            sighting = msgspec.structs.replace(sightings[address], is_gone_report_outdated=False)
+            self._state = sightings | {address: sighting}, _read_clock_offset_s()
 
     def record_views(
         self,
@@ -334,7 +361,9 @@ class SightingLog:
             previous = sightings.get(view.address) or Sighting(view.address, view.name)
             is_restored = view.address == self._own_address and _has_restored_status(previous, view)
             newer_view = (
-                msgspec.structs.replace(view, status=None) if is_restored and is_isolated else view
+                msgspec.structs.replace(view, status=None)
+                if is_restored and is_isolated and not self._is_status_recovered
+                else view
             )
             sightings[view.address] = merge_view(
                 previous, newer_view, self.speed, request_time_s, self.node_boot_ids
