@@ -1,4 +1,4 @@
-# A restored owner shows its own old value (open)
+# A restored owner shows its own old value (open in part)
 
 **Found by** the audit, as `own_earlier_write_shown`.
 
@@ -8,7 +8,7 @@ one. A reader that has lost the later write with its own disk shows the old one 
 **Cause.** A restored node has exactly the disk and the inputs of one that was switched off at the snapshot. That node
 must show its stored cells: a confirmed write survives a crash, and a cell stays readable while its owner restarts.
 
-**No fix is possible.** Take two runs with a snapshot at time t, whose status is X.
+**No fix is possible if the whole disk goes back.** Take two runs with a snapshot at time t, whose status is X.
 
 | | Until the boot | After the boot | Promised |
 |---|---|---|---|
@@ -32,7 +32,8 @@ The checker excuses the case only where both disks have lost the write (`are_lat
 `unordered_after_disk_loss`. The audit excuses nothing.
 
 **Test.** `test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back` in
-tests/protocol/test_write_order.py, an expected failure.
+tests/protocol/test_write_order.py and `test_restore_of_the_whole_directory_shows_no_earlier_status` in
+tests/live/test_restored_cells.py are expected failures.
 
 ## A watermark of the own cells, tried and undone
 
@@ -42,6 +43,30 @@ One audit of `crew` then had no `own_earlier_write_shown`. An independent tester
 - If the later status had never left the radio, nothing ended that state. The radio's page showed "need help" indefinitely, while every reader had "all clear".
 - After a share returned to its first machine, the outdated file there hid the newest status.
 
-It also raised the median `set_status` from about 2 to 3.5 ms. Writing the file's value again at the boot is still to be tried.
+It also raised the median `set_status` from about 2 to 3.5 ms.
 
-Without it, the page's own status also goes back after the restore of a backup that was copied from the running node.
+## Fixed for the restore of a database: a mirror of the own cells
+
+The documented restore of one node replaces only `nodes/ADDRESS`, and so does the audit's. `nodes/ADDRESS.cell-mirror` has the
+database's records of the own cells, and is written after each commit that changes them. At a boot, a cell takes the mirror's records if
+their stamp is higher. The node then republishes that write with its original stamp, as after a restart.
+
+| Case | Result |
+|---|---|
+| The later write never left the radio | The radio sends it, so its page and all readers agree |
+| The file is outdated, as after a share returns to its first machine | Its stamps are lower, so it changes nothing |
+| The database was created empty since, and its stamps started again | The file has another `database_id`, and is ignored |
+| The file is damaged | Its checksum fails, and it is ignored with a warning |
+
+| Rejected, not tried | Why |
+|---|---|
+| Write the file's value as a new write | An outdated file would replace the newest status at every reader |
+| Withhold the restored values until the node has caught up | It is the first fault of the watermark, or else a guess at when no holder is left |
+| Use the file after a wipe too | A wipe would no longer give an empty disk, to an operator or to a fault test |
+
+The mirror has no session and no message, so the protocol still has to detect the restore. A scenario's `restore` deletes the file.
+
+**Cost.** Two more syncs in each write of an own cell, as for the watermark.
+
+**Tests.** tests/live/test_restored_cells.py, and for the page `test_restore_of_a_running_nodes_backup_keeps_the_later_status` in
+tests/gateways/test_web_restored_status.py. The page's own rule for a restored status is still tested, with the file deleted.

@@ -3,13 +3,14 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
 import msgspec
 
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, MessageState, SentMessage
+from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.inbox_watermark import InboxWatermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
@@ -30,6 +31,7 @@ _logger = logging.getLogger(__name__)
 
 class _Settings(msgspec.Struct):
     inbox_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+    database_id: str = ""  # Shared with its backups. Empty if an earlier release created it.
     manual_cells: set[str] = set()  # msgspec copies an empty default.
     migrated_inbox: tuple[str, int] | None = None  # See `NodeInfo`.
 
@@ -56,6 +58,7 @@ class NodeStore(SqliteStore):
     _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
     _has_new_message = False
     _watermark: InboxWatermark
+    _cell_mirror: CellMirror
 
     def __init__(
         self,
@@ -73,6 +76,10 @@ class NodeStore(SqliteStore):
         records = super().open()
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
         self._verify_contents(self, records, self.settings.inbox_id)
+        if not records:
+            self.settings.database_id = secrets.token_hex(8)
+        self._cell_mirror = CellMirror(self._directory, self.settings.database_id, records)
+        records |= self._cell_mirror.read_records()
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
@@ -190,6 +197,12 @@ class NodeStore(SqliteStore):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))
         return True
+
+    def _commit(
+        self, records: Mapping[str, bytes | None], inbox: Sequence[tuple[float, InboxEvent]]
+    ) -> None:
+        super()._commit(records, inbox)
+        self._cell_mirror.write_records(records)
 
     def _find_keyed_message_id(self) -> str | None:
         messages = reversed(self.sent_messages.values())

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from cellmesh.client.directory import DataDirectory
+from cellmesh.live.cell_mirror import remove_cell_mirror
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.messages import (
     Assignment,
@@ -169,7 +170,8 @@ class NodeSupervisor:
                 store.snapshot()
             case Action.WIPE:
                 store.wipe()
-            case Action.RESTORE:
+            case Action.RESTORE:  # The event replaces the whole disk, not only the database.
+                remove_cell_mirror(self._directory.get_store_directory(address))
                 store.restore()
             case Action.CLOCK_STEP:
                 node.clock.wall_clock_step_s = value or 0

@@ -55,7 +55,7 @@ class NodeContext:
         """Like `store_record`, and as if the record had been found at boot."""
         self.store_record(key, value)
         if (data := self.effects.records[-1].value) is None:
-            del self._stored_records[key]
+            self._stored_records.pop(key, None)
         else:
             self._stored_records[key] = data
 

@@ -1,5 +1,6 @@
 """The cells protocol behind the node interface."""
 
+from cellmesh.protocol.cells.mirrored_records import recover_mirrored_cells
 from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
@@ -29,6 +30,7 @@ class CellNode:
     def __init__(self, boot: BootContext) -> None:
         self._context = NodeContext(boot)
         migrate_records(self._context)
+        recover_mirrored_cells(self._context)
         self._clock = clock = MeshClock(self._context)
         self._state = ReplicatedState(self._context, clock)
         self._gossip = Gossip(self._context, clock, self._state)

@@ -1,0 +1,132 @@
+"""A node whose database is restored keeps the later writes of its own cells."""
+
+import shutil
+
+import pytest
+
+from cellmesh.live.cell_mirror import CellMirror
+from tests.support.live_mesh import (
+    TIMEOUT_S,
+    LiveMesh,
+    create_backup,
+    restore_backup,
+    restore_node_afterwards,
+    wait_until,
+)
+
+RECORDS = {"write/3": b"need help"}
+
+
+def read_cells(mesh, reader="ana"):
+    """Return the status, display name and latitude of "ana"."""
+    with mesh.connect(reader) as node:
+        view = node.get_node("ana")
+    status, name = (cell and cell.value for cell in (view.status, view.display_name))
+    return status, name, view.position and view.position.value.latitude
+
+
+def write_cells(mesh, text, latitude):
+    with mesh.connect("ana") as ana:
+        ana.set_status(text)
+        ana.set_display_name(text)
+        return text, text, ana.set_position(latitude, -121.02).value["latitude"]
+
+
+def replace_database(mesh, backup_path=None):
+    """Start "ana" from a copy of `backup_path`, or else without a database."""
+    mesh.run_drill("kill", "ana")
+    shutil.rmtree(directory := mesh.data_directory / "nodes" / "1")
+    if backup_path:
+        shutil.copytree(backup_path, directory)
+    mesh.run_drill("start", "ana")
+
+
+def copy_running_database(mesh, backup_path):
+    return shutil.copytree(mesh.data_directory / "nodes" / "1", backup_path)
+
+
+@pytest.mark.parametrize("has_left_radio", [True, False])
+def test_restored_node_and_its_readers_show_the_later_writes(tmp_path, has_left_radio):
+    with LiveMesh(tmp_path) as mesh:
+        earlier = write_cells(mesh, "all clear", 39.37)
+        wait_until(lambda: read_cells(mesh, "ben") == earlier)
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
+            if not has_left_radio:
+                mesh.run_drill("partition", "ana")
+            expected = write_cells(mesh, "need help", 39.38)
+            if has_left_radio:
+                wait_until(lambda: read_cells(mesh, "ben") == expected)
+                mesh.run_drill("partition", "ana")
+        assert read_cells(mesh) == expected
+        mesh.run_drill("heal")
+        wait_until(lambda: read_cells(mesh, "ben") == expected)
+        with mesh.connect("ana") as ana:
+            ana.wait_for_cell(ana.set_status("rescued"), TIMEOUT_S)
+        wait_until(lambda: read_cells(mesh, "ben") == ("rescued", *expected[1:]))
+
+
+def test_each_restore_of_one_backup_keeps_the_latest_writes(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        write_cells(mesh, "all clear", 39.37)
+        backup_path = copy_running_database(mesh, tmp_path / "backup")
+        for text, latitude in ("need help", 39.38), ("rescued", 39.39):
+            expected = write_cells(mesh, text, latitude)
+            for _ in range(2):
+                replace_database(mesh, backup_path)
+                assert read_cells(mesh) == expected
+
+
+def test_outdated_mirror_replaces_no_write(tmp_path):
+    """A share that returns from another machine brings its database, but not the mirror."""
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        write_cells(mesh, "all clear", 39.37)
+        path = mesh.data_directory / "nodes" / "1.cell-mirror"
+        outdated_contents = path.read_bytes()
+        expected = write_cells(mesh, "need help", 39.38)
+        mesh.run_drill("kill", "ana")
+        path.write_bytes(outdated_contents)
+        mesh.run_drill("start", "ana")
+        assert read_cells(mesh) == expected
+
+
+def test_mirror_of_a_deleted_database_replaces_no_write(tmp_path):
+    """The stamps of positions start again on an empty disk."""
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        for index in range(5):
+            write_cells(mesh, "all clear", 39.3 + index / 100)
+        path = mesh.data_directory / "nodes" / "1.cell-mirror"
+        outdated_contents = path.read_bytes()
+        replace_database(mesh)
+        assert read_cells(mesh)[0] is None
+        expected = write_cells(mesh, "need help", 39.38)
+        mesh.run_drill("kill", "ana")
+        path.write_bytes(outdated_contents)
+        mesh.run_drill("start", "ana")
+        assert read_cells(mesh) == expected
+
+
+def test_damaged_mirror_gives_no_record(tmp_path):
+    mirror, path = CellMirror(tmp_path / "0", "id", {}), tmp_path / "0.cell-mirror"
+    mirror.write_records(RECORDS | {"entries/session/1": b"other"})
+    expected, contents = {"mirror/write/3": b"need help"}, path.read_bytes()
+    assert mirror.read_records() == expected
+    for index in range(contents.index(b"format_version")):
+        flipped = contents[:index] + bytes([contents[index] ^ 1]) + contents[index + 1 :]
+        for damaged in flipped, contents[:index]:
+            path.write_bytes(damaged)
+            assert mirror.read_records() in ({}, expected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored-owner-shows-old-value.md"
+)
+def test_restore_of_the_whole_directory_shows_no_earlier_status(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        write_cells(mesh, "all clear", 39.37)
+        create_backup(mesh, tmp_path / "backup")
+        write_cells(mesh, "need help", 39.38)
+        restore_backup(mesh, tmp_path / "backup")
+        assert read_cells(mesh)[0] != "all clear"
