@@ -121,3 +121,29 @@ def test_last_position_of_a_wiped_owner_reaches_its_reader(ana, ben, has_rejoine
     copies = replica.list_unverified_copies(address, ben.now_us)
     shown = replica.records[address].shown_cells[POSITION]
     assert shown.cell == ana.state.owner.cells[POSITION] or expected in [c.value for c in copies]
+
+
+@pytest.mark.parametrize("arrival_s", [10, 200, 1000], ids=["early", "overdue", "gone"])
+def test_unverified_position_survives_a_restart_of_its_reader(ana, ben, arrival_s):
+    address = ana.session.owner
+
+    def list_copies(reader, now_us):
+        return reader.state.replica.list_unverified_copies(address, now_us)
+
+    ana.state.owner.write_position(0, 45, -120)
+    ben.merge_entries(ana.session)
+    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
+    expected = ana.state.owner.write_position(TICK_US, 45.01, -120)
+    ben = ben.boot_successor()
+    ben.clock.advance_to(10 * TICK_US, 0)
+    for now_us in range(0, 1100 * SECOND_US, SECOND_US):
+        if now_us == arrival_s * SECOND_US:
+            ben.state.merge_rows([ana.state.get_row(address, Form.FIX, TICK_US)], now_us)
+        if now_us >= ben.state.replica.next_expiry_us:
+            ben.state.replica.expire_owners(now_us)
+        if expected in list_copies(ben, now_us):
+            break
+    assert list_copies(ben, now_us) == [expected]
+    ben = ben.boot_successor()
+    ben.state.replica.expire_owners(200 * SECOND_US)
+    assert list_copies(ben, 200 * SECOND_US) == [expected]

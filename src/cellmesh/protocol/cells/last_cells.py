@@ -9,7 +9,10 @@ from typing import NamedTuple
 
 from cellmesh.protocol.cells.rows import POSITION, ROW_KINDS, STATUS, Cell
 from cellmesh.protocol.cells.shown_rows import ShownRowLog
+from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.entries import CellWrite, Session, SessionEnd
+
+UNVERIFIED_ROWS_KEY_PREFIX = "unverified-rows/"
 
 
 class SessionCells(NamedTuple):
@@ -22,9 +25,11 @@ def _create_row_write(session: Session, kind: int, cell: Cell) -> CellWrite:
 
 
 class LastCells:
-    def __init__(self, shown_rows: ShownRowLog, is_repeater: bool) -> None:
+    def __init__(self, context: NodeContext, shown_rows: ShownRowLog) -> None:
+        self._context = context
         self._shown_rows = shown_rows
-        self._is_repeater = is_repeater
+        records = context.load_records(UNVERIFIED_ROWS_KEY_PREFIX, CellWrite)
+        self._unverified_writes = {(write.owner, write.kind): write for _, write in records}
         self.stored_writes: dict[tuple[int, int], CellWrite] = {}  # In entries, by (owner, kind).
         self._unpublished_addresses: set[int] = set()  # At the last `choose_position`.
         self._published_us = 0  # When this node last stored a position entry of any owner.
@@ -40,15 +45,20 @@ class LastCells:
             if cell is not None:
                 self._add_write(_create_row_write(end.session, kind, Cell(*cell)))
 
-    def get_newest_write(self, held: SessionCells, kind: int) -> CellWrite | None:
+    def store_unverified_rows(self, held: SessionCells) -> None:
+        """Sync a silent owner's row cells that are only in memory, before a client lists them."""
         owner = held.session.owner
-        writes = [self.stored_writes.get((owner, kind))]
-        if kind in ROW_KINDS:
-            if self._shown_rows.get_cell(owner, kind):
-                writes.append(self._shown_rows.create_write(owner, kind))
-            if cell := held.cells[kind]:
-                writes.append(_create_row_write(held.session, kind, cell))
-        return max(filter(None, writes), key=lambda write: write.order, default=None)
+        for kind in ROW_KINDS:
+            write = self.get_newest_write(held, kind)
+            if write is not None and write not in self._list_synced_writes(owner, kind):
+                self._unverified_writes[owner, kind] = write
+                self._context.store_record(f"{UNVERIFIED_ROWS_KEY_PREFIX}{owner}/{kind}", write)
+
+    def get_newest_write(self, held: SessionCells, kind: int) -> CellWrite | None:
+        writes = self._list_synced_writes(held.session.owner, kind)
+        if kind in ROW_KINDS and (cell := held.cells[kind]):
+            writes.append(_create_row_write(held.session, kind, cell))
+        return max(writes, key=lambda write: write.order, default=None)
 
     def choose_position(
         self, silent: Iterable[SessionCells], running_count: int, interval_us: int, now_us: int
@@ -69,13 +79,19 @@ class LastCells:
         self._unpublished_addresses = set(writes)
         if not due_addresses:
             return None
-        interval_count = 1 if self._is_repeater else max(1, len(writes) / running_count)
+        interval_count = 1 if self._context.is_repeater else max(1, len(writes) / running_count)
         if now_us < self._published_us + interval_us * interval_count:
             return None
         # All holders choose the same owner: the one with the newest status.
         return writes[
             max(due_addresses, key=lambda key: (self._get_stored_stamp(key, STATUS), key))
         ]
+
+    def _list_synced_writes(self, owner: int, kind: int) -> list[CellWrite]:
+        writes = [self.stored_writes.get((owner, kind))]
+        if kind in ROW_KINDS and self._shown_rows.get_cell(owner, kind):
+            writes.append(self._shown_rows.create_write(owner, kind))
+        return list(filter(None, [*writes, self._unverified_writes.get((owner, kind))]))
 
     def _get_stored_stamp(self, owner: int, kind: int) -> int:
         write = self.stored_writes.get((owner, kind))

@@ -116,7 +116,7 @@ class Replica:
         self._gone_addresses = set(self._expired_values)
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
-        self._last_cells = LastCells(self._shown_rows, context.is_repeater)
+        self._last_cells = LastCells(context, self._shown_rows)
         self._position_review_us = 0
         self._unverified_copies: dict[int, list[CellCopy]] = {}  # As last reported, by address.
         self._silences = SilenceLog(context)
@@ -286,13 +286,13 @@ class Replica:
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
                 silences_us[address], overdue_us = now_us - last_evidence_us, now_us + TICK_US
-                if (record := self.records[address]) is not None:
-                    self._review_last_cells(record, now_us)
             next_scan_us = min(next_scan_us, expiry_us, overdue_us)
+        self._silences.store_silences(silences_us)
+        for record in filter(None, [self.records[address] for address in silences_us]):
+            self._review_last_cells(record, now_us)
         if silent_addresses := self._gone_addresses | silences_us.keys():
             self._publish_last_position(silent_addresses, now_us)
             next_scan_us = min(next_scan_us, self._position_review_us)
-        self._silences.store_silences(silences_us)
         self.next_expiry_us = max(next_scan_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
     def get_state(self, address: int) -> OwnerState:
@@ -321,7 +321,7 @@ class Replica:
             return []
         held, copies = SessionCells(record.session, record.cells), []
         views, expired_values = self.get_cells(address, 0), self._expired_values.get(address, {})
-        for kind in CELL_KINDS:
+        for kind in CELL_KINDS if self._is_noted_silent(address) else TEXT_KINDS:
             if (write := self._last_cells.get_newest_write(held, kind)) is None:
                 continue
             cell = Cell(write.sequence, write.value)
@@ -333,11 +333,16 @@ class Replica:
                 copies.append(copy)
         return copies
 
+    def _is_noted_silent(self, address: int) -> bool:
+        """Return whether the owner is stored as gone or overdue, and so its row cells too."""
+        return address in self._gone_addresses or address in self._silences.stored_us
+
     def _expire_values(self, address: int) -> None:
-        """Add the readable values to `_expired_values`."""
+        """Add the readable values to `_expired_values`, and sync the other row cells."""
         values = self._expired_values[address] = dict(self._expired_values.get(address, {}))
         if (record := self.records[address]) is not None:
             held = SessionCells(record.session, record.cells)
+            self._last_cells.store_unverified_rows(held)
             for kind, view in self.get_cells(address, 0).items():
                 write = self._last_cells.get_newest_write(held, kind)
                 values[int(kind)] = view.copy.value, -1 if write is None else write.stamp
@@ -350,6 +355,7 @@ class Replica:
             self._report_late_cells(record)
         else:
             self._update_view(address, now_us, (POSITION,))
+        self._last_cells.store_unverified_rows(SessionCells(record.session, record.cells))
         copies = self.list_unverified_copies(address, now_us)
         if copies != self._unverified_copies.get(address, []):
             self._unverified_copies[address] = copies
@@ -419,9 +425,12 @@ class Replica:
         if held is not None and held.sequence >= cell.sequence:
             return False
         record.cells[kind], record.written_us[kind] = cell, written_us
-        if record.session.owner not in self._alive_addresses or not self._may_show(record, kind):
+        address = record.session.owner
+        if address not in self._alive_addresses or not self._may_show(record, kind):
             copy = create_copy(self._context.network, record.session, kind, cell)
             self._context.effects.held_copies.append(copy)
+            if self._is_noted_silent(address):
+                self._last_cells.store_unverified_rows(SessionCells(record.session, record.cells))
         return True
 
     def _merge_row_cells(
