@@ -44,6 +44,14 @@ different backups, with a write between them that no reader showed.
 one would win the tie. The raised stamp now adds the clockless one, which puts it up to a minute ahead of the lost write. Seed 4300811,
 whose trace showed the tie, still fails: after two disk losses, its reader has the later status only with the stamp from before the raise.
 
+**A sixth cause** (seed 6200571). A wiped owner without a clock stamped its status above a lost one. An older backup was then restored,
+whose status did not find its session among the later one's ancestors, and so won. A write that is proven to follow another now takes that one's
+clockless ancestors, up to four in all, at 2 bytes each. That list then reaches its limit of eight up to three boots sooner.
+
+**A seventh cause**, found by a search of 1,500 meshes of 3 to 5 nodes with mostly disk faults. A reader's list named the epoch 1 of an earlier, wiped disk.
+A restored owner without a clock took that for a fork at its own first session, and put its old position above the later one. But a history's first
+session precedes all its others, so their writes are now adopted. A false fork at a later epoch remains possible after two disk losses.
+
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
 it hears of the lost session. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with the clock set back at the restore, in which that outcome is correct. So

@@ -4,8 +4,13 @@ import msgspec
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS, TEXT_COUNTER_BITS
-from cellmesh.protocol.cells.write_order import RowOrigin, WriteOrder, compare_row_writes
+from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS, TEXT_COUNTER_BITS, TICK_US
+from cellmesh.protocol.cells.write_order import (
+    RowOrigin,
+    WriteOrder,
+    compare_row_writes,
+    get_short_session,
+)
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
 from cellmesh.protocol.entries import CellWrite, Session
 from cellmesh.protocol.values import CellKind
@@ -241,6 +246,32 @@ def test_write_follows_a_known_lost_session_whatever_the_clocks_say(ana, is_hear
     )
     ana.merge_entries(CellWrite(session, STATUS, 1, "rescued", lost_write.stamp + 60))
     assert ana.state.owner.cells[STATUS].value == "rescued"
+
+
+def test_restored_position_of_a_first_session_yields_to_its_history(ana):
+    """The reader has also shown the first session of an earlier disk, whose epoch is 1 too."""
+    lineage = (get_short_session(ana.session),)
+    ana = ana.boot_successor({})
+    ana.state.owner.write_position(0, 45, -120)
+    successor = ana.boot_successor()
+    successor.state.owner.write_position(TICK_US, 45.01, -120)
+    cell, restored = successor.state.owner.cells[POSITION], ana.boot_successor()
+    restored.merge_entries(
+        CellWrite(successor.session, POSITION, *cell, cell.sequence, (), lineage)
+    )
+    assert restored.state.owner.cells[POSITION].value == cell.value
+
+
+def test_restored_status_without_a_clock_yields_to_one_that_has_replaced_it(ana):
+    key = ("cell", ana.session.owner, STATUS)
+    ana = ana.boot_successor()
+    ana.state.owner.write_cell(0, STATUS, "all clear")
+    wiped = ana.boot_successor({})
+    wiped.state.owner.write_cell(0, STATUS, "need help")
+    wiped.merge_entries(ana.state.store.get_entry(key))
+    restored = ana.boot_successor()
+    restored.merge_entries(wiped.state.store.get_entry(key))
+    assert restored.state.owner.cells[STATUS].value == "need help"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")

@@ -29,6 +29,7 @@ from cellmesh.protocol.cells.write_order import (
     compare_text_writes,
     extend_lineage,
     is_contested,
+    merge_clockless_ids,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -249,12 +250,18 @@ class Owner:
         if own.kind in TEXT_KINDS and own.stamp < MIN_SET_WALL_CLOCK_S:
             # A restored disk may outrank `other` too, with an earlier write.
             stamp += min(own.stamp, MAX_STAMP_LEAD)
-        self._republish_write(own, now_us, stamp=stamp)
+        clockless_ids = own.clockless_ids
+        if self._is_proven_earlier(other):  # A restored disk with `other` then adopts `own`.
+            clockless_ids = merge_clockless_ids(own, other)
+        self._republish_write(own, now_us, stamp=stamp, clockless_ids=clockless_ids)
+
+    def _is_proven_earlier(self, other: CellWrite) -> bool:
+        """Return whether `other` precedes the stored write, whatever the clocks say."""
+        kind = other.kind
+        return kind in self.written_us or self._lost_histories.precedes_write(other.session, kind)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
-        if own.kind in self.written_us:
-            return WriteOrder.OWN_IS_LATER
-        if self._lost_histories.precedes_write(other.session, own.kind):
+        if self._is_proven_earlier(other):
             return WriteOrder.OWN_IS_LATER
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)

@@ -48,6 +48,17 @@ def is_contested(own: CellWrite, other: CellWrite) -> bool:
     return own.order < other.order
 
 
+def merge_clockless_ids(later: CellWrite, earlier: CellWrite) -> tuple[int, ...]:
+    """Return the `clockless_ids` of `later`, which is proven to follow the sessions of `earlier`.
+
+    Half of `MAX_CLOCKLESS_ID_COUNT` stays free, since a full list puts a write after any other.
+    """
+    own_ids = later.clockless_ids or (CLOCK_SET_MARKER,)
+    short_ids = [each for each in earlier.clockless_ids if each and each not in own_ids]
+    added_ids = short_ids[max(0, len(short_ids) + len(own_ids) - MAX_CLOCKLESS_ID_COUNT // 2) :]
+    return (*added_ids, *own_ids) if added_ids else later.clockless_ids
+
+
 def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
     if (
         own.clockless_ids
@@ -68,11 +79,13 @@ def compare_row_writes(
     """
     own_lineage = {get_short_session(origin.session), *origin.later_sessions}
     other_lineage = {*other.earlier_sessions, get_short_session(other.session)}
-    if own_lineage & other_lineage:
+    is_same_history = other.session.history_id == origin.session.history_id
+    # Every session of a history descends from its first one.
+    if own_lineage & other_lineage or (is_same_history and not origin.session.inherited_history_id):
         return WriteOrder.OTHER_IS_LATER
     leads = _estimate_lead_ticks(own, origin, other, clock_offset_s)
     is_concurrent = (
-        other.session.history_id != origin.session.history_id
+        not is_same_history
         or other.session.epoch < origin.session.epoch
         or any(epoch == origin.session.epoch for epoch, _ in other_lineage)
     )
