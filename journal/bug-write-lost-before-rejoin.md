@@ -46,11 +46,15 @@ whose trace showed the tie, still fails: after two disk losses, its reader has t
 
 **A sixth cause** (seed 6200571). A wiped owner without a clock stamped its status above a lost one. An older backup was then restored,
 whose status did not find its session among the later one's ancestors, and so won. A write that is proven to follow another now takes that one's
-clockless ancestors, up to four in all, at 2 bytes each. That list then reaches its limit of eight up to three boots sooner.
+clockless ancestors, as far as its list has room, at 2 bytes each.
 
 **A seventh cause**, found by a search of 1,500 meshes of 3 to 5 nodes with mostly disk faults. A reader's list named the epoch 1 of an earlier, wiped disk.
 A restored owner without a clock took that for a fork at its own first session, and put its old position above the later one. But a history's first
 session precedes all its others, so their writes are now adopted. A false fork at a later epoch remains possible after two disk losses.
+
+**An eighth cause**, found by reading that code. The list had the last eight sessions, and a full one was taken to descend from any write. So once a
+radio without a clock had set its status in eight boots, one wipe and a restart before the rejoin lost the new status. The list now has the first
+session and the last six, and a full one descends only from a write with the same first session. A list of eight from an earlier release keeps the old rule.
 
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
 it hears of the lost session. Disks and

@@ -274,6 +274,41 @@ def test_restored_status_without_a_clock_yields_to_one_that_has_replaced_it(ana)
     assert restored.state.owner.cells[STATUS].value == "need help"
 
 
+def write_status_in_each_boot(node, boot_count):
+    """Return the last write, and the records of each boot."""
+    backups = []
+    for index in range(boot_count):
+        node.state.owner.write_cell(0, STATUS, f"boot {index}")
+        node = node.boot_successor()
+        backups.append(dict(node.records))
+    return node.state.store.get_entry(("cell", node.session.owner, STATUS)), backups
+
+
+@pytest.mark.parametrize("boot_count", [6, 7, 8, 20])
+def test_status_after_a_wipe_outranks_those_of_many_boots_without_a_clock(ana, boot_count):
+    lost_write, backups = write_status_in_each_boot(ana, boot_count)
+    for records in backups:
+        restored = ana.boot_successor(records)
+        restored.merge_entries(lost_write)
+        assert restored.state.owner.cells[STATUS].value == lost_write.value
+    wiped = ana.boot_successor({})
+    wiped.state.owner.write_cell(0, STATUS, "need help")
+    wiped = wiped.boot_successor()
+    wiped.merge_entries(lost_write)
+    assert wiped.state.owner.cells[STATUS].value == "need help"
+
+
+def test_status_with_the_full_list_of_an_earlier_release_follows_any_backup(ana):
+    """That list has the last eight sessions, and not the first."""
+    write, backups = write_status_in_each_boot(ana, 2)
+    write = msgspec.structs.replace(write, clockless_ids=tuple(range(1, 9)))
+    upgraded = ana.boot_successor(backups[-1] | {f"write/{STATUS}": msgspec.msgpack.encode(write)})
+    lost_write, _ = write_status_in_each_boot(upgraded, 3)
+    restored = ana.boot_successor(backups[0])
+    restored.merge_entries(lost_write)
+    assert restored.state.owner.cells[STATUS].value == "boot 2"
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")
 @pytest.mark.parametrize("reader", ["ana", "ben"])
 def test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back(start_mesh, reader):

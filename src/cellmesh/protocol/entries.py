@@ -83,7 +83,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     # Orders writes across sessions, and stays with a republished value. For a row cell it is the
     # sequence. For a text cell it is the wall clock and a counter, above all earlier stamps.
     stamp: int
-    # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
+    # The short ids of the first and the last sessions that wrote this cell without a wall clock.
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
     # Text cells: those of the last sessions that ran on the owner's disk before `session`.

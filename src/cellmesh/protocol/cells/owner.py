@@ -21,12 +21,12 @@ from cellmesh.protocol.cells.rows import (
 )
 from cellmesh.protocol.cells.write_order import (
     CLOCK_SET_MARKER,
-    MAX_CLOCKLESS_ID_COUNT,
     RowOrigin,
     ShortSession,
     WriteOrder,
     compare_row_writes,
     compare_text_writes,
+    extend_clockless_ids,
     extend_lineage,
     is_contested,
     merge_clockless_ids,
@@ -41,7 +41,6 @@ from cellmesh.protocol.entries import (
     Session,
     SessionEnd,
     create_copy,
-    get_short_id,
 )
 from cellmesh.protocol.gossip.fragments import count_windows
 from cellmesh.protocol.values import CellCopy
@@ -136,8 +135,7 @@ class Owner:
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
             stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)
-            short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
-            clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
+            clockless_ids = extend_clockless_ids(clockless_ids, self.session)
         if previous is not None:
             stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
         write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)

@@ -10,7 +10,9 @@ from cellmesh.protocol.cells.rows import ROW_KINDS, SUBTICK_BITS, TICK_US
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.entries import CellWrite, Session, get_short_id
 
-MAX_CLOCKLESS_ID_COUNT = 8  # A write with this many is assumed to descend from any other.
+MAX_CLOCKLESS_ID_COUNT = 7  # Of the sessions that wrote without a clock: the first and the last 6.
+# Earlier releases kept only the last ones. A write with this many may descend from any other.
+UNROOTED_CLOCKLESS_ID_COUNT = 8
 CLOCK_SET_MARKER = 0  # No short id. It ends the `clockless_ids` of a write that had a wall clock.
 MAX_LINEAGE_LENGTH = 8  # Of `RowOrigin.later_sessions` and `CellWrite.earlier_sessions`.
 
@@ -48,26 +50,40 @@ def is_contested(own: CellWrite, other: CellWrite) -> bool:
     return own.order < other.order
 
 
+def extend_clockless_ids(short_ids: tuple[int, ...], session: Session) -> tuple[int, ...]:
+    short_id = get_short_id(session.session_id)
+    if short_ids and short_ids[-1] == short_id:
+        return short_ids
+    if len(short_ids) >= UNROOTED_CLOCKLESS_ID_COUNT:
+        return (*short_ids[1:], short_id)
+    return (*short_ids[:1], *short_ids[1:][2 - MAX_CLOCKLESS_ID_COUNT :], short_id)
+
+
 def merge_clockless_ids(later: CellWrite, earlier: CellWrite) -> tuple[int, ...]:
     """Return the `clockless_ids` of `later`, which is proven to follow the sessions of `earlier`.
 
-    Half of `MAX_CLOCKLESS_ID_COUNT` stays free, since a full list puts a write after any other.
+    Its first and its last id stay in their positions.
     """
-    own_ids = later.clockless_ids or (CLOCK_SET_MARKER,)
+    own_ids = later.clockless_ids
+    first_ids, last_ids = own_ids[:1], own_ids[1:] or own_ids or (CLOCK_SET_MARKER,)
     short_ids = [each for each in earlier.clockless_ids if each and each not in own_ids]
-    added_ids = short_ids[max(0, len(short_ids) + len(own_ids) - MAX_CLOCKLESS_ID_COUNT // 2) :]
-    return (*added_ids, *own_ids) if added_ids else later.clockless_ids
+    free_count = MAX_CLOCKLESS_ID_COUNT - len(first_ids + last_ids)
+    added_ids = short_ids[-free_count:] if free_count > 0 else []
+    return (*first_ids, *added_ids, *last_ids) if added_ids else own_ids
 
 
 def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
+    """A write without a wall clock yields only to one that may descend from it."""
+    own_ids, other_ids = own.clockless_ids, tuple(filter(None, other.clockless_ids))
     if (
-        own.clockless_ids
-        and own.clockless_ids[-1] != CLOCK_SET_MARKER
-        and len(other.clockless_ids) < MAX_CLOCKLESS_ID_COUNT
-        and own.clockless_ids[-1] not in other.clockless_ids
+        not own_ids
+        or own_ids[-1] == CLOCK_SET_MARKER
+        or own_ids[-1] in other_ids
+        or (len(other_ids) == MAX_CLOCKLESS_ID_COUNT and own_ids[0] == other_ids[0])
+        or len(other_ids) >= UNROOTED_CLOCKLESS_ID_COUNT
     ):
-        return WriteOrder.OWN_IS_LATER
-    return WriteOrder.OTHER_IS_LATER
+        return WriteOrder.OTHER_IS_LATER
+    return WriteOrder.OWN_IS_LATER
 
 
 def compare_row_writes(
