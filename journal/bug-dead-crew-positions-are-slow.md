@@ -1,4 +1,4 @@
-# The last positions of a dead crew reach a returning reader slowly (narrowed, open)
+# The last positions of a dead crew reach a returning reader slowly
 
 **Found by** an independent tester (a model), review of the protocol fixes. beee6b0 does not publish these positions.
 
@@ -19,9 +19,25 @@ small groups that are out of range do not each publish the positions of live own
 **Cost.** A repeater on the small side of a partition publishes as many position entries as the large side: one in half of the
 catch-up time.
 
-**Open.** The rate ignores spare airtime, and a radio's is still quadratic. Proposed, not tried: a reader that holds a silent owner's
-status requests its position, and a holder answers within the repair budget. No position is then published without demand, so the
-ratio is unnecessary. That needs a new wire item.
+**Second fix.** The rate ignored whether any reader needed the positions. A node that sees another one restart, or return after its gone report,
+takes that as a demand for those of the gone owners that fell silent earlier. A repeater publishes one of them in each cycle, and a radio in every
+other, without the ratio.
 
-**Tests.** In tests/protocol/test_late_position.py: `test_repeater_publishes_one_position_per_interval_after_most_radios_die`, and
-the expected failure `test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes`.
+| Seconds until the reader has all 12 | Repeater | Radio |
+|---|---|---|
+| The reader boots after the gone reports | 230 | 520 |
+| It is wiped then | 180 | 330 |
+| It boots 5 minutes after the deaths, and so waits 10 for the gone reports | 750 | 1,140 |
+
+**Cost**, in 26 meshes of 32 nodes, 10 of which are away for 2,000 s. A repeater usually ends with 13 position entries instead of 12, and in three runs with 15 to 29.
+
+| Fast rate | Median convergence after the heal | Within 120 s | Not in 300 s |
+|---|---|---|---|
+| None | 165 s | 6 | 7 |
+| After a restart or a return from gone | 161 s | 4 | 3 |
+| Also after a return from overdue (rejected) | 193 s | 4 | 5 |
+
+With the fast rate for every gone owner, also rejected, 5 of 12 similar heals converged within 120 s instead of 8.
+
+**Tests.** In tests/protocol/test_late_position.py: `test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes`,
+`test_repeater_publishes_one_position_per_interval_after_most_radios_die` and `test_pair_out_of_range_publishes_few_positions_of_gone_owners`.

@@ -53,14 +53,20 @@ def test_repeater_publishes_one_position_per_interval_after_most_radios_die(star
     assert list_missing_owners() == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-dead-crew-positions-are-slow.md"
-)
 @pytest.mark.parametrize("holder", ["ridge", "cho"])
 def test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes(start_mesh, holder):
     mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, holder)
     mesh.advance(600)
     assert list_missing_owners() == []
+
+
+def test_pair_out_of_range_publishes_few_positions_of_gone_owners(start_mesh):
+    owners = [f"radio-{index}" for index in range(12)]
+    mesh = start_mesh(("ben", "cho", *owners), duration_s=3000)
+    mesh.apply_action("partition", ["ben", "cho"])
+    mesh.advance(1800)
+    keys = mesh.get_node("ben")._state.store.entries
+    assert sum(key[::2] == ("cell", POSITION) for key in keys) <= 1
 
 
 def test_isolated_node_publishes_no_position(start_mesh):

@@ -61,13 +61,20 @@ class LastCells:
         return max(writes, key=lambda write: write.order, default=None)
 
     def choose_position(
-        self, silent: Iterable[SessionCells], running_count: int, interval_us: int, now_us: int
+        self,
+        silent: Iterable[SessionCells],
+        missed_addresses: set[int],
+        running_count: int,
+        interval_us: int,
+        missed_interval_us: int,
+        now_us: int,
     ) -> CellWrite | None:
         """Return a position to publish that no entry had at the previous call either.
 
         A connected group publishes one in each `interval_us`. Without a repeater it publishes
         fewer if they outnumber its `running_count` other nodes: it is then probably out of range,
-        and a mesh can have many such groups.
+        and a mesh can have many such groups. A returned reader lacks those of `missed_addresses`,
+        so any group publishes one of them in each `missed_interval_us`.
         """
         writes = {
             write.owner: write
@@ -81,6 +88,8 @@ class LastCells:
             return None
         interval_count = 1 if self._context.is_repeater else max(1, len(writes) / running_count)
         if now_us < self._published_us + interval_us * interval_count:
+            due_addresses &= missed_addresses
+        if not due_addresses or now_us < self._published_us + missed_interval_us:
             return None
         # All holders choose the same owner: the one with the newest status.
         return writes[

@@ -118,6 +118,9 @@ class Replica:
         self._shown_rows = ShownRowLog(context, clock)
         self._last_cells = LastCells(context, self._shown_rows)
         self._position_review_us = 0
+        self._returned_us = (
+            DISTANT_PAST_US  # When another node last restarted, or was gone and returned.
+        )
         self._unverified_copies: dict[int, list[CellCopy]] = {}  # As last reported, by address.
         self._silences = SilenceLog(context)
         self.next_expiry_us = TICK_US if self._silences.stored_us else MIN_CATCH_UP_US
@@ -138,6 +141,7 @@ class Replica:
         previous = self.records[session.owner]
         record = self.records[session.owner] = OwnerRecord(session, now_us)
         if previous is not None:
+            self._returned_us = now_us
             record.shown_cells, record.hidden_kinds = previous.shown_cells, previous.hidden_kinds
             record.required_cell_us = previous.required_cell_us
             record.boot_session = previous.boot_session if previous.learned_us else previous.session
@@ -377,15 +381,24 @@ class Replica:
         """Repeaters go first, because a radio's entry needs a window."""
         if now_us < self._position_review_us:
             return
-        interval_us = self.catch_up_us // (2 if self._context.is_repeater else 1)
-        self._position_review_us = now_us + interval_us
+        divisor = 2 if self._context.is_repeater else 1
+        interval_us = self.catch_up_us // divisor
+        # Two cycles: the catch-up time has three above its minimum.
+        missed_interval_us = (self.catch_up_us - MIN_CATCH_UP_US) * 2 // 3 // divisor
+        review_interval_us = missed_interval_us if self._gone_addresses else interval_us
+        self._position_review_us = now_us + review_interval_us
         silent = [
             SessionCells(record.session, record.cells)
             for address in silent_addresses
             if (record := self.records[address]) and not self._is_position_in_rows(record)
         ]
         running_count = len(self._member_addresses - silent_addresses)
-        if write := self._last_cells.choose_position(silent, running_count, interval_us, now_us):
+        missed_addresses = {
+            each for each in self._gone_addresses if self.heard_us[each] < self._returned_us
+        }
+        if write := self._last_cells.choose_position(
+            silent, missed_addresses, running_count, interval_us, missed_interval_us, now_us
+        ):
             self.lost_writes.append(write)
 
     def _is_position_in_rows(self, record: OwnerRecord) -> bool:
@@ -408,7 +421,7 @@ class Replica:
             self._update_view(address, now_us)
         if address in self._gone_addresses and self._is_running(address, now_us):
             self._schedule_expiry(address, now_us)
-            self._withdraw_gone_report(address)
+            self._withdraw_gone_report(address, now_us)
 
     def _is_running(self, address: int, now_us: int) -> bool:
         """Return whether the owner has recent evidence, from after any shutdown."""
@@ -643,7 +656,7 @@ class Replica:
         self._alive_addresses.add(address)
         self._schedule_expiry(address, now_us)
         if is_gone:
-            self._withdraw_gone_report(address)
+            self._withdraw_gone_report(address, now_us)
         # The host reports events after copies, so an unreported one would hide the new copies.
         if OwnerGone(address) in self._context.effects.events:
             self._context.effects.events.remove(OwnerGone(address))
@@ -654,7 +667,8 @@ class Replica:
         expiry_us = self.heard_us[address] + GONE_TIMEOUT_US
         self.next_expiry_us = min(self.next_expiry_us, expiry_us, now_us + self.catch_up_us)
 
-    def _withdraw_gone_report(self, address: int) -> None:
+    def _withdraw_gone_report(self, address: int, now_us: int) -> None:
+        self._returned_us = now_us
         self._gone_addresses.remove(address)
         self._context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
         self._context.effects.changed_owners.append(address)
