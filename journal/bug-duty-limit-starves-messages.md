@@ -19,7 +19,20 @@ lap, so that radios no longer take a limited repeater for dead.
 
 **Still open.** At 0.001 a node has 3.6 s in an hour, or three full turns. One repeater and three radios gave 16 false
 gone reports in 9,000 s, and made a third of the deliveries. The same mesh at 0.01 gave none, and made all; [a larger one](bug-limited-repeater-gives-false-gone.md) needed another fix.
-One report in 7 minutes alone takes about 2.5 s in an hour, and the bucket accrues 1.8 s.
+
+No schedule keeps both promises there, at the default modem setting:
+
+| In one hour | Airtime |
+|---|---|
+| The limit | 3.6 s |
+| The shortest liveness turn (16 B, 0.29 s), often enough for two hops without any loss: every 420 s | 2.5 s |
+| The same, if one frame on the way may be lost: every 280 s | 3.7 s |
+| One window with a message (49 B) | 0.53 s |
+
+The intervals follow from the timeout: 900 s, less 60 s of rounding, over two or three intervals. The channel loses 5% of the frames,
+so at 420 s about one renewal in ten is at risk, and at 280 s the repeater is over its limit before any session, position or message.
+A schedule that sends only evidence would lower the count, and deliver nothing; it was not built. The bucket accrues only 1.8 s
+in an hour, because it must also hold a whole turn.
 
 **Tests.** tests/protocol/test_airtime_limits.py; `test_lowest_duty_cycle_limit_gives_no_false_gone_report` is an expected
 failure.

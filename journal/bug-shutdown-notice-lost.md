@@ -27,7 +27,12 @@ notices, and now none.
 **Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
 minutes, as after a crash. The last three of the table were not traced. Under a duty limit of 0.01, this also hits 2 of 4
 radios that stop a minute after a restart: each boot starts without airtime, and the turns from which it takes the clock
-are two minutes apart. A stored balance would let a restored disk break the legal limit.
+are two minutes apart.
+
+**Why these two have no fix.** If all frames of the 30 s are lost, every other node has received exactly what it would have after a crash, or
+from a radio that runs behind a hill. A report before the timeout would be false in that last case. After a restart there are two obstacles. The
+node cannot know that its disk is its latest, so any airtime that it takes from the disk can be spent again after each restore, above the legal limit.
+And its stored clock is behind the mesh's until it hears a frame with the clock, so its notice is refused like a replay.
 
 **Tests.** Three in tests/protocol/test_uplink.py; `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` and
 `test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit` are expected failures.

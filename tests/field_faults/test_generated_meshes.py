@@ -1,4 +1,4 @@
-"""Open bugs of generated meshes that have no fault."""
+"""Generated meshes that have no fault."""
 
 from dataclasses import replace
 
@@ -11,12 +11,16 @@ from cellmesh.simulation.stepping import Simulation
 
 pytestmark = pytest.mark.slow
 
-
-@pytest.mark.xfail(
+LONG_CHAIN_XFAIL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-limited-chain-gives-false-gone.md"
 )
-def test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report(tmp_path):
-    scenario = generate_scenario(GeneratorSettings(20, Shape.CANYON, hop_count=10, duration_s=4000))
+
+
+@pytest.mark.parametrize("hop_count", [10, pytest.param(25, marks=LONG_CHAIN_XFAIL)])
+def test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report(tmp_path, hop_count):
+    scenario = generate_scenario(
+        GeneratorSettings(20, Shape.CANYON, hop_count=hop_count, duration_s=4000)
+    )
     settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.01))
     mesh = Simulation(RunSetup(replace(scenario, settings=settings, events=())), tmp_path)
     assert mesh.finish().summary["false_gone_count"] == 0

@@ -3,6 +3,7 @@
 import math
 from itertools import combinations, pairwise
 
+from cellmesh.protocol.wire.frames import Route, Update
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -54,9 +55,9 @@ def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
     mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)
 
 
-def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeaters():
+def start_one_way_mesh():
     """The repeaters send with 14 dB more, so "far" hears them at 3 dB, and they miss it by 11."""
-    repeaters, (base, near, far) = range(3), range(3, 6)
+    repeaters, near, far = range(3), 4, 5
     nodes = [
         Node(f"peak-{index}", NodeKind.REPEATER, 45 + index / 50, -120, 15, 36, ())
         for index in repeaters
@@ -75,8 +76,34 @@ def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeat
     )
     mesh = Simulation(RunSetup(Scenario("peaks", Settings(), tuple(nodes), links=links)))
     mesh.advance(400)
-    mesh.apply_action("partition", [far])
+    return mesh
+
+
+def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeaters():
+    mesh = start_one_way_mesh()
+    mesh.apply_action("partition", ["far"])
     mesh.advance(300)
     mesh.apply_action("heal")
-    mesh.send_message(far, "base", "help")
-    mesh.wait_until(lambda: read_texts(mesh, base) == ["help"], 120)
+    mesh.send_message("far", "base", "help")
+    mesh.wait_until(lambda: read_texts(mesh, "base") == ["help"], 120)
+
+
+def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
+    """No other advertisement is due while a neighbour's vouching brings the radio its echoes."""
+    mesh = start_one_way_mesh()
+    mesh.set_link_blocked("near", "far", True)
+    backbone = mesh.get_node("far")._gossip._backbone
+    mesh.wait_until(lambda: backbone.route.parent in range(3), 300)
+    monkeypatch.setattr(backbone, "choose_route", lambda _: None)
+    monkeypatch.setattr(backbone, "needs_advertisement", lambda _: False)
+    item_types, envelope = [], mesh.get_node("far")._gossip._envelope
+    seal_frame = envelope.seal_frame
+
+    def record_frame(form, slot, body, message_ids):
+        item_types.append(set(map(type, body.items)))
+        return seal_frame(form, slot, body, message_ids)
+
+    monkeypatch.setattr(envelope, "seal_frame", record_frame)
+    mesh.apply_action("partition", ["far"])
+    mesh.send_message("far", "base", "help")
+    mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)

@@ -69,6 +69,10 @@ class Backbone:
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
 
+    def has_one_way_parent(self) -> bool:
+        """Return whether this node's frames reach its parent below the sensitivity."""
+        return (parent := self.get_parent()) is not None and self._compute_margin_db(parent) < 0
+
     def may_recruit_without_offer(self) -> bool:
         """In range of a repeater, the neighbours of a weak radio are mostly as weak."""
         return self.has_radio_parent() and not (self.is_relay or self.hears_repeater)
@@ -243,11 +247,15 @@ class Backbone:
     def _is_relaying(self, neighbour: Neighbour, now_us: int) -> bool:
         return neighbour.turn_us > now_us - self._neighbours.timeout_us
 
-    def _compute_link_cost(self, neighbour: Neighbour) -> int:
-        """The cost follows the margin in the weaker direction."""
+    def _compute_margin_db(self, neighbour: Neighbour) -> float:
+        """Return the margin in the weaker direction."""
         margin_db, power_dbm = neighbour.margin_db, self._context.provisioning.max_tx_power_dbm
         if neighbour.route is not None:
             margin_db -= max(0, neighbour.route.tx_power_dbm - power_dbm)
+        return margin_db
+
+    def _compute_link_cost(self, neighbour: Neighbour) -> int:
+        margin_db = self._compute_margin_db(neighbour)
         shortfall_db = max(0, GOOD_MARGIN_DB + self._interference_db - margin_db)
         shortfall_db += neighbour.failure_count
         cost = min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db

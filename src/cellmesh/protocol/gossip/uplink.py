@@ -434,6 +434,10 @@ class Uplink:
         self.window.add_offers(body, slot, now_us)
         if not body.items:
             return None
+        # A neighbour that vouches for this radio hides the failure from `needs_advertisement`.
+        is_failing = self.window.backoff.attempt_count and self._backbone.has_one_way_parent()
+        if is_failing and Route not in map(type, body.items):
+            self._add_route(body, now_us)
         # Of a group of unheard radios, whichever frame gets through has to renew them all.
         if self.reporter.get_unheard_us(now_us) > STALE_AGE_US or self.window.are_turns_lost:
             self.voucher.add_sets(body, 0, now_us, None)
