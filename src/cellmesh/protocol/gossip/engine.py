@@ -412,7 +412,7 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
-        frame, is_probe = None, False
+        frame, is_probe, is_advertisement = None, False, False
         if activity is Activity.REPORT:
             if self._is_report_early(now_us):
                 return
@@ -423,12 +423,17 @@ class Gossip:
                 self._queue_own_items(self.relay, row, now_us)
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
-                    return
+                    if not (is_advertisement := self._claim_advertisement(False, now_us)):
+                        return
+            else:
+                is_advertisement = self._claim_advertisement(row is not None, now_us)
         if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
             self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
                 frame = self._build_liveness_turn(slot, now_us)
+        elif is_advertisement:
+            frame = self._build_advertisement(slot, now_us)
         elif is_probe:
             frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
@@ -493,6 +498,26 @@ class Gossip:
         """A repeater sends none, because it would destroy the reports that share its slot."""
         may_probe = self._is_sparse_relay() and not self._context.is_repeater
         return may_probe and self._discovery.claim_probe(now_us)
+
+    def _claim_advertisement(self, has_row: bool, now_us: int) -> bool:
+        """A radio without a parent already looks for one, and a pending entry needs the report."""
+        route = self._backbone.route
+        return (
+            not self._context.is_repeater
+            and route is not None
+            and route.parent is not None
+            and not self._state.unacknowledged_entries
+            and not self._backbone.needs_recruitment(now_us)
+            and self._discovery.claim_advertisement(route.root_rank, has_row, now_us)
+        )
+
+    def _build_advertisement(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
+        """A report has room for the clock or for the route. Another group may need either."""
+        route = self._backbone.get_advertisement(now_us)
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        if route is not None and self._context.rng.random() < 0.5 and body.add_item(route):
+            return HeaderForm.WITH_SESSION, body
+        return HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
 
     def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
