@@ -64,6 +64,7 @@ class QueuedItem:
     retry_count: int = 0  # How often it may yet be sent for the peers that are not holders.
     has_had_window: bool = False
     is_promoted: bool = False  # It goes first in the backlog until it is sent.
+    is_awaiting_echo: bool = False  # A sent message whose only demand is that of a sole copy.
 
     def is_at_frontier(self) -> bool:
         """Return whether this unsent message or identity may not have spread beyond this relay.
@@ -119,7 +120,7 @@ class GossipQueue:
     ) -> None:
         item = self._items.setdefault(content.key, QueuedItem(content, created_us, now_us))
         item.content, item.demand = content, max(item.demand, demand)
-        item.requested_us = now_us
+        item.requested_us, item.is_awaiting_echo = now_us, False
         is_recent = self._is_recent(created_us, now_us)
         item.is_urgent = is_recent and not isinstance(content, Session | WalkIn)
 
@@ -144,6 +145,7 @@ class GossipQueue:
                     self._count_fragment_send(key)
                 if self.is_sole_copy(item):
                     item.demand = MIN_NEARNESS
+                    item.is_awaiting_echo = isinstance(item.content, Message | Fragment)
             else:
                 item.is_overheard |= exposure > 0
                 item.holders.add(sender)

@@ -454,16 +454,21 @@ class Relay:
                 pair[1].content.key not in self._lost_keys,
                 self._is_repeat(pair[1]),
                 not self.queue.is_sole_copy(pair[1]),
+                pair[1].is_awaiting_echo,
             ),
         )
 
     def _sort_messages(self, pairs: list[tuple[float, QueuedItem]]) -> None:
-        """Put each session's due messages in order, since a reader waits for the lowest number."""
+        """Put each session's due messages in order, since a reader waits for the lowest number.
+
+        An unsent sole copy yields its index to no message that most readers have already.
+        """
         streams: dict[Key, list[tuple[int, int]]] = {}  # (number, index in `pairs`)
         for index, (_, item) in enumerate(pairs):
             message_id = self._fragmenter.get_message_id(item.content)
-            if message_id is not None and not self._is_repeat(item):
-                streams.setdefault(message_id[:2], []).append((message_id.number, index))
+            if message_id is not None and not (self._is_repeat(item) or item.is_awaiting_echo):
+                stream_key = (*message_id[:2], self.queue.is_sole_copy(item))
+                streams.setdefault(stream_key, []).append((message_id.number, index))
         for stream in streams.values():
             sorted_pairs = [pairs[index] for _, index in sorted(stream)]
             for (_, index), pair in zip(stream, sorted_pairs, strict=True):
@@ -496,6 +501,8 @@ class Relay:
 
     def _is_redundant(self, deficit: float, item: QueuedItem) -> bool:
         """Return whether `item` is a repeat, or other relays have given it most of its exposure."""
+        if item.is_awaiting_echo and item.content.key not in self._lost_keys:
+            return True
         is_spread = self.queue.has_parallel_paths() and item.is_overheard and deficit < 1
         return self._is_repeat(item) or (
             is_spread and item.demand <= 0 and isinstance(item.content, Message)
