@@ -566,6 +566,11 @@ class Gossip:
         relay.set_peers(peers, len(relays), now_us, len(relays.keys() - self.grid.repeaters))
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
         self._turns.is_site_pending = relay.repeat_site(now_us)
+        self._window.is_echo_unlikely = (
+            not self._context.is_repeater
+            and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
+            and any(map(self._is_own_entry, self._state.unacknowledged_entries.values()))
+        )
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:

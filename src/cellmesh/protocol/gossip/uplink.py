@@ -401,11 +401,13 @@ class Uplink:
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
-        usage, self._usage = self._usage, None
-        if usage is not None and body.add_item(usage):  # First, or a backlog leaves it no room.
-            self._add_route(body, now_us)
-        elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
-            self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
+        usage = None
+        if not (has_due_entries and self.window.is_reserved_for_entries(slot)):
+            usage, self._usage = self._usage, None
+            if usage is not None and body.add_item(usage):  # First, or a backlog leaves no room.
+                self._add_route(body, now_us)
+            elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
+                self._add_route(body, now_us)  # Only the relay that it recruits can send an echo.
         if has_due_entries or self._needs_window:
             report_slot = self._grid.find_slot(SlotKind.REPORT, slot)
             needs_notice = self._is_end_pending() and not self._build_notice(report_slot, now_us)

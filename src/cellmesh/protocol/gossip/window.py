@@ -41,12 +41,14 @@ class Window:
         self._sent_keys: set[Key] = set()  # In this node's last window.
         self._offered_us = 0
         self._echoed_us = DISTANT_PAST_US
+        self._is_entry_displaced = False  # The last window's claim or route left it no room.
+        self.is_echo_unlikely = False  # Own entries wait, and this relay shares a repeater's turn.
         self.are_turns_lost = False  # Then a relay sends its entries as any radio does.
 
     def has_due_entries(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         entries = self._state.unacknowledged_entries
-        is_relay &= not (self.are_turns_lost or self._state.owner.is_ended)
+        is_relay &= not (self.are_turns_lost or self.is_echo_unlikely or self._state.owner.is_ended)
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(entries) >= BACKLOG_ENTRY_COUNT):
             return False
@@ -86,7 +88,13 @@ class Window:
             self._echoed_us = now_us
         return is_answer or is_pending
 
+    def is_reserved_for_entries(self, slot: int) -> bool:
+        """Return whether a claim or a route has to wait for a later window than `slot`."""
+        return self._is_entry_displaced or self.backoff.has_grant(slot)
+
     def note_attempt(self, body: FrameBody, slot: int) -> None:
+        if self._is_entry_displaced:
+            return  # The next window has the same order of entries.
         contents = (item.content for item in body.items if isinstance(item, Update))
         part_counts = (each.part_count for each in contents if isinstance(each, Fragment))
         self.backoff.note_attempt(max(part_counts, default=1), slot)
@@ -115,8 +123,10 @@ class Window:
         address = self._context.address
         if self.backoff.attempt_count % 3 < 2:  # Or an entry in custody could block the own ones.
             entries.sort(key=lambda each: each.owner != address)
-        for entry in sorted(entries, key=lambda each: isinstance(each, Session | Receipt)):
-            self._add_entry(body, entry, None)
+        entries.sort(key=lambda each: isinstance(each, Session | Receipt))
+        has_prefix = bool(body.items)
+        results = [self._add_entry(body, entry, None) for entry in entries]
+        self._is_entry_displaced = has_prefix and results[:1] == [False]
 
     def add_offers(self, body: FrameBody, slot: int, now_us: int) -> None:
         """An offer may be needless, so without a grant only a few holders send it."""
@@ -152,8 +162,8 @@ class Window:
             elif not isinstance(entry, Session | Site):
                 yield stored_us
 
-    def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> None:
-        """Add `entry` if it fits, or its next fragment if it would not fit into any window."""
+    def _add_entry(self, body: FrameBody, entry: Entry, purpose: Purpose | None) -> bool:
+        """Add `entry`, or its next fragment if it fits no window; return whether that fits."""
         update, next_index = self.create_update(entry), None
         if body.count_bits(update) > body.free_bits + body.writer.size_bits:
             fragments, index = (
@@ -166,7 +176,8 @@ class Window:
             )
         if not body.items:
             self._sent_keys.clear()
-        if body.add_item(update, purpose):
+        if is_added := body.add_item(update, purpose):
             self._sent_keys.add(entry.key)
             if next_index is not None:
                 self._next_fragments[entry] = next_index
+        return is_added
