@@ -74,6 +74,15 @@ class TurnScheduler:
     def list_free_colours(self, now_us: int) -> list[int]:
         return [colour for colour, cost in enumerate(self._compute_costs(now_us)) if not cost]
 
+    def draw_idle_turn(self, slot: int, now_us: int) -> int | None:
+        """Return a turn of the lap after `slot` whose colour is neither claimed nor heard."""
+        grid, heard_turns = self._grid, self._list_heard_turns(slot)
+        colours = set(self.list_free_colours(now_us))
+        colours -= {turn % grid.colour_count for turn, _ in heard_turns}
+        turns = [grid.find_slot(SlotKind.TURN, slot, count) for count in range(grid.colour_count)]
+        turns = [each for each in turns if grid.get_colour(each) in colours]
+        return self._context.rng.choice(turns) if turns else None
+
     def note_sent_turn(self, slot: int) -> None:
         self._sent_turns.append(self._grid.count_slots(SlotKind.TURN, slot))
 

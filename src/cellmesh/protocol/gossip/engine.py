@@ -58,6 +58,7 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
+    CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
 class Gossip:
@@ -169,6 +170,9 @@ class Gossip:
         if not self._synchronize_clock(frame.slot, request_us, now_us):
             return False
         origin, sender = frame.origin, frame.origin.sender
+        if origin.is_turn and not frame.items and sender not in self.grid.initial_colours:
+            state.replica.note_evidence((sender,), request_us, now_us)
+            return True
         margin_db = rssi_dbm - radio.sensitivity_dbm
         _, exposure, demand = reception = self._note_sender(frame, margin_db, now_us)
         for item in frame.items:
@@ -434,7 +438,7 @@ class Gossip:
                 frame = self._build_liveness_turn(slot, now_us)
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
-        elif is_probe:
+        elif is_probe or activity is Activity.CLOCK_TURN:
             frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
@@ -517,6 +521,9 @@ class Gossip:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         if route is not None and self._context.rng.random() < 0.5 and body.add_item(route):
             return HeaderForm.WITH_SESSION, body
+        # On another clock, all report slots may coincide with that group's turns.
+        if (turn := self._turns.draw_idle_turn(slot, now_us)) is not None:
+            self._slots[Activity.CLOCK_TURN] = turn
         return HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
 
     def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
