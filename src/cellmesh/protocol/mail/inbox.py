@@ -38,8 +38,17 @@ class SenderState(msgspec.Struct, array_like=True):
         last_number = self.last_gap_numbers.get(session_id, 0)
         return self.gap_ranges.get(session_id, [(1, last_number)] if last_number else [])
 
-    def has_gap_at_session_start(self) -> bool:
-        gap_ranges = map(self.list_gap_ranges, self.last_gap_numbers)
+    def is_gap_after_deliveries(self, link: Link) -> bool:
+        """Return whether `link` had a gap notice, and no delivery is known to follow it."""
+        last_number = self.last_gap_numbers.get(link.session_id, 0)
+        return (
+            link.number <= last_number == self.cursors[link.session_id]
+            and link.session_id not in self.earlier_ids
+        )
+
+    def may_lack_link(self, session_id: int) -> bool:
+        """Return whether a gap at another session's start may hide a link to `session_id`."""
+        gap_ranges = map(self.list_gap_ranges, self.last_gap_numbers.keys() - {session_id})
         return any(first_number <= 1 for each in gap_ranges for first_number, _ in each)
 
 
@@ -101,6 +110,8 @@ class Inbox:
         self._overheard_ids: dict[int, set[MessageId]] = {}  # Each renews that time only once.
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
+        # By sender: the session of a reset notice that no message has followed.
+        self._reset_session_ids: dict[int, int] = {}
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
         self._keyless_messages: dict[int, list[ReceivedMessage]] = {}  # Gap-noticed, by sender.
         self._stored_withheld_ids = {
@@ -125,6 +136,8 @@ class Inbox:
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
+            if state.last_session is not None:
+                self._detect_restore(state.last_session, now_us)
 
     def note_overheard_message(self, message_id: MessageId, sent_us: int, now_us: int) -> None:
         """A sender may upload its backlog to other readers before the message that is missing."""
@@ -171,6 +184,8 @@ class Inbox:
         if is_second_later and not (state.is_reset_due or first.session_id in state.unordered_ids):
             self._lost_sessions.add(first)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
+            if not is_second_later:
+                self._notice_possible_overtaking(first if second == state.last_session else second)
             for session_id in new_ids.difference(state.cursors):
                 self._started_us.setdefault((first.owner, session_id), now_us)
             state.unordered_ids += sorted(new_ids)
@@ -327,10 +342,11 @@ class Inbox:
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk passed it.
             self.receipts.append(Receipt(message.id))
-        may_lack_link = state.has_gap_at_session_start() or not message.session.epoch
+        may_lack_link = state.may_lack_link(session_id) or not message.session.epoch
         if not is_late and may_lack_link and self._is_overtaken(state, message):
             state.cursors[session_id], is_late = number, True
         if not is_late:
+            self._detect_restore(message.session, now_us)
             self._notice_reset(state, message)
             state.cursors[session_id], state.last_session = number, message.session
             state.is_cursor_migrated = False
@@ -339,6 +355,7 @@ class Inbox:
         unproven_ids = state.cursors.keys() - {session_id, *state.earlier_ids}
         is_order_unknown = not is_late and state.has_reset and bool(unproven_ids)
         session_key = (sender, session_id)
+        self._reset_session_ids.pop(sender, None)
         self._delivered_us[session_key] = now_us
         if sent_us >= 0:
             self._fresh_sessions.add(session_key)
@@ -398,8 +415,40 @@ class Inbox:
             state.is_reset_due &= session in self._lost_sessions
             state.has_reset = True
             state.unordered_ids = sorted({*state.unordered_ids, session_id})
-            sender_name = self._directory.get_name(message.owner)
-            self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
+            self._emit_reset(session)
+
+    def _detect_restore(self, later: Session, now_us: int) -> None:
+        """Take a session with a deliverable message, whose links lead to every earlier one.
+
+        A blocked message of an earlier session is therefore not on the disk that ran `later`.
+        """
+        state = self._get_state(later.owner)
+        for message, _, _ in self.blocked_messages.get(later.owner, []):
+            session = message.session
+            if (
+                0 < session.epoch < later.epoch
+                and message.number > state.cursors.get(session.session_id, 0)
+                and not state.may_lack_link(session.session_id)
+            ):
+                self.note_unordered_sessions(session, later, False, now_us)
+
+    def _notice_possible_overtaking(self, session: Session) -> None:
+        """Report a lost disk at once, if the last delivery may follow messages of `session`.
+
+        Those may be blocked or lost, so the notice cannot wait for the sender's next message.
+        """
+        state = self._get_state(session.owner)
+        if (last := state.last_session) is None or session.owner in self._reset_session_ids:
+            return
+        if not (state.has_reset and last.session_id in state.unordered_ids):
+            self._emit_reset(session)
+
+    def _emit_reset(self, session: Session) -> None:
+        sender, session_id = session.owner, session.session_id
+        if self._reset_session_ids.get(sender) != session_id:
+            self._reset_session_ids[sender] = session_id
+            sender_name = self._directory.get_name(sender)
+            self._context.emit_event(HistoryReset(sender, sender_name, session_id))
 
     def _is_successor(self, state: SenderState, message: Message) -> bool:
         if (last := state.last_session) is None:
@@ -413,7 +462,7 @@ class Inbox:
         links = self._list_own_links(message)
         last_id = (last.session_id, state.cursors[last.session_id])
         return any((link.session_id, link.number) == last_id for link in links) or any(
-            link.number <= state.last_gap_numbers.get(link.session_id, 0) for link in links[:1]
+            state.is_gap_after_deliveries(link) for link in links[:1]
         )
 
     def _read_text(self, message: Message) -> str:
