@@ -42,6 +42,7 @@ def assert_equivalent(decoded_items, expected_items):
             assert decoded == expected
             continue
         assert decoded.content == expected.content
+        assert decoded.has_lost_disk == expected.has_lost_disk
         if expected.created_us < 0:
             assert decoded.created_us < 0
         else:

@@ -78,7 +78,9 @@ class ItemGenerator:
         if item_type not in UPDATE_TYPES:
             return content
         time_us = self._origin.time_us
-        return frames.Update(content, time_us - self._draw_integer(time_us + 1))
+        created_us = time_us - self._draw_integer(time_us + 1)
+        has_lost_disk = item_type in (Message, frames.Fragment) and self._rng.random() < 0.5
+        return frames.Update(content, created_us, has_lost_disk)
 
     def draw_content(self, item_type):
         name = re.sub("[A-Z]", lambda match: "_" + match[0].lower(), item_type.__name__)

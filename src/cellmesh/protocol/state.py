@@ -94,6 +94,16 @@ class ReplicatedState:
         self.inbox.skip_gap(sender, now_us)
         self._publish_receipts(now_us)
 
+    def needs_lost_disk_flag(self, message_id: MessageId) -> bool:
+        """Return whether a held message may follow a lost disk that it does not report itself."""
+        is_own = message_id.sender == self._context.address
+        if not (self.inbox.has_reset(message_id.sender) or (is_own and self.owner.has_lost_disk)):
+            return False
+        message = self.store.get_message(message_id)
+        return message is not None and not (
+            message.has_lost_disk or self.inbox.precedes_disk_loss(message.session)
+        )
+
     def publish_site(self, now_us: int) -> None:
         """Publish this repeater's position as its site, unless the held site is near it."""
         address, position = self._context.address, self.owner.cells[POSITION]

@@ -71,7 +71,7 @@ class EntryReceiver:
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
-        content, mesh_us = update
+        content, mesh_us, has_lost_disk = update
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - self._clock.offset_us
         entry = self._fragmenter.add_fragment(content) if isinstance(content, Fragment) else content
         is_held = entry is not None and entry.key in self._state.store.entries
@@ -79,6 +79,8 @@ class EntryReceiver:
             self._repair.gap_timer.note_message(created_us, now_us)
             if isinstance(entry, Message):
                 self._state.inbox.note_overheard_message(entry.id, created_us, now_us)
+        if has_lost_disk and isinstance(entry, Message):
+            self._state.inbox.note_lost_disk(entry.owner)
         if entry is not None and self._is_relevant(entry):
             self._receive_entry(entry, created_us, reception, now_us)
             held = self._state.store.entries.get(entry.key)

@@ -419,7 +419,7 @@ class Relay:
         items = self.queue.list_window_items()
         for item in items:
             item.has_had_window = True
-            body.add_item(Update(item.content, item.created_us + self._clock.offset_us))
+            body.add_item(self._create_update(item))
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
@@ -527,10 +527,15 @@ class Relay:
         for deficit, item in items:
             if body.free_bits - reserved_bits < MIN_ENTRY_SIZE_BITS:
                 break
-            update = Update(item.content, item.created_us + self._clock.offset_us)
+            update = self._create_update(item)
             if isinstance(item.content, SessionEnd):
                 self._add_last_writes(body, item.content, reserved_bits + body.count_bits(update))
             self._add_update(body, update, None if deficit else Purpose.REPAIR, reserved_bits)
+
+    def _create_update(self, item: QueuedItem) -> Update:
+        message_id = self._fragmenter.get_message_id(item.content)
+        has_lost_disk = message_id is not None and self._state.needs_lost_disk_flag(message_id)
+        return Update(item.content, item.created_us + self._clock.offset_us, has_lost_disk)
 
     def _add_last_writes(self, body: FrameBody, end: SessionEnd, reserved_bits: int) -> None:
         """A reader shows no write that arrives after its gone report, so these precede `end`."""

@@ -136,7 +136,8 @@ class Window:
 
     def create_update(self, entry: Entry, fragment: Fragment | None = None) -> Update:
         created_us = self._state.store.entries[entry.key].created_us
-        return Update(fragment or entry, created_us + self._clock.offset_us)
+        has_lost_disk = isinstance(entry, Message) and self._state.needs_lost_disk_flag(entry.id)
+        return Update(fragment or entry, created_us + self._clock.offset_us, has_lost_disk)
 
     def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
         """Yield when each entry that needs a window was stored. The others fit into reports."""

@@ -192,6 +192,16 @@ class Inbox:
             state.is_reset_due = True
             self._context.store_record(f"{SENDER_KEY_PREFIX}{first.owner}", state)
 
+    def note_lost_disk(self, sender: int) -> None:
+        """Take another node's report. The notice precedes the next delivery of a new session."""
+        if not self.has_reset(sender):
+            state = self._get_state(sender)
+            state.is_reset_due = True
+            self._context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
+
+    def precedes_disk_loss(self, session: Session) -> bool:
+        return session in self._lost_sessions
+
     def list_missing_links(self, message: Message) -> list[Link]:
         cursors = self._get_state(message.owner).cursors
         links = self._list_own_links(message)

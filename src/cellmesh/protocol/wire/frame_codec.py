@@ -94,7 +94,7 @@ PURPOSES: dict[type, Purpose] = {
     ParityRequest: Purpose.REPAIR,
     MessageRequest: Purpose.REPAIR,
 }
-ITEM_TYPES = tuple(PURPOSES)
+ITEM_TYPES = (*PURPOSES, Update)  # The last precedes the type code of one with `has_lost_disk`.
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
 TYPICAL_TX_POWER_DBM = 22
 MAX_FIELD_BITS = 32
@@ -127,7 +127,7 @@ def decode_entry(network: Network, data: bytes) -> Entry:
 
 
 def _write_update(writer: BitWriter, network: Network, item: Update, origin: FrameOrigin) -> None:
-    content, created_us = item
+    content, created_us, _ = item
     age = max(0, origin.time_us // AGE_UNIT_US - created_us // AGE_UNIT_US)
     writer.write_unsigned(0 if created_us < 0 else age + 1, 2)
     if isinstance(content, Fragment):
@@ -316,6 +316,11 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(_read_route(reader, origin))
         elif item_type is TurnUsage:
             items.append(_read_turn_usage(reader, origin))
+        elif item_type is Update:
+            if (item_type := _read_type(reader)) not in (Message, Fragment):
+                raise MalformedFrameError(f"has_lost_disk is set for a {item_type.__name__}")
+            update = _read_update(reader, network, item_type, origin)
+            items.append(update._replace(has_lost_disk=True))
         else:
             items.append(_read_update(reader, network, item_type, origin))
     reader.expect_end()
@@ -334,12 +339,17 @@ class FrameBody:
         self.writer = BitWriter()
 
     def count_bits(self, item: Item) -> int:
+        """Return the least room that `add_item` needs."""
+        if isinstance(item, Update) and item.has_lost_disk:
+            item = item._replace(has_lost_disk=False)
         return self._encode_item(item)[0].size_bits
 
     def add_item(self, item: Item, purpose: Purpose | None = None, reserved_bits: int = 0) -> bool:
         """Add `item` if `reserved_bits` remain free after it; return whether it was added."""
         writer, item_type, telemetry_bits = self._encode_item(item)
         if writer.size_bits + max(0, reserved_bits) > self.free_bits:
+            if isinstance(item, Update) and item.has_lost_disk:  # A fragment may fill a window.
+                return self.add_item(item._replace(has_lost_disk=False), purpose, reserved_bits)
             return False
         self.items.append(item)
         self.writer.write_bits(writer.value, writer.size_bits)
@@ -351,6 +361,8 @@ class FrameBody:
     def _encode_item(self, item: Item) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
+        if isinstance(item, Update) and item.has_lost_disk:
+            _write_type(writer, Update)
         _write_type(writer, item_type)
         match item:
             case Rows():

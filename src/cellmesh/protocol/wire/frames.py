@@ -33,6 +33,8 @@ class Fragment(NamedTuple):
 class Update(NamedTuple):
     content: Entry | Fragment
     created_us: int  # A lower bound; negative if unknown.
+    # The frame's sender knows that the owner of this message has lost a disk.
+    has_lost_disk: bool = False
 
 
 class Acknowledgement(NamedTuple):
