@@ -131,8 +131,8 @@ class InboxMessage(Struct, frozen=True, tag="message"):
 class InboxGap(Struct, frozen=True, tag="gap"):
     """Whatever was addressed to this node in a range of one session's messages was missed.
 
-    With `is_reset` the range is empty: the sender lost its disk before session `session_id`, so
-    an unknown number of its earlier messages may be lost or may still arrive.
+    With `is_reset` the range is empty: the sender lost its disk before or after session
+    `session_id`, so an unknown number of its earlier messages may be lost or may still arrive.
     """
 
     cursor: int

@@ -106,9 +106,9 @@ class GapNoticed:
 
 @dataclass(frozen=True, slots=True)
 class HistoryReset:
-    """An inbox entry: the sender lost its disk before session `session_id`.
+    """An inbox entry: the sender lost its disk before or after session `session_id`.
 
-    That session's messages have no provable order relative to the earlier ones, some of which may
+    That session's messages have no provable order relative to the others, some of which may
     be lost or may still arrive.
     """
 
