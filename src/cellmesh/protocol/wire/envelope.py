@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, en
 from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
 from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT, FrameOrigin, Item, Rows
 
-WIRE_VERSION = 8
+WIRE_VERSION = 9
 ASSOCIATED_DATA = bytes([WIRE_VERSION])
 NONCE_FORMAT = struct.Struct(">HII")  # A header is a prefix of the nonce.
 LOW_SLOT_BITS = 4  # They share the first field with the address and the header form.
