@@ -427,7 +427,8 @@ class Gossip:
                 self._queue_own_items(self.relay, row, now_us)
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
-                    if not (is_advertisement := self._claim_advertisement(False, now_us)):
+                    is_advertisement = self._claim_advertisement(False, now_us)
+                    if not is_advertisement:
                         return
             else:
                 is_advertisement = self._claim_advertisement(row is not None, now_us)
