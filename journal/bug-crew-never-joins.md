@@ -14,7 +14,9 @@ the rule for lagging clocks do the rest. It uses only slots without a due row, u
 **Wrong guess.** That report slots are enough. On two clocks their phase is fixed, and all of them can meet the other group's turns: 6 of 96 runs
 had not joined after 8 minutes. The clock now also goes into a turn of an unused colour, which leaves 4 of 192.
 
-**Rejected.** An answer to frames that a node cannot open: a forged frame must change nothing.
+**Rejected.** An answer to frames that a node cannot open: a forged frame must change nothing. An offer in a window, since the crew's
+advertisements fill its report slots: the median of 96 runs fell from 188 to 153 s and the longest from 685 to 630 s, but every radio that hears a lone
+root would contend with the messages.
 
 The delay of a message from the crew, on 16 seeds:
 
@@ -31,5 +33,5 @@ The delay of a message from the crew, on 16 seeds:
 then have to find colours that the repeaters do not reuse. Two groups that both have repeaters advertise only in slots without a due row, so not at all in
 a mesh whose owners share report slots.
 
-**Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss; it now requires the join within the
+**Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.
