@@ -156,3 +156,25 @@ def test_backlog_does_not_starve_the_rows_of_a_radio_without_spare_airtime(start
         row_bits = sum(body.count_bits(item) for item in body.items if type(item) is Rows)
         row_turn_count += row_bits > 0.45 * (body.writer.size_bits + body.free_bits)
     assert row_turn_count > 0.2 * turn_count
+
+
+def test_changed_mail_is_advertised_although_parity_fills_the_turns(start_mesh):
+    """A reader that missed every send of the last message has no other sign of it."""
+    mesh = start_mesh([f"radio-{index}" for index in range(40)])
+    ridge = DetachedNode(mesh, "ridge")
+    sender = ProtocolStack(mesh.get_host("radio-0").provisioning)
+    message, gossip = sender.send_message("#all", "Pull back"), ridge.node._gossip
+    gossip.relay.queue.set_peers(set(), relay_count=10)
+    ridge.node._state.merge_entry(message, ridge.now_us, ridge.now_us)
+    advertised_count = 0
+    for lap in range(1, 6):
+        gossip.relay._session_density = 1
+        now_us = ridge.now_us + lap * 45 * SECOND_US
+        slot = gossip.grid.find_next_slot(now_us + gossip._clock.offset_us)
+        slot = gossip.grid.find_slot(SlotKind.TURN, slot)
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, now_us)
+        advertised_count += any(
+            type(item) is Digest and item.scope.topic == message.recipient for item in body.items
+        )
+    assert advertised_count == 5

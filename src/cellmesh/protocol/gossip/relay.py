@@ -227,7 +227,7 @@ class Relay:
         if (
             isinstance(held.entry, Message)
             and self.queue.has_parallel_paths()
-            and not self._hears_recipient(held.entry, now_us)
+            and not self._hears_recipient(held.entry.recipient, now_us)
         ):
             limit = TRANSIT_EXPOSURE_LIMIT
         # This relay was running when the message was sent, so its readers probably lack it too.
@@ -345,6 +345,9 @@ class Relay:
             self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
+        if self.queue.has_parallel_paths():
+            # A reader that missed every send of the last message learns of it only from a digest.
+            repair.add_digests(body, 1, now_us, lambda topic: self._hears_recipient(topic, now_us))
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
         if self._readers_us and (is_parity_turn or rng.random() < parity_share):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
@@ -506,10 +509,10 @@ class Relay:
         weight = min(record_count / sample_count, MAX_DENSITY_SMOOTHING)
         return density + weight * (min(difference_count / record_count, 1) - density)
 
-    def _hears_recipient(self, message: Message, now_us: int) -> bool:
+    def _hears_recipient(self, recipient: int, now_us: int) -> bool:
         interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
         since_us = now_us - READER_TIMEOUT_CYCLES * interval_us
-        recipients = list_recipients(self._context.network, message.recipient)
+        recipients = list_recipients(self._context.network, recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
     def _count_message_bits(self, body: FrameBody, items: list[tuple[float, QueuedItem]]) -> int:

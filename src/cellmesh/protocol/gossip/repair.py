@@ -43,6 +43,7 @@ AUDIT_AGE_SHARE = 0.25  # Of its age, between the audits of a message whose reci
 MAX_UNLISTED_ENTRY_COUNT = 2  # Sending so few entries costs no more than an inventory.
 MAX_RETRY_COUNT = 3  # Of an unanswered request for a known difference. Each doubles the timeout.
 MAX_SKIPPED_COUNT = 4  # Frames in which requests for mail may displace one for cells.
+RECENT_MAIL_US = GONE_TIMEOUT_US // 3  # Several laps, in which a relay advertises changed mail.
 CREW_SIZE = 10  # The readers of a typical channel, whose digest has the weight of any other bucket.
 
 
@@ -300,8 +301,17 @@ class Repair:
             if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
                 del self._replies[scope]
 
-    def add_digests(self, body: FrameBody, max_count: int, now_us: int) -> None:
-        """Advertise each settled bucket at intervals that grow with the time since it changed."""
+    def add_digests(
+        self,
+        body: FrameBody,
+        max_count: int,
+        now_us: int,
+        is_eligible: Callable[[int], bool] | None = None,
+    ) -> None:
+        """Advertise each settled bucket at intervals that grow with the time since it changed.
+
+        With `is_eligible`, consider only the recently changed mail of the recipients that pass it.
+        """
         priorities = []
         undelivered_topics = self._state.store.list_undelivered_recipients()
         for scope, bucket in self._store.buckets.items():
@@ -310,6 +320,11 @@ class Repair:
                 not is_direct(scope.topic) and (bucket.entries or scope.topic != UNDELIVERED_TOPIC)
             )
             elapsed_us = now_us - self._advertised_us.get(scope, 0)
+            if is_eligible is not None:
+                is_recent = self.settle_us <= min(age_us, elapsed_us) and age_us < RECENT_MAIL_US
+                is_needed = (
+                    is_needed and is_recent and scope.topic >= 0 and is_eligible(scope.topic)
+                )
             if is_needed and max(age_us, elapsed_us - 3 * self.settle_us) >= self.settle_us:
                 weight = self._compute_weight(scope)
                 priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
