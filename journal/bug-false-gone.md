@@ -35,6 +35,24 @@ takes 183 s. Two lost reports in a row therefore exceed the budget, before any d
    showed about 40% of them as 7 minutes old or more. Relays chose a set's step and range at random, repeated what they had just heard, and
    sent no set in the first 10 minutes. They now choose by [expiry risk](#expiry-risk).
 
+10. **A partition aged the sets.** From 7 to 15 minutes after a partition, the other side's owners are exceptions, so the sets with ages that fit
+    were 9 or 10 minutes old. Rows served most readers, so the expiry risks called for no other set. On `settle`, a truck that received a fifth of the turns
+    got no evidence of two owners for 15 minutes, although its relays' was 1 to 4 minutes old. Among many relays, three in four such sets are now
+    replaced by one without ages that is 5 minutes old. [The numbers](#sets-during-a-partition) are below.
+
+## Sets during a partition
+
+Pairs whose reader hears a relay with evidence under 400 s old, by the age of the reader's own. Means of samples 50 s apart, from one
+state of `settle` seed 3, from 2,000 to 2,500 s. Each variant ran once. On `churn`, neither changed these figures by 1%.
+
+| Replacement | Over 510 s | Over 630 s | Over 750 s | Rows in a turn |
+|---|---|---|---|---|
+| None | 407 | 91 | 4.9 | 19.3 |
+| The set with the best expiry gain, however small | 352 | 80 | 1.2 | 19.5 |
+| **A set that is 5 minutes old** | 366 | 74 | 0 | 19.4 |
+
+It costs no airtime. Test: `test_sets_renew_a_weak_reader_while_another_partition_ages`.
+
 ## Expiry risk
 
 Pairs with evidence over 510 s old, as the mean of samples 50 s apart, and the share of the turns that sets took. Each variant ran once from one
@@ -95,7 +113,7 @@ Whole runs, worst of seeds 1 to 3: before (`526bfea`), with fixes 1 to 5 (`c3759
 
 The rise on `thousand` was one seed's cold start: causes 8 and 9. With their fixes and that of the
 [parent selection](bug-unheard-radio-keeps-weak-parents.md), at `d303026`, the worst seeds have 13 false reports on `churn`, 5 on `settle` and 1 on
-`implosion`, and the other seven scenarios none. Those on `settle` are new, and not traced.
+`implosion`, and the other seven scenarios none. Two on `settle`, at `9b6f197`, were traced to cause 10.
 
 The message p99 of `make gate` went from 43.6 s to 50.9, 44.4, 46.7 and 53.2 s over four merges of these and other fixes, so its baseline is now 53 s.
 Whether a fix or the redrawn collisions caused that is not traced.
@@ -106,7 +124,8 @@ On `implosion`, [trucks among the other partition's repeaters](bug-unheard-radio
 the timeout.
 
 On `thousand`, a cycle takes 251 s and the cold start over 25 minutes, so one lost report exceeds the budget.
-On `churn`, the remaining reports are at a few readers. A dead owner and one whose frames are all lost look
+On `churn` at `9b6f197`, all 13 reports of three seeds were at readers that had been cut off for 4 to 7 minutes, with evidence that was
+8 to 11 minutes old by then. Most came after the period with 25% frame loss. Such a reader cannot tell the owner from one that died after that evidence. A dead owner and one whose frames are all lost look
 alike, so no protocol can remove the last of these; a shorter cycle could remove most.
 
 ## Tests

@@ -38,7 +38,10 @@ def test_surge_gets_its_messages_through(tmp_path):
 @expect_failure("false-gone")
 def test_churn_reports_no_running_radio_gone(tmp_path):
     for seed in (1, 2, 3):
-        assert run_reference(tmp_path, "churn", 3000, seed)["false_gone_count"] == 0
+        false_gone_count = run_reference(tmp_path, "churn", 3000, seed)["false_gone_count"]
+        if false_gone_count > 100:  # No expected failure: the open bug explains only a few.
+            pytest.fail(f"false_gone_count={false_gone_count} at seed={seed}")
+        assert false_gone_count == 0
 
 
 def test_overloaded_mesh_reports_no_running_radio_gone(tmp_path):

@@ -10,6 +10,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.gossip.reporter import MAX_UNECHOED_COUNT, Reporter
 from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.wire.frames import LivenessSet
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.simulation.setup import RunSetup
@@ -97,3 +98,25 @@ def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge,
             reader.merge_set(item, later_us)
     heard_us = cho.state.replica.heard_us
     assert max(later_us - heard_us[owner] for owner in fresh_owners) <= 450 * SECOND_US
+
+
+def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
+    """The relays' rows have served most readers, so no owner's expiry risk calls for a set."""
+    replica, rng = ridge.state.replica, random.Random(1)
+    fresh_owners = set(rng.sample(OWNERS, len(OWNERS) // 2))
+    for owner in OWNERS:
+        age_s = 120 if owner in fresh_owners else rng.randrange(480, 600)
+        replica.note_evidence([owner], NOW_US - age_s * SECOND_US, NOW_US)
+    liveness = Liveness(ridge.context, ridge.clock, replica)
+    liveness.relay_count = 20
+    liveness.risks.note_turn([LivenessSet(59, range(640), ())], 20, NOW_US)
+    reader = Liveness(ben.context, ben.clock, ben.state.replica)
+    slot = ridge.grid.find_slot(SlotKind.TURN, ridge.grid.find_next_slot(NOW_US))
+    for _ in range(400):
+        body = ridge.envelope.create_body(HeaderForm.SHORT, slot)
+        liveness.add_set(body, NOW_US)
+        for item in body.items:
+            reader.merge_set(item, NOW_US)
+    heard_us = ben.state.replica.heard_us
+    assert max(NOW_US - heard_us[owner] for owner in fresh_owners) <= 360 * SECOND_US
+    assert all(heard_us[owner] <= replica.heard_us[owner] for owner in OWNERS)

@@ -25,6 +25,9 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
+USELESS_AGE_STEPS = 8  # Among many relays, nearly every reader has newer evidence than such a set.
+REPLACEMENT_AGE_STEPS = URGENT_AGE_STEPS - 1  # Of the set without ages that is sent instead,
+REPLACEMENT_SHARE = 0.75  # in this share of the turns. The others tell stale owners their lags.
 MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
@@ -134,6 +137,13 @@ class Liveness:
         share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, share**2))
         if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
             return
+        is_useless = age >= USELESS_AGE_STEPS and self.relay_count >= SENDER_COUNT
+        if is_useless and rng.random() < REPLACEMENT_SHARE:
+            # Many silent owners have aged the set. A weak reader, which misses most rows, needs
+            # a newer one, although the expiry risks do not show that.
+            step = frame_step - REPLACEMENT_AGE_STEPS
+            steps = np.where(steps < step, -1, step)
+            size_bits = _estimate_size_bits(steps, step)
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
