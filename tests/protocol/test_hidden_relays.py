@@ -1,12 +1,14 @@
 """Relays that are in range of each other, but do not receive each other's turns."""
 
 import math
-from itertools import pairwise
+from itertools import combinations, pairwise
 
+from cellmesh.protocol.wire.frames import Route, Update
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
 
 
 def start_line(names, seed=1, other_pairs=()):
@@ -51,3 +53,57 @@ def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
     mesh.advance(600)
     mesh.set_link_blocked("east", "west", True)
     mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)
+
+
+def start_one_way_mesh():
+    """The repeaters send with 14 dB more, so "far" hears them at 3 dB, and they miss it by 11."""
+    repeaters, near, far = range(3), 4, 5
+    nodes = [
+        Node(f"peak-{index}", NodeKind.REPEATER, 45 + index / 50, -120, 15, 36, ())
+        for index in repeaters
+    ] + [
+        Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",))
+        for name in ("base", "near", "far")
+    ]
+    margins_db = {(near, far): 7} | {
+        (repeater, other): -11 if other == far else 25
+        for repeater in repeaters
+        for other in range(repeater + 1, len(nodes))
+    }
+    links = tuple(
+        Link(*pair, 153.5 - margins_db.get(pair, -math.inf))
+        for pair in combinations(range(len(nodes)), 2)
+    )
+    mesh = Simulation(RunSetup(Scenario("peaks", Settings(), tuple(nodes), links=links)))
+    mesh.advance(400)
+    return mesh
+
+
+def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeaters():
+    mesh = start_one_way_mesh()
+    mesh.apply_action("partition", ["far"])
+    mesh.advance(300)
+    mesh.apply_action("heal")
+    mesh.send_message("far", "base", "help")
+    mesh.wait_until(lambda: read_texts(mesh, "base") == ["help"], 120)
+
+
+def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
+    """No other advertisement is due while a neighbour's vouching brings the radio its echoes."""
+    mesh = start_one_way_mesh()
+    mesh.set_link_blocked("near", "far", True)
+    backbone = mesh.get_node("far")._gossip._backbone
+    mesh.wait_until(lambda: backbone.route.parent in range(3), 300)
+    monkeypatch.setattr(backbone, "choose_route", lambda _: None)
+    monkeypatch.setattr(backbone, "needs_advertisement", lambda _: False)
+    item_types, envelope = [], mesh.get_node("far")._gossip._envelope
+    seal_frame = envelope.seal_frame
+
+    def record_frame(form, slot, body, message_ids):
+        item_types.append(set(map(type, body.items)))
+        return seal_frame(form, slot, body, message_ids)
+
+    monkeypatch.setattr(envelope, "seal_frame", record_frame)
+    mesh.apply_action("partition", ["far"])
+    mesh.send_message("far", "base", "help")
+    mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)

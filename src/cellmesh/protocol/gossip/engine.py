@@ -58,6 +58,7 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
+    CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
 class Gossip:
@@ -169,6 +170,9 @@ class Gossip:
         if not self._synchronize_clock(frame.slot, request_us, now_us):
             return False
         origin, sender = frame.origin, frame.origin.sender
+        if origin.is_turn and not frame.items and sender not in self.grid.initial_colours:
+            state.replica.note_evidence((sender,), request_us, now_us)
+            return True
         margin_db = rssi_dbm - radio.sensitivity_dbm
         _, exposure, demand = reception = self._note_sender(frame, margin_db, now_us)
         for item in frame.items:
@@ -412,7 +416,7 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
-        frame, is_probe = None, False
+        frame, is_probe, is_advertisement = None, False, False
         if activity is Activity.REPORT:
             if self._is_report_early(now_us):
                 return
@@ -423,12 +427,19 @@ class Gossip:
                 self._queue_own_items(self.relay, row, now_us)
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
-                    return
+                    is_advertisement = self._claim_advertisement(False, now_us)
+                    if not is_advertisement:
+                        return
+            else:
+                is_advertisement = self._claim_advertisement(row is not None, now_us)
         if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
             self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
-            return
-        if is_probe:
+            if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
+                frame = self._build_liveness_turn(slot, now_us)
+        elif is_advertisement:
+            frame = self._build_advertisement(slot, now_us)
+        elif is_probe or activity is Activity.CLOCK_TURN:
             frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
@@ -460,6 +471,8 @@ class Gossip:
         if self._state.owner.is_ended:
             return airtimes_us[kind]
         balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
+        if self.relay is not None:
+            balance_us += self._budget.turn_jitter_us
         # A radio's turns may reach no relay, so it can use one window between any two of them.
         has_free_window = kind is SlotKind.WINDOW and self._has_free_window
         if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
@@ -490,6 +503,29 @@ class Gossip:
         """A repeater sends none, because it would destroy the reports that share its slot."""
         may_probe = self._is_sparse_relay() and not self._context.is_repeater
         return may_probe and self._discovery.claim_probe(now_us)
+
+    def _claim_advertisement(self, has_row: bool, now_us: int) -> bool:
+        """A radio without a parent already looks for one, and a pending entry needs the report."""
+        route = self._backbone.route
+        return (
+            not self._context.is_repeater
+            and route is not None
+            and route.parent is not None
+            and not self._state.unacknowledged_entries
+            and not self._backbone.needs_recruitment(now_us)
+            and self._discovery.claim_advertisement(route.root_rank, has_row, now_us)
+        )
+
+    def _build_advertisement(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
+        """A report has room for the clock or for the route. Another group may need either."""
+        route = self._backbone.get_advertisement(now_us)
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        if route is not None and self._context.rng.random() < 0.5 and body.add_item(route):
+            return HeaderForm.WITH_SESSION, body
+        # On another clock, all report slots may coincide with that group's turns.
+        if (turn := self._turns.draw_idle_turn(slot, now_us)) is not None:
+            self._slots[Activity.CLOCK_TURN] = turn
+        return HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
 
     def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
@@ -554,6 +590,11 @@ class Gossip:
         ):
             if window.are_turns_lost:  # They were the only path for its subtree's evidence.
                 self._liveness.add_window_set(frame[1], now_us)
+            # A root without a neighbour may be on another clock, and its turns may all collide.
+            is_isolated = self._backbone.is_root and self._backbone.get_parent() is None
+            extra_bits = 8 * (HeaderForm.WITH_CLOCK.size_bytes - frame[0].size_bytes)
+            if is_isolated and frame[1].free_bits >= extra_bits:
+                return HeaderForm.WITH_CLOCK, frame[1]
             return frame
         if relay is None:
             return None
@@ -566,6 +607,11 @@ class Gossip:
         relay.set_peers(peers, len(relays), now_us, len(relays.keys() - self.grid.repeaters))
         relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
         self._turns.is_site_pending = relay.repeat_site(now_us)
+        self._window.is_echo_unlikely = (
+            not self._context.is_repeater
+            and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
+            and any(map(self._is_own_entry, self._state.unacknowledged_entries.values()))
+        )
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
@@ -573,6 +619,7 @@ class Gossip:
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
+        self._budget.draw_turn_jitter()
         self._update_peers(relay, now_us)
         is_resigning = backbone.is_resigning(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
@@ -610,6 +657,17 @@ class Gossip:
         # Among many relays, a colour that seems free is one whose senders collide here.
         may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
+        return form, body
+
+    def _build_liveness_turn(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
+        form, radio = HeaderForm.WITH_SESSION, self._context.radio
+        body = self._envelope.create_body(form, slot)
+        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
+        reserved_bits = 8 * (self.grid.get_size_bytes(slot) - radio.get_max_size_bytes(balance_us))
+        if not self._liveness.add_urgent_set(body, reserved_bits, now_us):
+            return None
+        self._turns.note_sent_turn(slot)
         return form, body
 
     def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:

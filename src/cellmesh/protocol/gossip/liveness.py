@@ -13,6 +13,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US, MIN_CATCH_UP_US, Re
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.gossip.expiry_risks import ExpiryRisks
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -24,6 +25,9 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
+USELESS_AGE_STEPS = 8  # Among many relays, nearly every reader has newer evidence than such a set.
+REPLACEMENT_AGE_STEPS = URGENT_AGE_STEPS - 1  # Of the set without ages that is sent instead,
+REPLACEMENT_SHARE = 0.75  # in this share of the turns. The others tell stale owners their lags.
 MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
@@ -75,10 +79,12 @@ class Liveness:
         self._context = context
         self._clock = clock
         self._replica = replica
-        self.set_report_interval(get_slot_grid(context.network).cycle_us)
+        self._grid = get_slot_grid(context.network)
+        self.set_report_interval(self._grid.cycle_us)
         self.relay_count = 0  # The other relays that this node hears.
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
+        self._sent_steps: NDArray[np.int64] | None = None  # Of the last turn, if its set is exact.
 
     def set_report_interval(self, interval_us: int) -> None:
         catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * interval_us
@@ -110,6 +116,11 @@ class Liveness:
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
+        if self._grid.are_turns_limited:
+            is_added = self._add_exact_set(body, steps, reserved_bits)
+            self._sent_steps = steps if is_added else None
+            if is_added:
+                return
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
@@ -126,12 +137,35 @@ class Liveness:
         share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, share**2))
         if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
             return
+        is_useless = age >= USELESS_AGE_STEPS and self.relay_count >= SENDER_COUNT
+        if is_useless and rng.random() < REPLACEMENT_SHARE:
+            # Many silent owners have aged the set. A weak reader, which misses most rows, needs
+            # a newer one, although the expiry risks do not show that.
+            step = frame_step - REPLACEMENT_AGE_STEPS
+            steps = np.where(steps < step, -1, step)
+            size_bits = _estimate_size_bits(steps, step)
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
             if self._add_to_turn(body, _build_set(steps, step, span), reserved_bits):
                 return
             part_count *= 2
+
+    def add_urgent_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
+        """Add an exact set if it renews evidence that expires soon; return whether it is added."""
+        if self._sent_steps is None:
+            return False
+        steps = self._compute_steps(now_us)
+        # Readers count the timeout of an owner without evidence from their boot.
+        sent_steps = np.full(MAX_NODE_COUNT, self._clock.offset_us // LIVENESS_STEP_US)
+        sent_steps[: len(self._sent_steps)] = np.maximum(self._sent_steps, sent_steps[0])
+        sent_steps = sent_steps[: len(steps)]
+        is_expiring = sent_steps <= body.origin.time_us // LIVENESS_STEP_US - MAX_AGE_STEPS
+        if not (is_expiring & (steps > sent_steps)).any():
+            return False
+        if is_added := self._add_exact_set(body, steps, reserved_bits):
+            self._sent_steps = None  # The next turn is a whole one, so that messages do not starve.
+        return is_added
 
     def add_window_set(self, body: FrameBody, now_us: int) -> None:
         """Add the newest set of all owners that fits into the free bits of `body`, if any."""
@@ -144,6 +178,14 @@ class Liveness:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
         return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
+
+    def _add_exact_set(self, body: FrameBody, steps: NDArray[np.int64], reserved_bits: int) -> bool:
+        """Add a set with the age of every owner; return whether it fits.
+
+        Where turns are minutes apart, evidence that each hop dates to an older step expires.
+        """
+        step = max(0, body.origin.time_us // LIVENESS_STEP_US - 1)
+        return self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int

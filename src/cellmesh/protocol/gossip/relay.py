@@ -227,7 +227,7 @@ class Relay:
         if (
             isinstance(held.entry, Message)
             and self.queue.has_parallel_paths()
-            and not self._hears_recipient(held.entry, now_us)
+            and not self._hears_recipient(held.entry.recipient, now_us)
         ):
             limit = TRANSIT_EXPOSURE_LIMIT
         # This relay was running when the message was sent, so its readers probably lack it too.
@@ -345,6 +345,9 @@ class Relay:
             self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
+        if self.queue.has_parallel_paths():
+            # A reader that missed every send of the last message learns of it only from a digest.
+            repair.add_digests(body, 1, now_us, lambda topic: self._hears_recipient(topic, now_us))
         self.rows.bound_share = (1 - min(1, self._session_density)) ** TYPICAL_ROW_COUNT
         if self._readers_us and (is_parity_turn or rng.random() < parity_share):
             self._add_updates(body, [pair for pair in backlog if pair[0]], 0)
@@ -419,7 +422,7 @@ class Relay:
         items = self.queue.list_window_items()
         for item in items:
             item.has_had_window = True
-            body.add_item(Update(item.content, item.created_us + self._clock.offset_us))
+            body.add_item(self._create_update(item))
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
@@ -454,16 +457,21 @@ class Relay:
                 pair[1].content.key not in self._lost_keys,
                 self._is_repeat(pair[1]),
                 not self.queue.is_sole_copy(pair[1]),
+                pair[1].is_awaiting_echo,
             ),
         )
 
     def _sort_messages(self, pairs: list[tuple[float, QueuedItem]]) -> None:
-        """Put each session's due messages in order, since a reader waits for the lowest number."""
+        """Put each session's due messages in order, since a reader waits for the lowest number.
+
+        An unsent sole copy yields its index to no message that most readers have already.
+        """
         streams: dict[Key, list[tuple[int, int]]] = {}  # (number, index in `pairs`)
         for index, (_, item) in enumerate(pairs):
             message_id = self._fragmenter.get_message_id(item.content)
-            if message_id is not None and not self._is_repeat(item):
-                streams.setdefault(message_id[:2], []).append((message_id.number, index))
+            if message_id is not None and not (self._is_repeat(item) or item.is_awaiting_echo):
+                stream_key = (*message_id[:2], self.queue.is_sole_copy(item))
+                streams.setdefault(stream_key, []).append((message_id.number, index))
         for stream in streams.values():
             sorted_pairs = [pairs[index] for _, index in sorted(stream)]
             for (_, index), pair in zip(stream, sorted_pairs, strict=True):
@@ -496,6 +504,8 @@ class Relay:
 
     def _is_redundant(self, deficit: float, item: QueuedItem) -> bool:
         """Return whether `item` is a repeat, or other relays have given it most of its exposure."""
+        if item.is_awaiting_echo and item.content.key not in self._lost_keys:
+            return True
         is_spread = self.queue.has_parallel_paths() and item.is_overheard and deficit < 1
         return self._is_repeat(item) or (
             is_spread and item.demand <= 0 and isinstance(item.content, Message)
@@ -506,10 +516,10 @@ class Relay:
         weight = min(record_count / sample_count, MAX_DENSITY_SMOOTHING)
         return density + weight * (min(difference_count / record_count, 1) - density)
 
-    def _hears_recipient(self, message: Message, now_us: int) -> bool:
+    def _hears_recipient(self, recipient: int, now_us: int) -> bool:
         interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
         since_us = now_us - READER_TIMEOUT_CYCLES * interval_us
-        recipients = list_recipients(self._context.network, message.recipient)
+        recipients = list_recipients(self._context.network, recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
     def _count_message_bits(self, body: FrameBody, items: list[tuple[float, QueuedItem]]) -> int:
@@ -527,10 +537,15 @@ class Relay:
         for deficit, item in items:
             if body.free_bits - reserved_bits < MIN_ENTRY_SIZE_BITS:
                 break
-            update = Update(item.content, item.created_us + self._clock.offset_us)
+            update = self._create_update(item)
             if isinstance(item.content, SessionEnd):
                 self._add_last_writes(body, item.content, reserved_bits + body.count_bits(update))
             self._add_update(body, update, None if deficit else Purpose.REPAIR, reserved_bits)
+
+    def _create_update(self, item: QueuedItem) -> Update:
+        message_id = self._fragmenter.get_message_id(item.content)
+        has_lost_disk = message_id is not None and self._state.needs_lost_disk_flag(message_id)
+        return Update(item.content, item.created_us + self._clock.offset_us, has_lost_disk)
 
     def _add_last_writes(self, body: FrameBody, end: SessionEnd, reserved_bits: int) -> None:
         """A reader shows no write that arrives after its gone report, so these precede `end`."""
