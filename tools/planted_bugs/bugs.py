@@ -87,7 +87,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "never adopt a later write from a lost disk",
         "cells/owner.py",
-        "        if own.kind in self.written_us:\n",
+        "        if self._is_proven_earlier(other):\n",
         "        if True:\n",
     ),
     PlantedBug(
