@@ -163,3 +163,16 @@ def test_wiped_reader_gets_a_confirmed_message_that_its_relay_never_held():
         "old",
         "new",
     ]
+
+
+@pytest.mark.parametrize("is_sender_heard", [False, True])
+def test_overloaded_relay_requests_only_while_the_gap_timeout_runs(ana, ben, is_sender_heard):
+    _, blocked = (ana.send_message("#all", text) for text in "ab")
+    ben.merge_entries(blocked)
+    requester, repair, _ = create_requester(ben)
+    receive_matching_digest(ben, repair, blocked.recipient)
+    for now_us in range(ben.now_us, 3600 * SECOND_US, ben.grid.lap_us):
+        ben.state.replica.note_evidence([blocked.owner] * is_sender_heard, now_us, now_us)
+        if now_us < repair.gap_timer.get_deadline_us(blocked, ben.now_us):
+            requester.request_messages(now_us, is_overloaded=True)
+    assert bool(list_requests(ben)) != is_sender_heard

@@ -2,16 +2,18 @@
 
 import pytest
 
+from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
+from cellmesh.protocol.cells.rows import STATUS, Form
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.gossip.queue import URGENT_ROUNDS
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.store import Scope
 from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Route, TurnUsage
+from cellmesh.protocol.wire.frames import Route, Rows, TurnUsage, Update
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -126,3 +128,39 @@ def test_relaying_radio_among_many_repeaters_sends_its_messages_in_windows(monke
     mesh.wait_until(lambda: gossip.relay, 60)
     message_ids = [mesh.send_message(ana, "#all", create_raw_text(20, n)) for n in range(10)]
     mesh.wait_until(lambda: WriteState.PENDING not in map(mesh.get_message_state, message_ids), 120)
+
+
+def list_turns_without_spare_airtime(start_mesh, has_due_write):
+    """Return the items of the turns of a radio on a single path, beside a backlog of messages.
+
+    The messages of a turn leave room for a row or a digest, but neither for both nor for a status.
+    """
+    mesh = start_mesh()
+    mesh.write_cell("cho", StatusWrite("on the line"))
+    mesh.advance(120)
+    radio = DetachedNode(mesh, mesh.get_node("ridge")._gossip._backbone.route.parent)
+    gossip, now_us = radio.node._gossip, radio.now_us
+    write = radio.state.store.entries["cell", mesh.get_index("cho"), STATUS]
+    sender = ProtocolStack(mesh.get_host("ana").provisioning)
+    messages = [sender.send_message("#all", create_raw_text(22)) for _ in range(30)]
+    slot, turns = gossip.grid.find_slot(SlotKind.TURN, 500), []
+    for _ in range(TRIAL_COUNT):
+        gossip.relay.rows._lags = [[0.5] * 1024 for _ in Form]
+        gossip._repair._advertised_us.clear()
+        for entry in messages + [write.entry] * has_due_write:
+            gossip.relay.queue.request_item(entry, DISTANT_PAST_US, 1, now_us)
+        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
+        gossip.relay.fill_turn(body, slot, False, now_us)
+        turns.append(body.items)
+    return turns, write.entry
+
+
+def test_radio_without_spare_airtime_sends_a_status_before_its_backlog(start_mesh):
+    turns, write = list_turns_without_spare_airtime(start_mesh, True)
+    contents = [item.content for items in turns for item in items if type(item) is Update]
+    assert contents.count(write) > 0.5 * TRIAL_COUNT
+
+
+def test_unsent_rows_get_the_bits_that_a_backlog_leaves(start_mesh):
+    turns, _ = list_turns_without_spare_airtime(start_mesh, False)
+    assert sum(Rows in map(type, items) for items in turns) > 0.9 * TRIAL_COUNT

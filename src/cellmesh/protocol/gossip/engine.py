@@ -386,7 +386,7 @@ class Gossip:
         self._entries.relay = self.relay
         self._entries.review_overheard_ends(now_us)
         self._repair.review_blocked_messages(now_us)
-        self._entries.request_missing_messages(now_us)
+        self._entries.request_missing_messages(now_us, self._budget.has_surplus(now_us))
 
     def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
         """Return whether the parent lacks a held row whose owner can no longer supply it."""

@@ -40,8 +40,11 @@ class MessageRequester:
         self._expired_ids: list[MessageId] = []  # At the last request for receipts.
         self._receipts_requested_us = self._receipt_interval_us = 0
 
-    def request_messages(self, now_us: int) -> None:
-        """Publish at most one request, for the session that is the most overdue."""
+    def request_messages(self, now_us: int, is_overloaded: bool = False) -> None:
+        """Publish at most one request, for the session that is the most overdue.
+
+        A relay that `is_overloaded` requests only the messages whose gap timeout runs.
+        """
         state, timeout_us = self._state, self._repair.gap_timer.timeout_us
         self._release_requests(now_us - timeout_us)
         self._request_receipts(now_us)
@@ -53,6 +56,7 @@ class MessageRequester:
             (self._compute_probability(message, link, since_us, now_us), -since_us, sender, link)
             for sender in state.inbox.blocked_messages
             for link, (message, since_us) in self._list_absent_links(sender).items()
+            if not is_overloaded or self._is_timeout_running(message, since_us, now_us)
         ]
         if candidates:
             probability, _, sender, link = max(candidates, key=lambda each: each[:2])
@@ -106,7 +110,7 @@ class MessageRequester:
             return 0
         timeout_us = repair.gap_timer.timeout_us
         interval_us = timeout_us / 2  # While the timeout runs, so that an answer precedes its end.
-        if now_us + timeout_us <= repair.gap_timer.get_deadline_us(message, since_us):
+        if not self._is_timeout_running(message, since_us, now_us):
             if any(map(repair.has_unsolved_digest, topics)):
                 return 0  # The match is outdated, and every holder would answer in a window.
             interval_us = max(timeout_us, BACKOFF_SHARE * (now_us - since_us))
@@ -119,6 +123,10 @@ class MessageRequester:
             return 1 + exponent
         reader_count = max(1, len(list_recipients(self._context.network, link.recipient)))
         return float(reader_count**exponent) if exponent >= -1 else 0
+
+    def _is_timeout_running(self, message: Message, since_us: int, now_us: int) -> bool:
+        gap_timer = self._repair.gap_timer
+        return now_us + gap_timer.timeout_us > gap_timer.get_deadline_us(message, since_us)
 
     def _list_absent_links(self, sender: int) -> dict[Link, tuple[Message, int]]:
         """Map each link to an unstored message to (a message that it blocks, its arrival)."""

@@ -182,12 +182,12 @@ class EntryReceiver:
         ):
             self._repair.review_blocked_messages(now_us)
 
-    def request_missing_messages(self, now_us: int) -> None:
+    def request_missing_messages(self, now_us: int, has_spare_airtime: bool) -> None:
         """Request the part of a large topic in which a blocked message's predecessor lies.
 
         The whole topic's digest takes several round trips to narrow, while the ring moves on.
         """
-        self._requester.request_messages(now_us)
+        self._requester.request_messages(now_us, self.relay is not None and not has_spare_airtime)
         inbox, store = self._state.inbox, self._state.store
         for sender, ((message, _, since_us), *_) in inbox.blocked_messages.items():
             if now_us > since_us + self._repair.gap_timer.timeout_us:

@@ -337,11 +337,15 @@ class Relay:
             backlog = [pair for pair in backlog if not _is_requested_session(pair[1])]
             self._add_updates(body, sessions, overdue_bits)
         message_count = sum(_is_due_message(item) for _, item in backlog)
+        is_single_path_radio = not (self._context.is_repeater or self.queue.has_parallel_paths())
         if is_message_turn := not has_spare_airtime and rng.random() < BACKLOG_FIRST_SHARE:
             # Such a relay borrows few turns, so digests and rows would halve its rate of mail.
             messages = [pair for pair in backlog if _is_due_message(pair[1])]
             backlog = [pair for pair in backlog if not _is_due_message(pair[1])]
             self._sort_messages(messages)
+            if is_single_path_radio and (write := self._find_due_write(backlog)):
+                messages.insert(0, write)  # Or the cells would wait for the end of the backlog.
+                backlog = [pair for pair in backlog if pair is not write]
             self._add_updates(body, messages, overdue_bits)
         if repair.has_message_requests():
             repair.add_requests(body, body.free_bits - REQUEST_SIZE_BITS)
@@ -370,16 +374,23 @@ class Relay:
                 rows, due_count = unsent_rows, len(unsent_rows)
         # Digests are short, and a relay that has spent its airtime is the likeliest to differ.
         has_digest_room = is_idle and not has_sketch and (has_spare_airtime or self.queue.peers)
-        repair.add_digests(body, SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT, now_us)
+        # The bits that the messages leave hold a row or a digest, but seldom both.
+        are_rows_first = is_message_turn and is_single_path_radio and self.rows.unsent_count > 0
+        are_rows_first &= body.free_bits < 2 * due_bits
+        if not are_rows_first:
+            digest_count = SPARE_DIGEST_COUNT if has_digest_room else DIGEST_COUNT
+            repair.add_digests(body, digest_count, now_us)
         unsent_bits = 0  # On a single path, no other relay carries an entry that does not fit here.
         if self.queue.has_parallel_paths() and not self.has_dependent_radio:
             unsent_bits = count_row_bits(body, rows[: self.rows.unsent_count])
         # The share varies, so that the largest entries fit at times.
         message_reserve_bits = min(due_bits, rng.randint(0, body.free_bits // 3))
-        is_single_path_radio = not (self._context.is_repeater or self.queue.has_parallel_paths())
         if is_single_path_radio and not (has_spare_airtime or is_message_turn):
             # The message turns reserve few bits for rows, and each hop would add to their delay.
             message_reserve_bits = min(due_bits, int(body.free_bits * PATH_ROW_SHARE))
+        elif are_rows_first:
+            row_bits = count_row_bits(body, rows[: self.rows.unsent_count])
+            message_reserve_bits = min(row_bits, body.free_bits)
         reserved_bits = max(
             message_reserve_bits,
             min(unsent_bits, round(body.free_bits * rng.random() ** ROW_SHARE_EXPONENT)),
@@ -457,6 +468,17 @@ class Relay:
                 pair[1].is_awaiting_echo,
             ),
         )
+
+    def _find_due_write(
+        self, pairs: list[tuple[float, QueuedItem]]
+    ) -> tuple[float, QueuedItem] | None:
+        """Return the first cell write that is requested, or unsent although a peer may lack it."""
+        for pair in pairs:
+            item = pair[1]
+            is_lacked = item.demand > 0 or (not item.is_sent and self.queue.peers - item.holders)
+            if is_lacked and isinstance(item.content, CellWrite):
+                return pair
+        return None
 
     def _sort_messages(self, pairs: list[tuple[float, QueuedItem]]) -> None:
         """Put each session's due messages in order, since a reader waits for the lowest number.
