@@ -354,9 +354,6 @@ def test_outdated_digest_does_not_renew_the_wait(ana, ben, ridge, change):
     assert is_renewed == (change is None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
-)
 def test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog(ana, ben, cho):
     _, overtaken = (ana.send_message("#all", text) for text in ("lost", "overtaken"))
     ben.merge_entries(ana.boot_successor({}).boot_successor().send_message("#all", "later"))
@@ -365,6 +362,21 @@ def test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog(ana, ben, ch
         ben.now_us += 30 * SECOND_US
         ben.merge_entries(cho.send_message("#all", "backlog"), created_us=DISTANT_PAST_US)
     assert get_deadline_us(ben, overtaken, 0) <= ben.now_us
+
+
+@pytest.mark.parametrize("sign", ["old message", "answer", "predecessor"])
+def test_only_a_sign_of_a_holder_renews_the_wait_of_an_overtaken_message(ana, ben, sign):
+    lost, second, overtaken = (ana.send_message("#all", text) for text in "abc")
+    ben.merge_entries(ana.boot_successor({}).boot_successor().send_message("#all", "later"))
+    ben.merge_entries(overtaken, created_us=DISTANT_PAST_US)
+    timer, ben.now_us = GapTimer(ben.grid, ben.state), 600 * SECOND_US
+    timer.note_message(DISTANT_PAST_US, ben.now_us)
+    if sign == "answer":
+        timer.note_held_messages([lost.id], ben.now_us)
+    elif sign == "predecessor":
+        ben.merge_entries(second, created_us=DISTANT_PAST_US)
+    deadline_us = timer.get_deadline_us(overtaken, ben.state.inbox.get_progress_us(overtaken))
+    assert (deadline_us > ben.now_us) == (sign != "old message")
 
 
 @pytest.mark.xfail(

@@ -74,8 +74,11 @@ class GapTimer:
 
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
+        repaired_us = self._repaired_us
+        if self._state.inbox.may_be_overtaken(message):  # A holder must then answer a request.
+            repaired_us = min(repaired_us, since_us + self.timeout_us)
         prospect_us = max(
-            self._repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
+            repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
         )
         for message_id, held_us in self._held_us.items():
             if message_id.sender == message.owner:

@@ -112,6 +112,7 @@ class Inbox:
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
         # By sender: the session of a reset notice that no message has followed.
         self._reset_session_ids: dict[int, int] = {}
+        self._overtaken_sessions: set[Session] = set()  # Possibly, and before any reset notice.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
         self._keyless_messages: dict[int, list[ReceivedMessage]] = {}  # Gap-noticed, by sender.
         self._stored_withheld_ids = {
@@ -216,10 +217,18 @@ class Inbox:
         return self._arrived_us.get((sender, session_id), 0)
 
     def get_progress_us(self, message: Message) -> int:
-        """Return the last delivery from the session of `message`, or arrival from a backlog."""
-        return max(
-            self._delivered_us.get(message.id[:2], 0), self._backlog_us.get(message.owner, 0)
-        )
+        """Return the last delivery from the session of `message`, or arrival from a backlog.
+
+        For a message that may be overtaken, only the arrival of a predecessor counts.
+        """
+        arrived_us = self._backlog_us.get(message.owner, 0)
+        if self.may_be_overtaken(message):
+            arrived_us = self.get_arrival_us(*message.id[:2])
+        return max(self._delivered_us.get(message.id[:2], 0), arrived_us)
+
+    def may_be_overtaken(self, message: Message) -> bool:
+        """Return whether a later message may have been delivered before any reset notice."""
+        return message.session in self._overtaken_sessions
 
     def is_sent_since_boot(self, sender: int, link: Link) -> bool:
         """Return whether a missing message provably follows the boot, so no lost disk had it."""
@@ -448,9 +457,11 @@ class Inbox:
         Those may be blocked or lost, so the notice cannot wait for the sender's next message.
         """
         state = self._get_state(session.owner)
-        if (last := state.last_session) is None or session.owner in self._reset_session_ids:
+        last = state.last_session
+        if last is None or (state.has_reset and last.session_id in state.unordered_ids):
             return
-        if not (state.has_reset and last.session_id in state.unordered_ids):
+        self._overtaken_sessions.add(session)
+        if session.owner not in self._reset_session_ids:
             self._emit_reset(session)
 
     def _emit_reset(self, session: Session) -> None:
