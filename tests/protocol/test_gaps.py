@@ -364,7 +364,7 @@ def test_overtaken_message_of_a_lost_disk_is_shown_during_a_backlog(ana, ben, ch
     assert get_deadline_us(ben, overtaken, 0) <= ben.now_us
 
 
-@pytest.mark.parametrize("sign", ["old message", "answer", "predecessor"])
+@pytest.mark.parametrize("sign", ["old message", "answer", "predecessor", "relay differs"])
 def test_only_a_sign_of_a_holder_renews_the_wait_of_an_overtaken_message(ana, ben, sign):
     lost, second, overtaken = (ana.send_message("#all", text) for text in "abc")
     ben.merge_entries(ana.boot_successor({}).boot_successor().send_message("#all", "later"))
@@ -373,15 +373,14 @@ def test_only_a_sign_of_a_holder_renews_the_wait_of_an_overtaken_message(ana, be
     timer.note_message(DISTANT_PAST_US, ben.now_us)
     if sign == "answer":
         timer.note_held_messages([lost.id], ben.now_us)
+    elif sign == "relay differs":
+        timer.note_unknown_entries(ben.now_us)
     elif sign == "predecessor":
         ben.merge_entries(second, created_us=DISTANT_PAST_US)
     deadline_us = timer.get_deadline_us(overtaken, ben.state.inbox.get_progress_us(overtaken))
     assert (deadline_us > ben.now_us) == (sign != "old message")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
-)
 def test_lost_message_that_no_link_names_gets_a_gap_notice(ana, ben):
     ana.state.acknowledge_entry(ana.send_message("ben", "lost"))
     successor = ana.send_message("cho", "number 2")
@@ -389,7 +388,41 @@ def test_lost_message_that_no_link_names_gets_a_gap_notice(ana, ben):
     ben.merge_entries(ana.send_message("ben", "later"))
     ana.merge_entries(successor)
     events = describe_events(ben.merge_entries(ana.send_message("ben", "last")))
-    assert "gap 1-1" in (skip_gap(ben, ana) if ben.state.inbox.blocked_messages else events)
+    assert events + skip_gap(ben, ana) == ["gap 0-1", "reset", "last"]
+
+
+def recover_message_to_another_reader(ana):
+    """Return a message to "ben" that no link names, its overtaker, and the wiped sender."""
+    lost, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
+    ana = ana.boot_successor({})
+    later = ana.send_message("#all", "later")
+    ana.merge_entries(successor)
+    return lost, later, ana
+
+
+def test_message_that_no_link_names_is_awaited_after_a_restart_of_the_reader(ana, ben):
+    lost, later, ana = recover_message_to_another_reader(ana)
+    assert deliver_messages(ben, later, ana.send_message("#all", "last")) == ["later"]
+    events = deliver_messages(ben.boot_successor(), lost)
+    assert [each.split()[0] for each in events if each != "reset"] == ["lost", "last"]
+
+
+def test_reader_with_a_reset_notice_in_time_awaits_no_unknown_recipient(ana, ben):
+    ben.merge_entries(ana.session)
+    _, later, ana = recover_message_to_another_reader(ana)
+    last, following = (ana.send_message("#all", text) for text in ("last", "following"))
+    assert last.lost_numbers and not following.lost_numbers
+    assert deliver_messages(ben, later) == ["reset", "later"]
+    assert deliver_messages(ben, last)[-1] == "last"
+
+
+def test_sender_that_knew_of_its_loss_at_every_send_names_no_lost_number(ana):
+    _, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
+    ana = ana.boot_successor({})
+    ana.merge_entries(successor.session)
+    ana.send_message("ben", "later")
+    ana.merge_entries(successor)
+    assert ana.send_message("ben", "last").lost_numbers == ()
 
 
 def test_wait_is_bounded_if_a_restored_sender_recovered_the_link_during_its_shutdown(ana, ben):

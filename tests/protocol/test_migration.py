@@ -281,3 +281,13 @@ def test_migrated_stamps_keep_the_order_of_the_writes(ana, kind):
     stamps.append(get_migrated_stamp(ana, values, kind))
     assert stamps == sorted(set(stamps))
     assert stamps[-1] < (1 << SUBTICK_BITS if kind in ROW_KINDS else MIN_SET_WALL_CLOCK_S)
+
+
+def test_mail_of_format_4_lacks_only_the_last_fields(ana, ben):
+    first, missing, blocked = (ana.send_message("#all", text) for text in "abc")
+    assert deliver_messages(ben, first, blocked) == ["a"]
+    records = ben.records | {"format": msgspec.msgpack.encode(4)}
+    for key, value in ben.records.items():
+        if key.startswith(("inbox/", "entries/message/")):
+            records[key] = msgspec.msgpack.encode(msgspec.msgpack.decode(value)[:-1])
+    assert deliver_messages(ben.boot_successor(records), missing) == ["b", "c"]

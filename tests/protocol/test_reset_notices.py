@@ -65,6 +65,17 @@ def test_gap_at_the_start_of_its_own_session_does_not_explain_an_overtaken_messa
     assert deliver_messages(ben, overtaken) == ["reset", "overtaken (late)"]
 
 
+def test_new_history_of_a_restored_sender_does_not_put_its_last_session_before_the_loss(ana, ben):
+    snapshot = create_snapshot(ana)
+    overtaken = ana.send_message("#all", "overtaken")
+    ana = ana.boot_successor(snapshot)
+    later = ana.send_message("#all", "later")
+    ben.merge_entries(ana.session)
+    ana.merge_entries(overtaken)
+    ben.merge_entries(ana.session, created_us=ben.now_us)
+    assert deliver_messages(ben, later) == ["reset", "later"]
+
+
 @pytest.mark.parametrize("letter_count", [5, 180])
 def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count):
     """The sender writes before it hears of its lost session, which its next one supersedes."""

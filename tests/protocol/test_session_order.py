@@ -166,6 +166,14 @@ def test_later_gap_does_not_readmit_a_message_that_a_lost_disk_confirmed(ana, be
     assert deliver_messages(ben.boot_successor(), confirmed, missing) == ["c (late)"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-wiped-reader-omits-direct-message.md"
+)
+def test_wiped_reader_gets_a_confirmed_message_or_its_gap_notice(ana, ben):
+    confirmed, later = send_confirmed_message(ana, "ben", "a"), ana.send_message("#all", "b")
+    assert deliver_messages(ben, later, confirmed) != ["b"]
+
+
 def test_message_is_not_late_if_the_lost_session_was_known_before_its_send(ana, ben):
     first = ana.send_message("#all", "a")
     ben.merge_entries(ana.session)

@@ -179,6 +179,7 @@ class ItemGenerator:
             are_links_complete=number % 4 == 0,
             ancestors=tuple((epoch, epoch % (1 << SHORT_ID_BITS)) for epoch in epochs),
             public_key=bytes(range(KEY_SIZE_BYTES)) * (number % 5 == 0),
+            lost_numbers=tuple((each.session_id, each.number) for each in links if has_lost_disk),
         )
 
     def _draw_lost_session(self):

@@ -155,6 +155,8 @@ class Message(SessionEntry, frozen=True, tag=3):
     are_links_complete: bool = False
     ancestors: tuple[tuple[int, int], ...] = ()  # Of `session`; see `mail/lineage.py`.
     public_key: bytes = b""  # Of a walk-in sender whose identity was not yet acknowledged.
+    # (session id, number): a lost disk's sends up to that number may have had any recipient.
+    lost_numbers: tuple[tuple[int, int], ...] = ()
 
     @cached_property
     def id(self) -> MessageId:

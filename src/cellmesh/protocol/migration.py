@@ -1,4 +1,4 @@
-"""Upgrades the node records of formats 1 to 3 to format 4, in the first sync of a boot."""
+"""Upgrades the node records of formats 1 to 4 to format 5, in the first sync of a boot."""
 
 from collections import defaultdict
 from graphlib import CycleError, TopologicalSorter
@@ -28,7 +28,7 @@ from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader
 
 RECORD_FORMAT_KEY = "format"
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
 MIGRATED_HISTORY_ID = 1  # Format 1 has no histories, so all its sessions count as one.
 TEXT_STAMP_BITS = 30  # 2^30 s is below `MIN_SET_WALL_CLOCK_S`.
 
@@ -52,7 +52,7 @@ def migrate_records(context: NodeContext) -> None:
     elif version == 2:
         _raise_migrated_stamps(context)
         _complete_senders(context)
-    elif version not in (3, RECORD_FORMAT_VERSION):  # Format 4 only adds records and fields.
+    elif version not in (3, 4, RECORD_FORMAT_VERSION):  # These only add records and fields.
         raise ValueError(
             f"record_format_version={version}; this release reads 1 to {RECORD_FORMAT_VERSION}"
         )

@@ -30,6 +30,7 @@ class GapTimer:
         self._returned_us: dict[int, int] = {}  # When each owner last came into contact.
         self._restarted_us = 0  # A restart may be too short to show as a loss of contact.
         self._repaired_us = 0  # When a frame last showed that a backlog is being repaired.
+        self._differed_us = 0  # When a relay last showed mail that this reader lacks.
         self._updated_us = 0  # A running node updates the contacts at least once in a lap.
         self._resumed_us = 0  # When this node last woke from a pause.
         self._held_us: dict[MessageId, int] = {}  # When a holder last answered a request.
@@ -44,7 +45,7 @@ class GapTimer:
 
     def note_unknown_entries(self, now_us: int) -> None:
         """Take a sign that a relay holds mail which this reader lacks."""
-        self._repaired_us = now_us
+        self._differed_us = now_us
 
     def note_held_messages(self, message_ids: list[MessageId], now_us: int) -> None:
         """Take a holder's answer. A weak radio needs minutes for the fragments of one message."""
@@ -75,11 +76,10 @@ class GapTimer:
     def get_deadline_us(self, message: Message, since_us: int) -> int:
         """Return when to give up the predecessors of `message`, awaited since `since_us`."""
         repaired_us = self._repaired_us
-        if self._state.inbox.may_be_overtaken(message):  # A holder must then answer a request.
+        if self._state.inbox.may_be_overtaken(message):  # Then a holder must give a sign.
             repaired_us = min(repaired_us, since_us + self.timeout_us)
-        prospect_us = max(
-            repaired_us, self._restarted_us, self._resumed_us, *self._returned_us.values()
-        )
+        prospect_us = max(repaired_us, self._differed_us, self._restarted_us, self._resumed_us)
+        prospect_us = max([prospect_us, *self._returned_us.values()])
         for message_id, held_us in self._held_us.items():
             if message_id.sender == message.owner:
                 prospect_us = max(prospect_us, held_us + MAX_EVIDENCE_LAG_US)

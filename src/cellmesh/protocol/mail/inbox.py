@@ -32,6 +32,7 @@ class SenderState(msgspec.Struct, array_like=True):
     is_cursor_migrated: bool = False  # Then `last_session` may have had no message to this reader.
     # (session id, number) of the held messages that a cursor has passed, but the inbox lacks.
     withheld_ids: list[tuple[int, int]] = []
+    unannounced_history_id: int = 0  # Of the first delivery, if no reset notice preceded it.
 
     def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
         """A migrated record has only the end of the last range."""
@@ -182,6 +183,8 @@ class Inbox:
     ) -> None:
         """Take two sessions that a lost disk separates."""
         state = self._get_state(first.owner)
+        # A history that starts above epoch 1 reports a loss, which may precede `first`.
+        is_second_later &= second.epoch == 1 or second.inherited_history_id != 0
         if is_second_later and not (state.is_reset_due or first.session_id in state.unordered_ids):
             self._lost_sessions.add(first)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
@@ -328,12 +331,20 @@ class Inbox:
         return message.recipient in self.recipient_names and message.owner != self._context.address
 
     def _list_own_links(self, message: Message) -> list[Link]:
-        """Return the links of `message` that apply to this reader, newest first."""
-        return [
+        """Return the links of `message` that apply to this reader, newest first.
+
+        A reset notice before the first message of its history stands for `lost_numbers`.
+        """
+        links = [
             link
             for link in message.links
             if link.recipient in self.recipient_names or link.recipient == message.owner
         ]
+        if message.lost_numbers and (
+            message.session.history_id == self._get_state(message.owner).unannounced_history_id
+        ):
+            links += (Link(message.owner, *each) for each in message.lost_numbers)
+        return links
 
     def _get_state(self, sender: int) -> SenderState:
         if sender not in self._senders:
@@ -367,6 +378,8 @@ class Inbox:
         if not is_late:
             self._detect_restore(message.session, now_us)
             self._notice_reset(state, message)
+            if state.last_session is None and not state.has_reset:
+                state.unannounced_history_id = message.session.history_id
             state.cursors[session_id], state.last_session = number, message.session
             state.is_cursor_migrated = False
         self._record_earlier_sessions(state, message, sent_us)
@@ -460,7 +473,8 @@ class Inbox:
         last = state.last_session
         if last is None or (state.has_reset and last.session_id in state.unordered_ids):
             return
-        self._overtaken_sessions.add(session)
+        if session.history_id != last.history_id or session.epoch <= last.epoch:
+            self._overtaken_sessions.add(session)
         if session.owner not in self._reset_session_ids:
             self._emit_reset(session)
 

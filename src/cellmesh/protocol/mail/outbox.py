@@ -105,6 +105,7 @@ class Outbox:
             if session.session_id in linked_ids
             else lineage.list_ancestors(linked_ids),
             public_key=self._context.member.public_key if key and is_identity_pending else b"",
+            lost_numbers=self._list_lost_numbers(session, link),
         )
         self._ring[message.id] = sent
         self._delete_if_unused(self._set_newest(sent))
@@ -180,6 +181,49 @@ class Outbox:
             ):
                 heads.append(link)
         return heads
+
+    def _list_lost_numbers(self, session: Session, new: Link) -> tuple[tuple[int, int], ...]:
+        """Name the lost sessions whose newest recovered message omits some readers of `new`.
+
+        Its links omit them too. A reader that had a reset notice in time needs none.
+        """
+        newest_links: dict[int, Link] = {}  # By session id.
+        for link in sorted(self._recovered_links, key=lambda each: each.number):
+            if link.recipient != session.owner:
+                newest_links[link.session_id] = link
+        if not (newest_links and self._has_unflagged_send(session, new)):
+            return ()
+        _, covered_index = self._list_links(new)
+        return tuple(
+            (link.session_id, number)
+            for link in newest_links.values()
+            if self._recovered_links[link] > covered_index
+            and not self._has_all_readers(link.recipient, new.recipient)
+            and (number := self._find_unknown_number(link))
+        )[-MAX_SESSION_HEAD_COUNT:]
+
+    def _has_all_readers(self, recipient: int, other: int) -> bool:
+        return recipient == other or (is_direct(other) and self._may_share_reader(recipient, other))
+
+    def _find_unknown_number(self, link: Link) -> int:
+        """Return the last number before `link` whose message is not held, or 0 if there is none.
+
+        The first number of a session also stands for the sessions before it.
+        """
+        for number in range(link.number - 1, 0, -1):
+            if not self._is_held(msgspec.structs.replace(link, number=number)):
+                return number
+        first = self._store.get_message(MessageId(self._context.address, link.session_id, 1))
+        return 0 if first is not None and first.session.epoch == 1 else 1
+
+    def _has_unflagged_send(self, session: Session, new: Link) -> bool:
+        """Return whether a message of this history told a reader of `new` of no lost disk."""
+        return any(
+            not message.has_lost_disk
+            and message.session.history_id == session.history_id
+            and self._may_share_reader(message.recipient, new.recipient)
+            for message in filter(None, map(self._store.get_message, self._ring))
+        )
 
     def _are_links_complete(self, new: Link, links: tuple[Link, ...]) -> bool:
         """Return whether `links` name an earlier session, and omit no send since the oldest."""

@@ -116,6 +116,11 @@ def _write_message(writer: BitWriter, message: Message) -> None:
         _write_ancestors(writer, message)
         if writer.write_flag(bool(message.public_key)):
             writer.write_bytes(message.public_key)
+        if message.has_lost_disk:
+            writer.write_unsigned(len(message.lost_numbers))
+            for session_id, number in message.lost_numbers:
+                writer.write_bits(session_id, SESSION_ID_BITS)
+                writer.write_unsigned(number - 1, 1)
     writer.write_sized_bytes(message.body)
 
 
@@ -149,19 +154,24 @@ def _read_message(reader: BitReader, session: Session) -> Message:
         if is_direct(link_recipient) and reader.read_flag():
             confirmed_links.append(links[-1])
     has_options = reader.read_flag()
+    has_lost_disk = has_options and reader.read_flag()
     return Message(
         session,
         own_number,
         recipient,
         tuple(links),
         confirmed_links=tuple(confirmed_links),
-        has_lost_disk=has_options and reader.read_flag(),
+        has_lost_disk=has_lost_disk,
         are_links_held=has_options and reader.read_flag(),
         are_links_complete=has_options and reader.read_flag(),
         ancestors=_read_ancestors(reader, session.epoch) if has_options else (),
         public_key=_intern_public_key(reader.read_bytes(KEY_SIZE_BYTES))
         if has_options and reader.read_flag()
         else b"",
+        lost_numbers=tuple(
+            (reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1) + 1)
+            for _ in range(reader.read_unsigned() if has_lost_disk else 0)
+        ),
         body=reader.read_sized_bytes(),
     )
 
