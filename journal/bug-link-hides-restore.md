@@ -17,6 +17,10 @@ from the lost part of that session. There is no reset notice, and in one case no
 first two rules; of 20,000 similar ones after them, 5 and 0. With all three,
 12,000 histories without a lost disk of the sender had no reset notice.
 
+A fourth case came from a fault search with dense disk faults, as `message_reordered`. A restored sender that learns of its loss starts a new history.
+A reader took that for a wipe, and the session before it for one that precedes the loss and needs no notice. A history that starts
+above epoch 1 now proves no such order (`test_new_history_of_a_restored_sender_does_not_put_its_last_session_before_the_loss`).
+
 **Limit.** After a gap at the start of a later session, the missing link may be within the gap. The earlier message is then marked
 late, with no reset notice, because that could be a false one.
 

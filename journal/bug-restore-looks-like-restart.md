@@ -25,6 +25,8 @@ but the notice comes with it. A reader may know any one of n earlier sessions, s
 no bounded message has room for them.
 Asking the sender would withhold each message after missed boots for a round trip, and for ever if the sender is dead.
 
+A holder that knows of the restore now [flags the message](bug-known-disk-loss-not-passed-on.md), which does not help if none does.
+
 **Tests.** In tests/protocol/test_session_order.py, `test_reader_that_knew_only_the_lost_session_gets_a_reset_notice` and
 the next two, and `test_restore_is_noticed_after_sessions_in_another_partition`.
 `test_restore_is_noticed_after_nine_sessions_in_another_partition` is an expected failure.

@@ -425,6 +425,21 @@ def test_sender_that_knew_of_its_loss_at_every_send_names_no_lost_number(ana):
     assert ana.send_message("ben", "last").lost_numbers == ()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_restored_senders_message_that_no_link_names_gets_a_gap_notice(ana, ben):
+    ana.take_events()
+    snapshot = dict(ana.records)
+    _, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
+    ana = ana.boot_successor(snapshot)
+    ben.merge_entries(ana.send_message("ben", "later"))
+    ana.merge_entries(successor)
+    events = deliver_messages(ben, ana.send_message("ben", "last"))
+    events += skip_gap(ben, ana) if ben.state.inbox.blocked_messages else []
+    assert any(each.startswith("gap") for each in events)
+
+
 def test_wait_is_bounded_if_a_restored_sender_recovered_the_link_during_its_shutdown(ana, ben):
     ben.merge_entries(ana.send_message("#all", "first"))
     ana.take_events()

@@ -25,6 +25,15 @@ def test_notice_does_not_wait_for_the_next_delivery(ana, ben, is_message_held):
     assert describe_events(ben.boot_successor().boot_events) == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_notice_precedes_the_overtaking_message_although_no_node_knows_of_the_loss(ana, ben):
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.boot_successor({}).send_message("#all", "later")
+    assert deliver_messages(ben, later, overtaken)[0] != "later"
+
+
 def test_early_notice_is_not_repeated_before_the_overtaken_message(ana, ben):
     first, second = (ana.send_message("#all", text) for text in "ab")
     later = ana.boot_successor({}).send_message("#all", "later")
