@@ -25,6 +25,15 @@ def test_notice_does_not_wait_for_the_next_delivery(ana, ben, is_message_held):
     assert describe_events(ben.boot_successor().boot_events) == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
+)
+def test_notice_precedes_the_overtaking_message_although_no_node_knows_of_the_loss(ana, ben):
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.boot_successor({}).send_message("#all", "later")
+    assert deliver_messages(ben, later, overtaken)[0] != "later"
+
+
 def test_early_notice_is_not_repeated_before_the_overtaken_message(ana, ben):
     first, second = (ana.send_message("#all", text) for text in "ab")
     later = ana.boot_successor({}).send_message("#all", "later")
@@ -63,6 +72,17 @@ def test_gap_at_the_start_of_its_own_session_does_not_explain_an_overtaken_messa
     ben.merge_entries(ana.boot_successor(snapshot).send_message("#all", "later"))
     assert skip_gap(ben, ana) == ["gap 1-1", "later"]
     assert deliver_messages(ben, overtaken) == ["reset", "overtaken (late)"]
+
+
+def test_new_history_of_a_restored_sender_does_not_put_its_last_session_before_the_loss(ana, ben):
+    snapshot = create_snapshot(ana)
+    overtaken = ana.send_message("#all", "overtaken")
+    ana = ana.boot_successor(snapshot)
+    later = ana.send_message("#all", "later")
+    ben.merge_entries(ana.session)
+    ana.merge_entries(overtaken)
+    ben.merge_entries(ana.session, created_us=ben.now_us)
+    assert deliver_messages(ben, later) == ["reset", "later"]
 
 
 @pytest.mark.parametrize("letter_count", [5, 180])
