@@ -83,7 +83,7 @@ class CellWrite(SessionEntry, frozen=True, tag=1):
     # Orders writes across sessions, and stays with a republished value. For a row cell it is the
     # sequence. For a text cell it is the wall clock and a counter, above all earlier stamps.
     stamp: int
-    # The short ids of the last sessions that wrote this cell, on this disk, without a wall clock.
+    # The short ids of the first and the last sessions that wrote this cell without a wall clock.
     clockless_ids: tuple[int, ...] = ()
     # Row cells: (epoch, short id) of the last sessions that a reader showed before `session`.
     # Text cells: those of the last sessions that ran on the owner's disk before `session`.
@@ -155,6 +155,8 @@ class Message(SessionEntry, frozen=True, tag=3):
     are_links_complete: bool = False
     ancestors: tuple[tuple[int, int], ...] = ()  # Of `session`; see `mail/lineage.py`.
     public_key: bytes = b""  # Of a walk-in sender whose identity was not yet acknowledged.
+    # (session id, number): a lost disk's sends up to that number may have had any recipient.
+    lost_numbers: tuple[tuple[int, int], ...] = ()
 
     @cached_property
     def id(self) -> MessageId:

@@ -21,14 +21,15 @@ from cellmesh.protocol.cells.rows import (
 )
 from cellmesh.protocol.cells.write_order import (
     CLOCK_SET_MARKER,
-    MAX_CLOCKLESS_ID_COUNT,
     RowOrigin,
     ShortSession,
     WriteOrder,
     compare_row_writes,
     compare_text_writes,
+    extend_clockless_ids,
     extend_lineage,
     is_contested,
+    merge_clockless_ids,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
@@ -40,7 +41,6 @@ from cellmesh.protocol.entries import (
     Session,
     SessionEnd,
     create_copy,
-    get_short_id,
 )
 from cellmesh.protocol.gossip.fragments import count_windows
 from cellmesh.protocol.values import CellCopy
@@ -135,8 +135,7 @@ class Owner:
             clockless_ids += (CLOCK_SET_MARKER,) if clockless_ids else ()
         else:
             stamp = min(self.session.epoch << CLOCKLESS_COUNTER_BITS, MIN_SET_WALL_CLOCK_S)
-            short_ids = dict.fromkeys((*clockless_ids, get_short_id(self.session.session_id)))
-            clockless_ids = tuple(short_ids)[-MAX_CLOCKLESS_ID_COUNT:]
+            clockless_ids = extend_clockless_ids(clockless_ids, self.session)
         if previous is not None:
             stamp = max(stamp, _compute_next_stamp(previous, is_dated=True))
         write = CellWrite(self.session, kind, 0, value, stamp, clockless_ids)
@@ -249,12 +248,18 @@ class Owner:
         if own.kind in TEXT_KINDS and own.stamp < MIN_SET_WALL_CLOCK_S:
             # A restored disk may outrank `other` too, with an earlier write.
             stamp += min(own.stamp, MAX_STAMP_LEAD)
-        self._republish_write(own, now_us, stamp=stamp)
+        clockless_ids = own.clockless_ids
+        if self._is_proven_earlier(other):  # A restored disk with `other` then adopts `own`.
+            clockless_ids = merge_clockless_ids(own, other)
+        self._republish_write(own, now_us, stamp=stamp, clockless_ids=clockless_ids)
+
+    def _is_proven_earlier(self, other: CellWrite) -> bool:
+        """Return whether `other` precedes the stored write, whatever the clocks say."""
+        kind = other.kind
+        return kind in self.written_us or self._lost_histories.precedes_write(other.session, kind)
 
     def _compare_writes(self, own: CellWrite, other: CellWrite) -> WriteOrder:
-        if own.kind in self.written_us:
-            return WriteOrder.OWN_IS_LATER
-        if self._lost_histories.precedes_write(other.session, own.kind):
+        if self._is_proven_earlier(other):
             return WriteOrder.OWN_IS_LATER
         if own.kind in TEXT_KINDS:
             return compare_text_writes(own, other)

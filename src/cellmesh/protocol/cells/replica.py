@@ -116,8 +116,11 @@ class Replica:
         self._gone_addresses = set(self._expired_values)
         self._lost_stamps: dict[tuple[int, int], int] = {}  # Of row cells, by (owner, kind).
         self._shown_rows = ShownRowLog(context, clock)
-        self._last_cells = LastCells(self._shown_rows, context.is_repeater)
+        self._last_cells = LastCells(context, self._shown_rows)
         self._position_review_us = 0
+        self._returned_us = (
+            DISTANT_PAST_US  # When another node last restarted, or was gone and returned.
+        )
         self._unverified_copies: dict[int, list[CellCopy]] = {}  # As last reported, by address.
         self._silences = SilenceLog(context)
         self.next_expiry_us = TICK_US if self._silences.stored_us else MIN_CATCH_UP_US
@@ -138,6 +141,7 @@ class Replica:
         previous = self.records[session.owner]
         record = self.records[session.owner] = OwnerRecord(session, now_us)
         if previous is not None:
+            self._returned_us = now_us
             record.shown_cells, record.hidden_kinds = previous.shown_cells, previous.hidden_kinds
             record.required_cell_us = previous.required_cell_us
             record.boot_session = previous.boot_session if previous.learned_us else previous.session
@@ -286,13 +290,13 @@ class Replica:
             last_evidence_us = self._get_last_evidence_us(address)
             if (overdue_us := last_evidence_us + self.catch_up_us) <= now_us:
                 silences_us[address], overdue_us = now_us - last_evidence_us, now_us + TICK_US
-                if (record := self.records[address]) is not None:
-                    self._review_last_cells(record, now_us)
             next_scan_us = min(next_scan_us, expiry_us, overdue_us)
+        self._silences.store_silences(silences_us)
+        for record in filter(None, [self.records[address] for address in silences_us]):
+            self._review_last_cells(record, now_us)
         if silent_addresses := self._gone_addresses | silences_us.keys():
             self._publish_last_position(silent_addresses, now_us)
             next_scan_us = min(next_scan_us, self._position_review_us)
-        self._silences.store_silences(silences_us)
         self.next_expiry_us = max(next_scan_us, now_us + MIN_EXPIRY_SCAN_INTERVAL_US)
 
     def get_state(self, address: int) -> OwnerState:
@@ -321,7 +325,7 @@ class Replica:
             return []
         held, copies = SessionCells(record.session, record.cells), []
         views, expired_values = self.get_cells(address, 0), self._expired_values.get(address, {})
-        for kind in CELL_KINDS:
+        for kind in CELL_KINDS if self._is_noted_silent(address) else TEXT_KINDS:
             if (write := self._last_cells.get_newest_write(held, kind)) is None:
                 continue
             cell = Cell(write.sequence, write.value)
@@ -333,11 +337,16 @@ class Replica:
                 copies.append(copy)
         return copies
 
+    def _is_noted_silent(self, address: int) -> bool:
+        """Return whether the owner is stored as gone or overdue, and so its row cells too."""
+        return address in self._gone_addresses or address in self._silences.stored_us
+
     def _expire_values(self, address: int) -> None:
-        """Add the readable values to `_expired_values`."""
+        """Add the readable values to `_expired_values`, and sync the other row cells."""
         values = self._expired_values[address] = dict(self._expired_values.get(address, {}))
         if (record := self.records[address]) is not None:
             held = SessionCells(record.session, record.cells)
+            self._last_cells.store_unverified_rows(held)
             for kind, view in self.get_cells(address, 0).items():
                 write = self._last_cells.get_newest_write(held, kind)
                 values[int(kind)] = view.copy.value, -1 if write is None else write.stamp
@@ -350,6 +359,7 @@ class Replica:
             self._report_late_cells(record)
         else:
             self._update_view(address, now_us, (POSITION,))
+        self._last_cells.store_unverified_rows(SessionCells(record.session, record.cells))
         copies = self.list_unverified_copies(address, now_us)
         if copies != self._unverified_copies.get(address, []):
             self._unverified_copies[address] = copies
@@ -371,15 +381,24 @@ class Replica:
         """Repeaters go first, because a radio's entry needs a window."""
         if now_us < self._position_review_us:
             return
-        interval_us = self.catch_up_us // (2 if self._context.is_repeater else 1)
-        self._position_review_us = now_us + interval_us
+        divisor = 2 if self._context.is_repeater else 1
+        interval_us = self.catch_up_us // divisor
+        # Two cycles: the catch-up time has three above its minimum.
+        missed_interval_us = (self.catch_up_us - MIN_CATCH_UP_US) * 2 // 3 // divisor
+        review_interval_us = missed_interval_us if self._gone_addresses else interval_us
+        self._position_review_us = now_us + review_interval_us
         silent = [
             SessionCells(record.session, record.cells)
             for address in silent_addresses
             if (record := self.records[address]) and not self._is_position_in_rows(record)
         ]
         running_count = len(self._member_addresses - silent_addresses)
-        if write := self._last_cells.choose_position(silent, running_count, interval_us, now_us):
+        missed_addresses = {
+            each for each in self._gone_addresses if self.heard_us[each] < self._returned_us
+        }
+        if write := self._last_cells.choose_position(
+            silent, missed_addresses, running_count, interval_us, missed_interval_us, now_us
+        ):
             self.lost_writes.append(write)
 
     def _is_position_in_rows(self, record: OwnerRecord) -> bool:
@@ -402,7 +421,7 @@ class Replica:
             self._update_view(address, now_us)
         if address in self._gone_addresses and self._is_running(address, now_us):
             self._schedule_expiry(address, now_us)
-            self._withdraw_gone_report(address)
+            self._withdraw_gone_report(address, now_us)
 
     def _is_running(self, address: int, now_us: int) -> bool:
         """Return whether the owner has recent evidence, from after any shutdown."""
@@ -419,9 +438,12 @@ class Replica:
         if held is not None and held.sequence >= cell.sequence:
             return False
         record.cells[kind], record.written_us[kind] = cell, written_us
-        if record.session.owner not in self._alive_addresses or not self._may_show(record, kind):
+        address = record.session.owner
+        if address not in self._alive_addresses or not self._may_show(record, kind):
             copy = create_copy(self._context.network, record.session, kind, cell)
             self._context.effects.held_copies.append(copy)
+            if self._is_noted_silent(address):
+                self._last_cells.store_unverified_rows(SessionCells(record.session, record.cells))
         return True
 
     def _merge_row_cells(
@@ -634,7 +656,7 @@ class Replica:
         self._alive_addresses.add(address)
         self._schedule_expiry(address, now_us)
         if is_gone:
-            self._withdraw_gone_report(address)
+            self._withdraw_gone_report(address, now_us)
         # The host reports events after copies, so an unreported one would hide the new copies.
         if OwnerGone(address) in self._context.effects.events:
             self._context.effects.events.remove(OwnerGone(address))
@@ -645,7 +667,8 @@ class Replica:
         expiry_us = self.heard_us[address] + GONE_TIMEOUT_US
         self.next_expiry_us = min(self.next_expiry_us, expiry_us, now_us + self.catch_up_us)
 
-    def _withdraw_gone_report(self, address: int) -> None:
+    def _withdraw_gone_report(self, address: int, now_us: int) -> None:
+        self._returned_us = now_us
         self._gone_addresses.remove(address)
         self._context.store_record(f"{GONE_KEY_PREFIX}{address}", None)
         self._context.effects.changed_owners.append(address)

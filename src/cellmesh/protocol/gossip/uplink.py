@@ -407,11 +407,13 @@ class Uplink:
     def build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
         body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
         has_due_entries = self.window.has_due_entries(self._backbone.is_relay, now_us)
-        usage, self._usage = self._usage, None
-        if usage is not None and body.add_item(usage):  # First, or a backlog leaves it no room.
-            self._add_route(body, now_us)
-        elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
-            self._add_route(body, now_us)  # Only the relay that it recruits can echo the entries.
+        usage = None
+        if not (has_due_entries and self.window.is_reserved_for_entries(slot)):
+            usage, self._usage = self._usage, None
+            if usage is not None and body.add_item(usage):  # First, or a backlog leaves no room.
+                self._add_route(body, now_us)
+            elif self.window.backoff.attempt_count and self._backbone.needs_advertisement(now_us):
+                self._add_route(body, now_us)  # Only the relay that it recruits can send an echo.
         if has_due_entries or self._needs_window:
             report_slot = self._grid.find_slot(SlotKind.REPORT, slot)
             needs_notice = self._is_end_pending() and not self._build_notice(report_slot, now_us)
@@ -434,6 +436,10 @@ class Uplink:
         self.window.add_offers(body, slot, now_us)
         if not body.items:
             return None
+        # A neighbour that vouches for this radio hides the failure from `needs_advertisement`.
+        is_failing = self.window.backoff.attempt_count and self._backbone.has_one_way_parent()
+        if is_failing and Route not in map(type, body.items):
+            self._add_route(body, now_us)
         # Of a group of unheard radios, whichever frame gets through has to renew them all.
         if self.reporter.get_unheard_us(now_us) > STALE_AGE_US or self.window.are_turns_lost:
             self.voucher.add_sets(body, 0, now_us, None)

@@ -32,14 +32,24 @@ class SenderState(msgspec.Struct, array_like=True):
     is_cursor_migrated: bool = False  # Then `last_session` may have had no message to this reader.
     # (session id, number) of the held messages that a cursor has passed, but the inbox lacks.
     withheld_ids: list[tuple[int, int]] = []
+    unannounced_history_id: int = 0  # Of the first delivery, if no reset notice preceded it.
 
     def list_gap_ranges(self, session_id: int) -> list[tuple[int, int]]:
         """A migrated record has only the end of the last range."""
         last_number = self.last_gap_numbers.get(session_id, 0)
         return self.gap_ranges.get(session_id, [(1, last_number)] if last_number else [])
 
-    def has_gap_at_session_start(self) -> bool:
-        gap_ranges = map(self.list_gap_ranges, self.last_gap_numbers)
+    def is_gap_after_deliveries(self, link: Link) -> bool:
+        """Return whether `link` had a gap notice, and no delivery is known to follow it."""
+        last_number = self.last_gap_numbers.get(link.session_id, 0)
+        return (
+            link.number <= last_number == self.cursors[link.session_id]
+            and link.session_id not in self.earlier_ids
+        )
+
+    def may_lack_link(self, session_id: int) -> bool:
+        """Return whether a gap at another session's start may hide a link to `session_id`."""
+        gap_ranges = map(self.list_gap_ranges, self.last_gap_numbers.keys() - {session_id})
         return any(first_number <= 1 for each in gap_ranges for first_number, _ in each)
 
 
@@ -101,6 +111,9 @@ class Inbox:
         self._overheard_ids: dict[int, set[MessageId]] = {}  # Each renews that time only once.
         self._lost_sessions: set[Session] = set()  # They precede the loss, so need no notice of it.
         self._fresh_sessions: set[tuple[int, int]] = set()  # Had a delivery sent since the boot.
+        # By sender: the session of a reset notice that no message has followed.
+        self._reset_session_ids: dict[int, int] = {}
+        self._overtaken_sessions: set[Session] = set()  # Possibly, and before any reset notice.
         self.blocked_messages: dict[int, list[ReceivedMessage]] = {}  # By sender, in send order.
         self._keyless_messages: dict[int, list[ReceivedMessage]] = {}  # Gap-noticed, by sender.
         self._stored_withheld_ids = {
@@ -125,6 +138,8 @@ class Inbox:
             messages.append(ReceivedMessage(message, sent_us, now_us))
             _sort_messages(messages)
             self.deliver_messages(message.owner, now_us)
+            if state.last_session is not None:
+                self._detect_restore(state.last_session, now_us)
 
     def note_overheard_message(self, message_id: MessageId, sent_us: int, now_us: int) -> None:
         """A sender may upload its backlog to other readers before the message that is missing."""
@@ -168,14 +183,28 @@ class Inbox:
     ) -> None:
         """Take two sessions that a lost disk separates."""
         state = self._get_state(first.owner)
+        # A history that starts above epoch 1 reports a loss, which may precede `first`.
+        is_second_later &= second.epoch == 1 or second.inherited_history_id != 0
         if is_second_later and not (state.is_reset_due or first.session_id in state.unordered_ids):
             self._lost_sessions.add(first)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
+            if not is_second_later:
+                self._notice_possible_overtaking(first if second == state.last_session else second)
             for session_id in new_ids.difference(state.cursors):
                 self._started_us.setdefault((first.owner, session_id), now_us)
             state.unordered_ids += sorted(new_ids)
             state.is_reset_due = True
             self._context.store_record(f"{SENDER_KEY_PREFIX}{first.owner}", state)
+
+    def note_lost_disk(self, sender: int) -> None:
+        """Take another node's report. The notice precedes the next delivery of a new session."""
+        if not self.has_reset(sender):
+            state = self._get_state(sender)
+            state.is_reset_due = True
+            self._context.store_record(f"{SENDER_KEY_PREFIX}{sender}", state)
+
+    def precedes_disk_loss(self, session: Session) -> bool:
+        return session in self._lost_sessions
 
     def list_missing_links(self, message: Message) -> list[Link]:
         cursors = self._get_state(message.owner).cursors
@@ -191,10 +220,18 @@ class Inbox:
         return self._arrived_us.get((sender, session_id), 0)
 
     def get_progress_us(self, message: Message) -> int:
-        """Return the last delivery from the session of `message`, or arrival from a backlog."""
-        return max(
-            self._delivered_us.get(message.id[:2], 0), self._backlog_us.get(message.owner, 0)
-        )
+        """Return the last delivery from the session of `message`, or arrival from a backlog.
+
+        For a message that may be overtaken, only the arrival of a predecessor counts.
+        """
+        arrived_us = self._backlog_us.get(message.owner, 0)
+        if self.may_be_overtaken(message):
+            arrived_us = self.get_arrival_us(*message.id[:2])
+        return max(self._delivered_us.get(message.id[:2], 0), arrived_us)
+
+    def may_be_overtaken(self, message: Message) -> bool:
+        """Return whether a later message may have been delivered before any reset notice."""
+        return message.session in self._overtaken_sessions
 
     def is_sent_since_boot(self, sender: int, link: Link) -> bool:
         """Return whether a missing message provably follows the boot, so no lost disk had it."""
@@ -294,12 +331,20 @@ class Inbox:
         return message.recipient in self.recipient_names and message.owner != self._context.address
 
     def _list_own_links(self, message: Message) -> list[Link]:
-        """Return the links of `message` that apply to this reader, newest first."""
-        return [
+        """Return the links of `message` that apply to this reader, newest first.
+
+        A reset notice before the first message of its history stands for `lost_numbers`.
+        """
+        links = [
             link
             for link in message.links
             if link.recipient in self.recipient_names or link.recipient == message.owner
         ]
+        if message.lost_numbers and (
+            message.session.history_id == self._get_state(message.owner).unannounced_history_id
+        ):
+            links += (Link(message.owner, *each) for each in message.lost_numbers)
+        return links
 
     def _get_state(self, sender: int) -> SenderState:
         if sender not in self._senders:
@@ -327,11 +372,14 @@ class Inbox:
             if is_late and message.session.epoch and not is_noticed:
                 return  # Its successor has no link to it, so this node's earlier disk passed it.
             self.receipts.append(Receipt(message.id))
-        may_lack_link = state.has_gap_at_session_start() or not message.session.epoch
+        may_lack_link = state.may_lack_link(session_id) or not message.session.epoch
         if not is_late and may_lack_link and self._is_overtaken(state, message):
             state.cursors[session_id], is_late = number, True
         if not is_late:
+            self._detect_restore(message.session, now_us)
             self._notice_reset(state, message)
+            if state.last_session is None and not state.has_reset:
+                state.unannounced_history_id = message.session.history_id
             state.cursors[session_id], state.last_session = number, message.session
             state.is_cursor_migrated = False
         self._record_earlier_sessions(state, message, sent_us)
@@ -339,6 +387,7 @@ class Inbox:
         unproven_ids = state.cursors.keys() - {session_id, *state.earlier_ids}
         is_order_unknown = not is_late and state.has_reset and bool(unproven_ids)
         session_key = (sender, session_id)
+        self._reset_session_ids.pop(sender, None)
         self._delivered_us[session_key] = now_us
         if sent_us >= 0:
             self._fresh_sessions.add(session_key)
@@ -398,8 +447,43 @@ class Inbox:
             state.is_reset_due &= session in self._lost_sessions
             state.has_reset = True
             state.unordered_ids = sorted({*state.unordered_ids, session_id})
-            sender_name = self._directory.get_name(message.owner)
-            self._context.emit_event(HistoryReset(message.owner, sender_name, session.session_id))
+            self._emit_reset(session)
+
+    def _detect_restore(self, later: Session, now_us: int) -> None:
+        """Take a session with a deliverable message, whose links lead to every earlier one.
+
+        A blocked message of an earlier session is therefore not on the disk that ran `later`.
+        """
+        state = self._get_state(later.owner)
+        for message, _, _ in self.blocked_messages.get(later.owner, []):
+            session = message.session
+            if (
+                0 < session.epoch < later.epoch
+                and message.number > state.cursors.get(session.session_id, 0)
+                and not state.may_lack_link(session.session_id)
+            ):
+                self.note_unordered_sessions(session, later, False, now_us)
+
+    def _notice_possible_overtaking(self, session: Session) -> None:
+        """Report a lost disk at once, if the last delivery may follow messages of `session`.
+
+        Those may be blocked or lost, so the notice cannot wait for the sender's next message.
+        """
+        state = self._get_state(session.owner)
+        last = state.last_session
+        if last is None or (state.has_reset and last.session_id in state.unordered_ids):
+            return
+        if session.history_id != last.history_id or session.epoch <= last.epoch:
+            self._overtaken_sessions.add(session)
+        if session.owner not in self._reset_session_ids:
+            self._emit_reset(session)
+
+    def _emit_reset(self, session: Session) -> None:
+        sender, session_id = session.owner, session.session_id
+        if self._reset_session_ids.get(sender) != session_id:
+            self._reset_session_ids[sender] = session_id
+            sender_name = self._directory.get_name(sender)
+            self._context.emit_event(HistoryReset(sender, sender_name, session_id))
 
     def _is_successor(self, state: SenderState, message: Message) -> bool:
         if (last := state.last_session) is None:
@@ -413,7 +497,7 @@ class Inbox:
         links = self._list_own_links(message)
         last_id = (last.session_id, state.cursors[last.session_id])
         return any((link.session_id, link.number) == last_id for link in links) or any(
-            link.number <= state.last_gap_numbers.get(link.session_id, 0) for link in links[:1]
+            state.is_gap_after_deliveries(link) for link in links[:1]
         )
 
     def _read_text(self, message: Message) -> str:
