@@ -75,6 +75,6 @@ tests/gateways/test_web_restored_status.py. The page's own rule for a restored s
 
 | Symptom after a restore | Cause | Fix |
 |---|---|---|
-| Periodic writes replaced a client's position, or stayed off after a release | Only the database said which cells are manual | The mirror says so too, for each cell whose write in it is not older |
+| Periodic writes replaced a client's position, or stayed off after a release | Only the database said which cells are manual | The mirror says so too, for each cell whose write in it is not older. A failed write deletes the file. |
 | A write that was pending in the backup read `superseded`, although it had been acknowledged | The mirror's write counted as this disk's | It counts as adopted, so that write is `unknown` |
 | The page kept its logged own status instead of the mirror's later one | It took any status without a higher epoch for the backup's | `get_info` names the `recovered_cells`, and the page takes such a status |

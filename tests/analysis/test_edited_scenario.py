@@ -41,3 +41,9 @@ def test_converted_line_endings_are_no_edit(run_directory):
     for path in (run_directory / "scenario").iterdir():
         path.write_bytes(path.read_bytes().replace(b"\r\n", b"\n").replace(b"\n", b"\r\n"))
     assert run_command("report", run_directory).exit_code == 0
+
+
+@pytest.mark.parametrize(("name", "expected_status"), [("nodes copy.csv", 0), ("links.csv", 2)])
+def test_added_file_is_an_edit_only_if_the_scenario_reads_it(run_directory, name, expected_status):
+    (run_directory / "scenario" / name).write_text("a,b\n")
+    assert run_command("report", run_directory).exit_code == expected_status

@@ -178,3 +178,16 @@ def test_boot_ids_omit_the_boot_whose_later_writes_a_restore_lost(tmp_path):
         replace_database(mesh, backup_path)
         with mesh.connect("ana") as ana:
             assert boot_id not in ana.get_info().boot_ids
+
+
+def test_failed_write_leaves_no_outdated_mirror(tmp_path, monkeypatch):
+    """Its manual cells would replace those of the database at the next boot."""
+
+    def fail_write(path, contents):
+        raise OSError(28, "No space left on device")
+
+    mirror = CellMirror(tmp_path / "0", "id", {})
+    mirror.write_records(RECORDS, {"position"})
+    monkeypatch.setattr("cellmesh.live.cell_mirror.write_private_file", fail_write)
+    mirror.write_records({}, set())
+    assert not (tmp_path / "0.cell-mirror").exists()

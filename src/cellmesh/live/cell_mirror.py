@@ -3,6 +3,7 @@
 A restored database gets the later writes from it, so the node neither shows nor sends an old value.
 """
 
+import contextlib
 import logging
 import zlib
 from collections.abc import Mapping, Set
@@ -113,5 +114,7 @@ class CellMirror:
         mirror = _MirrorFile(self._database_id, mirrored, _compute_checksum(mirrored))
         try:
             write_private_file(self._path, msgspec.json.encode(mirror))
-        except OSError as error:  # An outdated file replaces no later write.
+        except OSError as error:
             _logger.warning("Cannot write %s: %s", self._path, error.strerror)
+            with contextlib.suppress(OSError):  # The next boot would take its manual cells.
+                self._path.unlink()
