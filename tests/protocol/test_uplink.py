@@ -2,13 +2,13 @@
 
 import pytest
 
-from cellmesh.node.writes import TelemetryWrite
+from cellmesh.node.writes import StatusWrite, TelemetryWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.wire.envelope import FORM_SHIFT, HeaderForm
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Shutdown
+from cellmesh.protocol.wire.frames import Reservation, Shutdown
 from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
@@ -151,6 +151,35 @@ def test_pending_messages_leave_windows_for_a_notice_that_exceeds_a_report(start
         mesh.send_message(radio, "#all", create_raw_text(190, index))
     mesh.apply_action("shutdown", [radio])
     mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 120)
+
+
+@pytest.mark.parametrize("has_last_status", [True, False])
+def test_notice_reserves_a_window_for_the_last_status(start_mesh, has_last_status):
+    mesh = start_mesh(names := [f"radio-{index}" for index in range(4)])
+    radio = DetachedNode(mesh, wait_for_non_relay(mesh, names))
+    slot = radio.wait_for_slot(kind=SlotKind.REPORT)
+    if has_last_status:
+        radio.node.write_status(radio.now_us, "need help")
+    radio.node.begin_shutdown(radio.now_us)
+    _, body = radio.node._gossip.uplink.build_report(slot, False, radio.now_us)
+    item_types = set(map(type, body.items))
+    assert (Shutdown in item_types, Reservation in item_types) == (True, has_last_status)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-notice-overtakes-last-status.md"
+)
+def test_last_status_precedes_the_gone_report_although_its_windows_are_lost(
+    start_mesh, monkeypatch
+):
+    mesh, copies = start_mesh(names := [f"radio-{index}" for index in range(4)]), []
+    radio = wait_for_non_relay(mesh, names)
+    mesh.get_host("ridge").effects_observer = lambda _, effects: copies.extend(effects.shown_copies)
+    monkeypatch.setattr(mesh.get_node(radio)._gossip.uplink, "build_window", lambda *_: None)
+    expected = mesh.write_cell(radio, StatusWrite("need help"))
+    mesh.apply_action("shutdown", [radio])
+    mesh.advance(120)
+    assert (mesh.get_owner("ridge", radio).state, expected in copies) == (OwnerState.GONE, True)
 
 
 def test_repeated_announcements_do_not_delay_the_requests_for_mail(start_mesh):

@@ -12,7 +12,7 @@ from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
 from cellmesh.protocol.cells.rows import Form, Row
 from cellmesh.protocol.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
-from cellmesh.protocol.entries import Receipt, Session, SessionEnd
+from cellmesh.protocol.entries import CellWrite, Receipt, Session, SessionEnd
 from cellmesh.protocol.gossip.parity_requests import ParityRequests
 from cellmesh.protocol.gossip.repair import Repair
 from cellmesh.protocol.gossip.reporter import Reporter
@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     FrameOrigin,
     LivenessSet,
+    Reservation,
     Route,
     Rows,
     Shutdown,
@@ -520,6 +521,9 @@ class Uplink:
             and body.add_item(Rows((row,)))
             and body.add_item(Shutdown())
         ):
+            # The notice takes every report, and a last status needs a window before the stop.
+            if CellWrite in map(type, self._state.unacknowledged_entries.values()):
+                body.add_item(Reservation(self._context.address))
             return HeaderForm.SHORT, body
         return None
 
