@@ -56,6 +56,10 @@ session precedes all its others, so their writes are now adopted. A false fork a
 radio without a clock had set its status in eight boots, one wipe and a restart before the rejoin lost the new status. The list now has the first
 session and the last six, and a full one descends only from a write with the same first session. A list of eight from an earlier release keeps the old rule.
 
+**A ninth cause**, from the same search. A twice wiped owner without a clock adopted an old status from a neighbour. It then gave that the precedence
+of its own disk's write over a later one with a higher stamp. An adopted status now yields to any higher stamp, at 2 bytes, so the order of their
+arrival no longer matters. If the lower stamp is the later write, it is the open case below.
+
 **Impossible.** A status written after a wipe, with the clock set back, loses to the older one if the owner restarts before
 it hears of the lost session. Disks and
 frames equal those of "write, snapshot, wipe, write, restore" with the clock set back at the restore, in which that outcome is correct. So

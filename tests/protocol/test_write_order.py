@@ -274,6 +274,19 @@ def test_restored_status_without_a_clock_yields_to_one_that_has_replaced_it(ana)
     assert restored.state.owner.cells[STATUS].value == "need help"
 
 
+def test_adopted_status_without_a_clock_yields_to_a_later_one(ana):
+    key, writes = ("cell", ana.session.owner, STATUS), []
+    for text in ("all clear", "need help", "rescued"):
+        ana.state.owner.write_cell(0, STATUS, text)
+        writes.append(ana.state.store.get_entry(key))
+        ana = ana.boot_successor({})
+        ana.merge_entries(writes[-1].session)
+    for write in writes:
+        ana.merge_entries(write)
+        assert ana.state.owner.cells[STATUS].value == write.value
+        ana = ana.boot_successor()
+
+
 def write_status_in_each_boot(node, boot_count):
     """Return the last write, and the records of each boot."""
     backups = []

@@ -29,6 +29,7 @@ from cellmesh.protocol.cells.write_order import (
     extend_clockless_ids,
     extend_lineage,
     is_contested,
+    is_ordered_by_stamp,
     merge_clockless_ids,
 )
 from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S, MeshClock
@@ -189,7 +190,12 @@ class Owner:
             stamp = other.stamp
             if other.kind in ROW_KINDS:  # Its stamp is its sequence, which must be a new one.
                 stamp = max(stamp | UNDATED_FLAG, _compute_next_stamp(own, False) if own else 0)
-            self._republish_write(other, now_us, stamp=stamp, earlier_sessions=())
+            clockless_ids = other.clockless_ids
+            if (own is None or is_ordered_by_stamp(own)) and not is_ordered_by_stamp(other):
+                clockless_ids += (CLOCK_SET_MARKER,)  # It has no precedence as this disk's write.
+            self._republish_write(
+                other, now_us, stamp=stamp, clockless_ids=clockless_ids, earlier_sessions=()
+            )
         elif order is WriteOrder.OWN_IS_LATER:
             self._outrank_write(own, other, now_us)
         else:

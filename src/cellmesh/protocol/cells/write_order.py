@@ -13,7 +13,9 @@ from cellmesh.protocol.entries import CellWrite, Session, get_short_id
 MAX_CLOCKLESS_ID_COUNT = 7  # Of the sessions that wrote without a clock: the first and the last 6.
 # Earlier releases kept only the last ones. A write with this many may descend from any other.
 UNROOTED_CLOCKLESS_ID_COUNT = 8
-CLOCK_SET_MARKER = 0  # No short id. It ends the `clockless_ids` of a write that had a wall clock.
+# No short id. It ends the `clockless_ids` of a write that its stamp alone orders: one that had a
+# wall clock, or that was adopted from a lost disk.
+CLOCK_SET_MARKER = 0
 MAX_LINEAGE_LENGTH = 8  # Of `RowOrigin.later_sessions` and `CellWrite.earlier_sessions`.
 
 ShortSession = tuple[int, int]  # (epoch, short id)
@@ -72,12 +74,15 @@ def merge_clockless_ids(later: CellWrite, earlier: CellWrite) -> tuple[int, ...]
     return (*first_ids, *added_ids, *last_ids) if added_ids else own_ids
 
 
+def is_ordered_by_stamp(write: CellWrite) -> bool:
+    return not write.clockless_ids or write.clockless_ids[-1] == CLOCK_SET_MARKER
+
+
 def compare_text_writes(own: CellWrite, other: CellWrite) -> WriteOrder:
     """A write without a wall clock yields only to one that may descend from it."""
     own_ids, other_ids = own.clockless_ids, tuple(filter(None, other.clockless_ids))
     if (
-        not own_ids
-        or own_ids[-1] == CLOCK_SET_MARKER
+        is_ordered_by_stamp(own)
         or own_ids[-1] in other_ids
         or (len(other_ids) == MAX_CLOCKLESS_ID_COUNT and own_ids[0] == other_ids[0])
         or len(other_ids) >= UNROOTED_CLOCKLESS_ID_COUNT
