@@ -1,4 +1,4 @@
-# The last positions of a dead crew reach a returning reader slowly
+# The last positions of a dead crew reach a returning reader slowly (narrowed, open)
 
 **Found by** an independent tester (a model), review of the protocol fixes. beee6b0 does not publish these positions.
 
@@ -39,5 +39,9 @@ other, without the ratio.
 
 With the fast rate for every gone owner, also rejected, 5 of 12 similar heals converged within 120 s instead of 8.
 
-**Tests.** In tests/protocol/test_late_position.py: `test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes`,
+**Open.** The fast rate starts only with the gone reports, and is still one position in a cycle. A reader that lacks positions cannot ask for them;
+that needs a new wire item.
+
+**Tests.** In tests/protocol/test_late_position.py: the expected failure `test_positions_reach_a_reader_that_returns_before_the_gone_reports`,
+`test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes`,
 `test_repeater_publishes_one_position_per_interval_after_most_radios_die` and `test_pair_out_of_range_publishes_few_positions_of_gone_owners`.

@@ -18,6 +18,9 @@ must show its stored cells: a confirmed write survives a crash, and a cell stays
 Disks, clocks and frames are equal after the boot, so any protocol answers alike, and breaks a promise in one run. cellmesh keeps the one
 of A, which needs only a power loss. It gives such a value no age, and the [later one returns first](bug-lost-write-waits-behind-mail.md).
 
+A wiped owner likewise shows the status that its neighbours return, although a later one is on a few other radios. One audit had that: the
+later status had reached two radios at the wipe, and the rest 15 minutes later. The owner's inputs equal those of a run without that write.
+
 **Tried.** After every boot, the owner withheld each stored cell until another node had acknowledged it, and called itself
 `catching_up`. An owner that was restored out of range then showed nothing, and after the heal the later value. It was
 undone for two reasons:

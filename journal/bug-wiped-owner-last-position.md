@@ -14,5 +14,10 @@ and it did not once it had begun to stop.
 republished the position of a restored disk. The status is not affected, since its stamp is the wall clock. The search does not
 require such a position.
 
+For a reader that was off, no fix is possible without a wall clock in each position. Let session A have a position with a high stamp, and the first session B of
+another disk a low one. "A, wipe, B" and "B, wipe, A" give that reader the same entries, and A's position is the later in the second.
+A reader that was running could prove the order by the notice's age, if B is a first session. That was not tried: it needs an order beside the stamps, on
+disk too. In 30 simulated runs in which a radio in range was wiped, set a position and stopped 0.1 to 5 s later, it rejoined and the reader showed that position.
+
 **Test.** `test_last_position_of_a_wiped_owner_reaches_its_reader` in tests/protocol/test_late_position.py. Its case without a
 rejoin is an expected failure.

@@ -71,8 +71,15 @@ Showing neither would hide a correct status for good, since nothing writes it ag
 clock or a lagging one (seed 4020034), so no reader returns the later one. Right wall clocks could decide that, but only with a wall-clock stamp in every
 row. Hiding each value from before a change of history would also hide a wiped radio's only position.
 
+Tried: a reader whose mesh clock has jumped since it showed a position withholds one of another history, unless its tick is later than the reader's
+knowledge of that session. The expected failure then passes. But a reader that returned from a lagging clock kept an old position, 20 minutes later still,
+where the owner had set a new one after a wipe. No row says whether its cell was written in this boot or republished, so the reader cannot tell the two
+apart. It was not kept; `test_reader_on_a_lagging_clock_shows_a_position_from_after_a_wipe` has that case.
+
 Likewise for a status that is set without a wall clock between two wipes, before the owner hears of an older one that had a clock
-(seed 4012071). The stores keep the higher stamp, and only the lost disk could have raised the later one.
+(seed 4012071). The stores keep the higher stamp, and only the lost disk could have raised the later one. "X with a clock, wipe, Y without, wipe"
+gives the last disk the same two entries as "Y, wipe, X, wipe", in which X must win. Only Y's lost disk knew which it was, if it had heard of X's session.
+Y could name that history, but each holder would then have to raise Y's stamp itself. That was not tried: the raised copy could outrank the owner's next write.
 
 A wiped owner also orders two returned positions of different lost disks by their stamps, although each may be of another mesh
 clock (seed 4012037 on another random stream, with three wipes).

@@ -27,7 +27,7 @@ def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
     assert (status in copies, position in copies) == (True, True)
 
 
-def start_reader_after_crew_dies(start_mesh, holder):
+def start_reader_after_crew_dies(start_mesh, holder, delay_s=960):
     """Return the mesh, and a function that lists the owners whose last position "ben" lacks."""
     owners = [f"radio-{index}" for index in range(12)]
     mesh = start_mesh(("ben", "cho", *owners), duration_s=6000)
@@ -38,7 +38,7 @@ def start_reader_after_crew_dies(start_mesh, holder):
     )
     mesh.apply_action("crash", ["ridge", "cho", *owners])
     mesh.apply_action("start", [holder])
-    mesh.advance(960)
+    mesh.advance(delay_s)
     mesh.apply_action("start", ["ben"])
     return mesh, lambda: [
         name for name in owners if copies[name] not in mesh.get_owner("ben", name).unverified_copies
@@ -56,6 +56,16 @@ def test_repeater_publishes_one_position_per_interval_after_most_radios_die(star
 @pytest.mark.parametrize("holder", ["ridge", "cho"])
 def test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes(start_mesh, holder):
     mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, holder)
+    mesh.advance(600)
+    assert list_missing_owners() == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-dead-crew-positions-are-slow.md"
+)
+@pytest.mark.parametrize("holder", ["ridge", "cho"])
+def test_positions_reach_a_reader_that_returns_before_the_gone_reports(start_mesh, holder):
+    mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, holder, delay_s=300)
     mesh.advance(600)
     assert list_missing_owners() == []
 

@@ -248,6 +248,22 @@ def test_write_follows_a_known_lost_session_whatever_the_clocks_say(ana, is_hear
     assert ana.state.owner.cells[STATUS].value == "rescued"
 
 
+def test_reader_on_a_lagging_clock_shows_a_position_from_after_a_wipe(start_mesh):
+    mesh = start_mesh(duration_s=2000)
+    mesh.advance(600)
+    mesh.apply_action("partition", ["ana", "ben"])
+    restart_nodes(mesh, ["ana", "ben"], "wipe")
+    mesh.write_cell("ana", POSITIONS[0])
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.POSITION), 300)
+    mesh.apply_action("heal", ["ana"])
+    restart_nodes(mesh, ["ana"], "wipe")
+    mesh.advance(120)
+    expected = mesh.write_cell("ana", POSITIONS[1])
+    mesh.advance(120)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: read_values(mesh, expected.kind) == {expected.value}, 600)
+
+
 def test_restored_position_of_a_first_session_yields_to_its_history(ana):
     """The reader has also shown the first session of an earlier disk, whose epoch is 1 too."""
     lineage = (get_short_session(ana.session),)
