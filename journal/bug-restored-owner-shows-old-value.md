@@ -20,6 +20,7 @@ of A, which needs only a power loss. It gives such a value no age, and the [late
 
 A wiped owner likewise shows the status that its neighbours return, although a later one is on a few other radios. One audit had that: the
 later status had reached two radios at the wipe, and the rest 15 minutes later. The owner's inputs equal those of a run without that write.
+`test_wiped_owner_does_not_go_back_to_the_status_that_its_readers_hold` is an expected failure.
 
 **Tried.** After every boot, the owner withheld each stored cell until another node had acknowledged it, and called itself
 `catching_up`. An owner that was restored out of range then showed nothing, and after the heal the later value. It was

@@ -338,6 +338,18 @@ def test_status_with_the_full_list_of_an_earlier_release_follows_any_backup(ana)
     assert restored.state.owner.cells[STATUS].value == "boot 2"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored-owner-shows-old-value.md"
+)
+def test_wiped_owner_does_not_go_back_to_the_status_that_its_readers_hold(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+    old_copy = publish_write(mesh, STATUSES[0])
+    mesh.write_cell("ana", STATUSES[1])
+    restart_nodes(mesh, ["ana"], "wipe")
+    mesh.advance(400)
+    assert read_values(mesh, old_copy.kind, ["ana"]) != {old_copy.value}
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-restored-owner-shows-old-value.md")
 @pytest.mark.parametrize("reader", ["ana", "ben"])
 def test_reader_that_lost_the_later_status_with_its_owner_does_not_go_back(start_mesh, reader):
