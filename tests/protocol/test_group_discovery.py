@@ -11,24 +11,29 @@ from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
 
-NEAR, CREW = 3, range(4, 8)
+VALLEY, CREW = ["peak-0", "peak-1", "base", "near"], [f"crew-{index}" for index in range(4)]
+
+
+def start_groups(valley, crew, seed, margin_db):
+    """Return two groups whose only link, of `margin_db`, is between "near" and "crew-0"."""
+    names = valley + crew
+    nodes = [
+        Node(name, NodeKind.REPEATER, 45 + index / 50, -120, 15, 27, ())
+        if name.startswith("peak")
+        else Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",))
+        for index, name in enumerate(names)
+    ]
+    margins_db = dict.fromkeys([*combinations(valley, 2), *combinations(crew, 2)], 25)
+    margins_db["near", "crew-0"] = margin_db
+    links = tuple(
+        Link(*map(names.index, pair), 153.5 - margins_db.get(pair, -math.inf))
+        for pair in combinations(names, 2)
+    )
+    return Simulation(RunSetup(Scenario("crew", Settings(seed=seed), tuple(nodes), links=links)))
 
 
 def is_delivered_after_heal(seed, partition_start_s, timeout_s):
-    nodes = [
-        Node(f"peak-{index}", NodeKind.REPEATER, 45 + index / 50, -120, 15, 27, ())
-        for index in range(2)
-    ] + [
-        Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",))
-        for name in ("base", "near", *(f"crew-{index}" for index in CREW))
-    ]
-    margins_db = dict.fromkeys([*combinations(range(NEAR + 1), 2), *combinations(CREW, 2)], 25)
-    margins_db[NEAR, CREW[0]] = 10
-    links = tuple(
-        Link(*pair, 153.5 - margins_db.get(pair, -math.inf))
-        for pair in combinations(range(len(nodes)), 2)
-    )
-    mesh = Simulation(RunSetup(Scenario("crew", Settings(seed=seed), tuple(nodes), links=links)))
+    mesh = start_groups(VALLEY, CREW, seed, 10)
     mesh.advance(partition_start_s)
     mesh.apply_action("partition", CREW)
     mesh.advance(400)
@@ -47,3 +52,30 @@ def test_crew_joins_the_mesh_through_a_radio_that_does_not_relay(partition_start
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-crew-never-joins.md")
 def test_crew_joins_within_two_minutes():
     assert all(is_delivered_after_heal(seed, 300, 120) for seed in range(1, 17))
+
+
+@pytest.mark.parametrize("seed", range(3, 7))
+def test_crew_with_a_repeater_joins_a_mesh_whose_owners_share_report_slots(seed):
+    mesh = start_groups(["peak-2", "peak-3", *VALLEY], ["peak-4", *CREW[:3]], seed, 10)
+    mesh.advance(400)
+    mesh.send_message("crew-2", "base", "help")
+    mesh.wait_until(lambda: read_texts(mesh, "base") == ["help"], 900, 5)
+
+
+def test_advertisements_displace_no_row_of_a_cut_off_crew():
+    valley = VALLEY + [f"radio-{index}" for index in range(8)]
+    mesh = start_groups(valley, CREW, 1, -math.inf)
+    mesh.advance(400)
+    gossip, displaced_rows = mesh.get_node(CREW[-1])._gossip, []
+    build_advertisement, slots = gossip._build_advertisement, []
+
+    def record_advertisement(slot, now_us):
+        slots.append(slot)
+        if gossip.uplink.find_report_slot(slot) == slot and gossip.relay is None:
+            displaced_rows.append(gossip.uplink.reporter.unechoed_row)
+        return build_advertisement(slot, now_us)
+
+    gossip._build_advertisement = record_advertisement
+    mesh.advance(1000)
+    assert len(slots) > 10
+    assert not any(displaced_rows)

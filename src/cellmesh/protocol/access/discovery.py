@@ -4,13 +4,14 @@ Groups choose their colours independently while they are parted. If only relays 
 after the heal, a report slot is the one place where their frames need not collide.
 """
 
-from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.cells.replica import Replica
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
 MAX_PROBE_INTERVAL_LAPS = 2  # Probes then take at most 2% of the air.
-MAX_ADVERTISEMENT_CYCLES = 5  # Advertisements then displace one row in three.
+MAX_GROUP_SIZE = 32  # A larger group has few idle slots, and its relays have many links.
+SLOT_COUNT = 2 * REPORT_COUNT  # From which an advertisement draws, like any extra frame.
 
 
 class GroupDiscovery:
@@ -19,7 +20,9 @@ class GroupDiscovery:
         self._rng = context.rng
         self._max_interval_us = MAX_PROBE_INTERVAL_LAPS * grid.turn_interval_us
         self._replica = replica
+        self._address = context.address
         self._grid = grid
+        self.is_cut_off = False  # At the last `claim_advertisement`.
         self._due_us = self._advertisement_us = 0
 
     def claim_probe(self, now_us: int) -> bool:
@@ -28,28 +31,38 @@ class GroupDiscovery:
             return False
         # At a fixed interval, each probe could meet the same turn of a group on another clock.
         self._due_us = now_us + self._rng.randrange(self._max_interval_us)
-        return self._count_overdue_owners(now_us) > 0
+        return len(self._list_heard_owners(now_us)) < len(self._addresses)
 
-    def claim_advertisement(self, root_rank: int, has_row: bool, now_us: int) -> bool:
-        """Return whether a radio uses its report slot to look for the rest of the mesh.
+    def claim_advertisement(self, root_rank: int, now_us: int) -> bool:
+        """Return whether a radio of a small, cut-off group now looks for the rest of the mesh.
 
         A link between two radios that do not relay carries no route and no clock otherwise.
         """
         if now_us < self._advertisement_us:
             return False
-        overdue_count = self._count_overdue_owners(now_us)
-        is_minority = 2 * overdue_count > len(self._addresses)
+        heard_count = len(self._list_heard_owners(now_us))
+        is_minority = 2 * heard_count < len(self._addresses)
         lacks_repeater = root_rank >= MAX_NODE_COUNT and bool(self._grid.repeaters)
-        if has_row or self._grid.lane_count > 1:  # It displaces this radio's row, or another's.
-            is_due = is_minority and lacks_repeater
-            interval_us = max(self._max_interval_us, MAX_ADVERTISEMENT_CYCLES * self._grid.cycle_us)
-        else:
-            is_due = is_minority or (lacks_repeater and overdue_count > 0)
-            interval_us = self._max_interval_us
-        if is_due:
-            self._advertisement_us = now_us + self._rng.randrange(interval_us)
-        return is_due
+        is_incomplete = heard_count < min(len(self._addresses), MAX_GROUP_SIZE)
+        self.is_cut_off = is_incomplete and (is_minority or lacks_repeater)
+        if self.is_cut_off:
+            self._advertisement_us = now_us + self._rng.randrange(self._max_interval_us)
+        return self.is_cut_off
 
-    def _count_overdue_owners(self, now_us: int) -> int:
+    def is_slot_idle(self, slot: int, now_us: int) -> bool:
+        """Return whether no other owner of this group has the report `slot`."""
+        addresses = self._list_heard_owners(now_us)
+        return all(self._grid.find_report_slot(address, slot) != slot for address in addresses)
+
+    def draw_idle_slot(self, first_slot: int, now_us: int) -> int | None:
+        """Return one of the next report slots that no owner of this group has, if there is any."""
+        grid = self._grid
+        slots = [grid.find_slot(SlotKind.REPORT, first_slot, each) for each in range(SLOT_COUNT)]
+        own_slot = grid.find_report_slot(self._address, first_slot)
+        slots = [each for each in slots if each != own_slot and self.is_slot_idle(each, now_us)]
+        return self._rng.choice(slots) if slots else None
+
+    def _list_heard_owners(self, now_us: int) -> list[int]:
+        """Return the other owners of the roster that are not overdue."""
         heard_us, since_us = self._replica.heard_us, now_us - self._replica.catch_up_us
-        return sum(max(0, heard_us[address]) < since_us for address in self._addresses)
+        return [each for each in self._addresses if max(0, heard_us[each]) >= since_us]

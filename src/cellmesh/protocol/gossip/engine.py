@@ -58,6 +58,7 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
+    ADVERTISEMENT = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
@@ -249,7 +250,10 @@ class Gossip:
             self.uplink.voucher.note_neighbour(sender)
             item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
             is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
-            self.uplink.note_report(sender, frame.slot, is_request)
+            # Advertisements take idle slots, so they must not hold back the other extra frames.
+            is_advertisement = self._discovery.is_cut_off and item_types <= {Route}
+            if not is_advertisement or self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
+                self.uplink.note_report(sender, frame.slot, is_request)
             is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             needs_candidates = self._backbone.is_root or self._backbone.may_recruit_without_offer()
             if sender in neighbours or needs_candidates or is_cut_off:
@@ -416,7 +420,7 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
-        frame, is_probe, is_advertisement = None, False, False
+        frame, is_probe, is_advertisement = None, False, activity is Activity.ADVERTISEMENT
         if activity is Activity.REPORT:
             if self._is_report_early(now_us):
                 return
@@ -427,11 +431,11 @@ class Gossip:
                 self._queue_own_items(self.relay, row, now_us)
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
-                    is_advertisement = self._claim_advertisement(False, now_us)
+                    is_advertisement = self._claim_advertisement(slot, False, now_us)
                     if not is_advertisement:
                         return
             else:
-                is_advertisement = self._claim_advertisement(row is not None, now_us)
+                is_advertisement = self._claim_advertisement(slot, row is not None, now_us)
         if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
             self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
@@ -504,17 +508,25 @@ class Gossip:
         may_probe = self._is_sparse_relay() and not self._context.is_repeater
         return may_probe and self._discovery.claim_probe(now_us)
 
-    def _claim_advertisement(self, has_row: bool, now_us: int) -> bool:
-        """A radio without a parent already looks for one, and a pending entry needs the report."""
+    def _claim_advertisement(self, slot: int, has_row: bool, now_us: int) -> bool:
+        """Return whether to advertise in the own report `slot`. If it is needed, plan another.
+
+        A radio without a parent already looks for one, and a pending entry needs the airtime.
+        """
         route = self._backbone.route
-        return (
+        is_due = (
             not self._context.is_repeater
             and route is not None
             and route.parent is not None
             and not self._state.unacknowledged_entries
             and not self._backbone.needs_recruitment(now_us)
-            and self._discovery.claim_advertisement(route.root_rank, has_row, now_us)
+            and self._discovery.claim_advertisement(route.root_rank, now_us)
         )
+        if not is_due or (not has_row and self._discovery.is_slot_idle(slot, now_us)):
+            return is_due
+        if (idle_slot := self._discovery.draw_idle_slot(slot + 1, now_us)) is not None:
+            self._slots[Activity.ADVERTISEMENT] = idle_slot
+        return False
 
     def _build_advertisement(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
         """A report has room for the clock or for the route. Another group may need either."""
