@@ -8,8 +8,12 @@ on 4 of 8 seeds. `beee6b0` has it too.
 **Cause.** The crew elects its own root. Each group then has a whole tree, so no radio advertises a route, and only a route starts an offer.
 If the groups have two clocks, neither can even open the other's reports.
 
-**Fix.** A radio whose group lacks most of the roster, or all repeaters, sends its route or its clock in its report slot. The existing offers and
-the rule for lagging clocks do the rest. It uses only slots without a due row, unless its group lacks both.
+**Fix.** A radio whose group of at most 32 lacks most of the roster, or all repeaters, sends its route or its clock. It uses its own report slot if
+no row is due, or else that of an absent owner. The existing offers and the rule for lagging clocks do the rest.
+
+**A first version** took a third of the reports of a crew without a repeater, and none in other groups whose owners share slots. An independent tester
+(a model) of the fix found a walking crew 72 to 83 s stale, and a crew with a repeater that never joined on 4 of 6 seeds. The first is now at most 33 to 38 s stale, as
+at `9b6f197`, and the second delivers in 9 to 267 s. The table's first, third and fourth rows are of that version.
 
 **Wrong guess.** That report slots are enough. On two clocks their phase is fixed, and all of them can meet the other group's turns: 6 of 96 runs
 had not joined after 8 minutes. The clock now also goes into a turn of an unused colour, which leaves 4 of 192.
@@ -23,15 +27,14 @@ The delay of a message from the crew, on 16 seeds:
 | Repeaters, crew, fault | Before | After |
 |---|---|---|
 | 2, 4, none | 10 to 160 s; 5 not in 1,500 s | 10 to 60 s |
-| 4, 2, a partition of 400 s | 210 to 1,300 s; 5 not | 90 to 300 s |
+| 4, 2, a partition of 400 s | 210 to 1,300 s; 5 not | 90 to 260 s |
 | 2, 4, the same | 190 to 1,020 s; 6 not | 20 to 290 s |
 | 1, 8, the same | 10 to 60 s; 4 not | 10 to 160 s |
 
-**Cost.** Up to about 2% of the air for each such radio. A cut-off crew without a repeater gives up about a third of its reports.
+**Cost.** Up to about 2% of the air for each such radio.
 
 **Still open.** The join often misses the 2 minutes of promise 5. The clock, the route and the offer each have to get through, and the two new relays
-then have to find colours that the repeaters do not reuse. Two groups that both have repeaters advertise only in slots without a due row, so not at all in
-a mesh whose owners share report slots.
+then have to find colours that the repeaters do not reuse. Two groups of over 32 do not advertise.
 
 **Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.

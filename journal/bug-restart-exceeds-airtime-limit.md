@@ -15,7 +15,9 @@ lost session of its own gives up the balance with which it booted. The cases now
 
 **What remains.** A wiped node that has not heard of its lost session takes itself for new, and can spend one bucket
 (15% of an hour's allowance) more for each wipe. Its empty disk is that of a first boot, so only the rejected fix would
-prevent it. A `max_duty_cycle` below 1 holds in any case, because each boot then starts empty.
+prevent it. Any initial balance at all can be spent again after each wipe. A trial with none kept the limit in the expected failure, and 56 nearby tests
+passed; but a first hour then has 8.5% instead of 10%, which fails `test_restarts_do_not_refill_the_airtime_budget`, and no relay has a surplus in the first
+5 minutes of a cold start. Its effect on a large cold start was not measured, so it was not adopted. A `max_duty_cycle` below 1 holds in any case, because each boot then starts empty.
 
 **Tests.** `test_restarts_do_not_refill_the_airtime_budget`, `test_radio_that_hears_of_its_lost_disk_has_no_full_budget`,
 and `test_unnoticed_wipes_do_not_refill_the_airtime_budget`, an expected failure.

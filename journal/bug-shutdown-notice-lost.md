@@ -29,6 +29,9 @@ minutes, as after a crash. The last three of the table were not traced. Under a 
 radios that stop a minute after a restart: each boot starts without airtime, and the turns from which it takes the clock
 are two minutes apart.
 
+A further search on `crew`, with 8 radios that run for 1 to 200 s and then stay off for 120 s, found no late report in 1,523 stops. `9b6f197` had none in 905 of them either,
+so it does not reproduce the [1% of an earlier measurement](bug-shutdown-notice-not-repeated.md).
+
 **Why these two have no fix.** If all frames of the 30 s are lost, every other node has received exactly what it would have after a crash, or
 from a radio that runs behind a hill. A report before the timeout would be false in that last case. After a restart there are two obstacles. The
 node cannot know that its disk is its latest, so any airtime that it takes from the disk can be spent again after each restore, above the legal limit.
