@@ -33,7 +33,7 @@ four worst such cases, 6 runs had one before and after: before in three of the c
 
 - If no node on its path knows of the loss, the new message comes first. A wiped disk equals a new one, so a notice before it would be
   false at every first start. The checker then reports a loss if [repair](bug-slow-convergence-after-faults.md) has not finished when
-  the run ends. In 6201933 and 6205395, the only holder was at its airtime limit, behind a backlog. Showing a held message at once would
+  the run ends. In 6201933 and 6205395, the only holder was at its airtime limit, behind a backlog; 1 of 357 fresh seeds with four or more disk faults (6303373) still has the violation. Showing a held message at once would
   reorder it with its own predecessors.
 - A restored sender names no lost numbers. It starts a new history when it recovers a message, and a reader cannot tell whether its last
   delivery followed the restore. Every reader of such a sender would have to wait. It gets the reset notice only.

@@ -34,6 +34,13 @@ def test_notice_precedes_the_overtaking_message_although_no_node_knows_of_the_lo
     assert deliver_messages(ben, later, overtaken)[0] != "later"
 
 
+def test_old_session_gives_no_further_notice_of_an_announced_wipe(ana, ben):
+    lost_session, ana = ana.session, ana.boot_successor({})
+    ana.merge_entries(lost_session)
+    messages = ana.send_message("#all", "a"), ana.boot_successor().send_message("#all", "b")
+    assert deliver_messages(ben, *messages, lost_session) == ["reset", "a", "b"]
+
+
 def test_early_notice_is_not_repeated_before_the_overtaken_message(ana, ben):
     first, second = (ana.send_message("#all", text) for text in "ab")
     later = ana.boot_successor({}).send_message("#all", "later")

@@ -188,7 +188,8 @@ class Inbox:
         if is_second_later and not (state.is_reset_due or first.session_id in state.unordered_ids):
             self._lost_sessions.add(first)
         if new_ids := {first.session_id, second.session_id}.difference(state.unordered_ids):
-            if not is_second_later:
+            is_announced = state.has_reset and first.history_id != second.history_id
+            if not (is_second_later or is_announced):
                 self._notice_possible_overtaking(first if second == state.last_session else second)
             for session_id in new_ids.difference(state.cursors):
                 self._started_us.setdefault((first.owner, session_id), now_us)
