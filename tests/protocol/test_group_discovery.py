@@ -79,3 +79,14 @@ def test_advertisements_displace_no_row_of_a_cut_off_crew():
     mesh.advance(1000)
     assert len(slots) > 10
     assert not any(displaced_rows)
+
+
+def test_radio_without_spare_airtime_does_not_advertise():
+    mesh = start_groups(VALLEY, CREW, 1, -math.inf)
+    mesh.advance(400)
+    gossip, slots = mesh.get_node(CREW[-1])._gossip, []
+    gossip._budget.has_surplus = lambda _: False
+    mesh.advance(30)
+    gossip._build_advertisement = lambda slot, _: slots.append(slot)
+    mesh.advance(300)
+    assert slots == []

@@ -519,6 +519,7 @@ class Gossip:
             and route is not None
             and route.parent is not None
             and not self._state.unacknowledged_entries
+            and self._budget.has_surplus(now_us)
             and not self._backbone.needs_recruitment(now_us)
             and self._discovery.claim_advertisement(route.root_rank, now_us)
         )
