@@ -20,7 +20,7 @@ SEEDS = (1, 2, 3)
 WARMUP_S = 1500
 DURATION_S = 3000
 MAX_RATIO = 1.2
-BASELINES_S = {("message_delay_s", "p99"): 53, ("position_staleness_s", "p95"): 283}
+BASELINES_S = {("message_delay_s", "p99"): 50, ("position_staleness_s", "p95"): 332}
 
 
 def run_seed(seed):

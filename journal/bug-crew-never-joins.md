@@ -31,10 +31,12 @@ The delay of a message from the crew, on 16 seeds:
 | 2, 4, the same | 190 to 1,020 s; 6 not | 20 to 290 s |
 | 1, 8, the same | 10 to 60 s; 4 not | 10 to 160 s |
 
-**Cost.** Up to about 2% of the air for each such radio.
+**Cost.** Up to about 2% of the air for each such radio, and only while it has [spare airtime](bug-limited-group-loses-messages.md). A connected mesh of at most 32 with over
+half of its roster off advertises for ever: the tester measured 45% more frames, and a message delay p99 of 13 to 15 s instead of 5 to 9 s. Probably relays answer the clock frames in
+windows, as if they were probes. That stays, because the old bug delivered nothing.
 
 **Still open.** The join often misses the 2 minutes of promise 5. The clock, the route and the offer each have to get through, and the two new relays
-then have to find colours that the repeaters do not reuse. Two groups of over 32 do not advertise.
+then have to find colours that the repeaters do not reuse. One that took 666 s gave 38 false gone reports. Two groups of over 32 do not advertise.
 
 **Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.

@@ -1,0 +1,18 @@
+# At a duty cycle limit of 0.01, a group without a repeater leaves messages undelivered (open)
+
+**Found by** an independent tester (a model) of the fixes.
+
+**Symptom.** Twelve radios of a valley whose repeaters are off sent one message in 2 minutes. On 2 of 10 seeds, 96 to 98% of the deliveries were made, once with 14 false gone
+reports. `9b6f197` made all on those seeds.
+
+**One cause, fixed.** The [advertisements](bug-crew-never-joins.md) of a cut-off group had no condition on airtime. A radio now sends them only while its bucket is over half full, so
+under such a limit a crew seldom advertises. `test_radio_without_spare_airtime_does_not_advertise` shows it.
+
+**The rest is older, and not traced.** The tester's two layouts, on 8 seeds each:
+
+| Code | Runs with undelivered messages | Lowest share | Runs with false gone reports |
+|---|---|---|---|
+| `9b6f197` | 8 | 87% | 2 |
+| With the fix | 5 | 96% | 1 |
+
+**Test.** `test_limited_group_without_a_repeater_delivers_every_message`, an expected failure.

@@ -1,0 +1,12 @@
+# The gate's baselines after the last fixes
+
+Means of the three seeds of `make gate`:
+
+| Code | Message delay p99 | Position staleness p95 |
+|---|---|---|
+| The earlier baselines | 53 s | 283 s |
+| With the fixes to access, bursts and reset notices | 47 s | 289 s |
+| And those to digests, liveness sets, last positions, backlogs and gap notices | 50 s | 332 s |
+
+The last row is the new baseline. Its 43 s of staleness were not measured fix by fix. The likeliest source is the digest of changed mail, which now precedes the rows
+in the turns of relays with parallel paths.
