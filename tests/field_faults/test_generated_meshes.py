@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
-from cellmesh.scenario.model import Message, RadioConfig
+from cellmesh.scenario.model import Action, Event, Message, RadioConfig
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 
@@ -37,3 +37,29 @@ def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     )
     mesh = Simulation(RunSetup(replace(scenario, messages=messages, events=())), tmp_path)
     assert mesh.finish().summary["message_delay_s"]["p99"] <= 600
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-limited-group-loses-messages.md"
+)
+def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
+    scenario = generate_scenario(
+        GeneratorSettings(30, repeater_count=2, seed=7, warmup_s=600, duration_s=2400)
+    )
+    running, stopped = range(2, 14), (0, 1, *range(14, len(scenario.nodes)))
+    events = (Event(0, Action.PARTITION, stopped), Event(70, Action.CRASH, stopped))
+    names = [scenario.nodes[each].name for each in running]
+    messages = tuple(
+        Message(
+            620 + 120 * index,
+            running[index % 12],
+            names[(index + 5) % 12] if index % 2 else "#all",
+            f"smoke near the bridge at marker {index}",
+        )
+        for index in range(15)
+    )
+    for seed in range(1, 17):
+        settings = replace(scenario.settings, seed=seed, radio=RadioConfig(max_duty_cycle=0.01))
+        setup = RunSetup(replace(scenario, settings=settings, events=events, messages=messages))
+        summary = Simulation(setup, tmp_path / str(seed)).finish().summary
+        assert summary["message_delivery_ratio"] == 1
