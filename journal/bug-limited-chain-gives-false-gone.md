@@ -34,6 +34,13 @@ Short turns from an age of 7.5 minutes also gave 0 at 10 hops, but only 89% of t
 position staleness rises from 105-480 s to 270-1,500 s, and the median message delay from 53-118 s to 59-147 s; the share of deliveries stays at 94%.
 A valley of 87 nodes has a median message delay of 7 to 11 s, against 5 to 8 s.
 
+A generated valley of 40 nodes has a position staleness p95 of 348 to 392 s, against 64 to 277 s.
+
+**A regression,** found by an independent tester (a model) of the fixes. Every turn had an exact set, so a message that just needs no fragments never fitted,
+and its sender's later ones waited behind it. With 51 nodes, neither of two messages arrived in 50 minutes, on three seeds. Every other turn now leaves room
+for the longest waiting message, with an ordinary set if necessary. Both messages then arrive within 251 to 445 s, without a false gone report.
+The cost is coarser evidence in those turns. Test: `test_exact_sets_of_limited_turns_leave_room_for_the_longest_message`; before, none of its 20 turns had the message.
+
 **Still open.** At 15 hops, five of eight seeds give 1 to 70 reports, many at 900 s: in a cold start a relay's first turn is at about 200 s. Hops take about
 50 s each, so from about 17 the mean age alone is the timeout. A mesh whose exact set exceeds half a turn gains only the random delay.
 

@@ -22,3 +22,12 @@ The delay of the message in seconds, on three seeds:
 **Cost.** Such a radio recruits a neighbour sooner, and its retries are up to 5 bytes longer.
 
 **Tests.** The last two of `tests/protocol/test_hidden_relays.py`. The first of them passes on 80 of 80 random streams.
+
+## Open: a long message
+
+An independent tester (a model) of this fix found that a message of 187 bytes still takes about 5 minutes, and up to 15, as at `9b6f197`. Its radio
+hears three repeaters of default power that miss it by 5 dB. In two traced runs it changed between them for 4 and 6 minutes before it named its neighbour.
+
+**Wrong guess:** that fragments leave the route no room. With the route ahead of the entries, 12 seeds took 260 to 670 s, against 240 to 630 s. That was not kept.
+
+Test: `test_long_message_passes_one_way_repeaters_within_two_minutes_of_an_outage`, an expected failure.

@@ -82,3 +82,8 @@ tests/gateways/test_web_restored_status.py. The page's own rule for a restored s
 | Periodic writes replaced a client's position, or stayed off after a release | Only the database said which cells are manual | The mirror says so too, for each cell whose write in it is not older. A failed write deletes the file. |
 | A write that was pending in the backup read `superseded`, although it had been acknowledged | The mirror's write counted as this disk's | It counts as adopted, so that write is `unknown` |
 | The page kept its logged own status instead of the mirror's later one | It took any status without a higher epoch for the backup's | `get_info` names the `recovered_cells`, and the page takes such a status |
+
+**Open: a second restart,** found by an independent tester (a model) of the final code. `recovered_cells` covers only the boot that read the mirror. If the
+node restarts again before a gateway has seen it, and is out of contact, the page keeps its older logged status. Storing the list would put it into
+later backups, whose status the page would then wrongly prefer, so that was not tried. The expected failure is
+`test_status_from_the_mirror_replaces_the_logged_one_after_another_restart`.

@@ -67,7 +67,6 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
         assert convergence_s <= 120
 
 
-@expect_failure("slow-convergence")
 def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
     assert run_reference(tmp_path, "thousand", 1000)["message_delivery_ratio"] == 1
 

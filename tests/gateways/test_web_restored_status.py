@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from cellmesh.live.cell_mirror import remove_cell_mirror
 from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, restore_node_afterwards, wait_until
@@ -80,5 +82,25 @@ def test_status_from_the_mirror_replaces_the_logged_one(tmp_path):
             with run_gateway("web", mesh.data_directory, "ana") as gateway:
                 assert read_page_radios(gateway)["ana"]["status"] == "all clear"
             ana.set_status("need help")
+        with run_gateway("web", mesh.data_directory, "ana") as gateway:
+            assert read_page_radios(gateway)["ana"]["status"] == "need help"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored-owner-shows-old-value.md"
+)
+def test_status_from_the_mirror_replaces_the_logged_one_after_another_restart(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
+            mesh.run_drill("kill", "ana")
+            mesh.run_drill("start", "ana")
+            with mesh.connect("ana") as ana:
+                ana.set_status("all clear")
+                with run_gateway("web", mesh.data_directory, "ana") as gateway:
+                    wait_until(lambda: read_page_radios(gateway)["ana"]["status"] == "all clear")
+                ana.set_status("need help")
+        mesh.run_drill("kill", "ana")
+        mesh.run_drill("start", "ana")
         with run_gateway("web", mesh.data_directory, "ana") as gateway:
             assert read_page_radios(gateway)["ana"]["status"] == "need help"

@@ -33,3 +33,18 @@ def test_report_applies_unless_the_gateway_would_have_seen_it(
         wait_until(lambda: tuple(get_json(gateway, "/api/messages")["boot_ids"]) == boot_ids)
         wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
         assert read_page_radios(gateway)["ana"]["state"] == expected
+
+
+def test_report_without_an_age_applies_if_the_node_made_it_after_its_boot(stub_node):
+    """A shutdown notice from the disk of a restarted holder has no age either."""
+    stub_node.boot_ids, view = ("first",), stub_node.views[1]
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        stub_node.stop()
+        stub_node.views[1] = remove_cells(view, "catching_up", None)
+        stub_node.boot_ids = ("first", "second")
+        stub_node.start()
+        wait_until(lambda: read_page_radios(gateway)["ana"]["state"] == "catching_up")
+        wait_until(lambda: len(get_json(gateway, "/api/messages")["boot_ids"]) == 2)
+        wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
+        stub_node.set_view(remove_cells(view, "gone", None))
+        wait_until(lambda: read_page_radios(gateway)["ana"]["state"] == "gone")

@@ -1,5 +1,7 @@
 """What a relay puts into its turns, and what a reader takes from them."""
 
+import random
+
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
@@ -178,3 +180,29 @@ def test_changed_mail_is_advertised_although_parity_fills_the_turns(start_mesh):
             type(item) is Digest and item.scope.topic == message.recipient for item in body.items
         )
     assert advertised_count == 5
+
+
+def test_exact_sets_of_limited_turns_leave_room_for_the_longest_message(start_mesh, monkeypatch):
+    mesh = start_mesh([f"radio-{index}" for index in range(48)])
+    ridge, rng = DetachedNode(mesh, "ridge"), random.Random(1)
+    gossip, now_us = ridge.node._gossip, ridge.now_us + 1200 * SECOND_US
+    monkeypatch.setattr(gossip.grid, "are_turns_limited", True)
+    for owner in range(48):
+        ridge.state.replica.note_evidence([owner], now_us - rng.randrange(500) * SECOND_US, now_us)
+    sender = ProtocolStack(mesh.get_host("radio-0").provisioning)
+    messages = [sender.send_message("#all", create_raw_text(size)) for size in range(20, 120)]
+    message = [each for each in messages if gossip.relay._split_entry(each) == [each]][-1]
+    slot, sent_count, exact_count = (
+        gossip.grid.find_next_slot(now_us + gossip._clock.offset_us),
+        0,
+        0,
+    )
+    slot = gossip.grid.find_slot(SlotKind.TURN, slot)
+    for _ in range(20):
+        gossip.relay.queue.request_item(message, now_us, 1, now_us)
+        body = gossip._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+        body.add_item(gossip._turns.build_usage(slot, False, now_us))
+        gossip.relay.fill_turn(body, slot, False, now_us)
+        sent_count += any(type(item) is Update and item.content == message for item in body.items)
+        exact_count += gossip._liveness._sent_steps is not None
+    assert min(sent_count, exact_count) >= 10

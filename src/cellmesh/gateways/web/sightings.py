@@ -320,6 +320,8 @@ class SightingLog:
             if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
                 sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
         self._alive_addresses.update(view.address for view in views if view.state == "alive")
+        # The node's disk has no gone report of these, so one that follows is new.
+        self._alive_addresses -= {view.address for view in views if view.state == "catching_up"}
         for view in views:
             if previous := sightings.get(view.address):
                 is_outdated = self._is_gone_report_outdated(previous, view)

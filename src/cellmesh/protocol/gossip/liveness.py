@@ -108,16 +108,20 @@ class Liveness:
             if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
                 self._replica.note_evidence((address,), time_us, now_us)
 
-    def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
+    def add_set(
+        self, body: FrameBody, now_us: int, message_bits: int = 0, longest_bits: int = 0
+    ) -> None:
         """Add a set without ages if readers need one, or else the newest with ages that fits.
 
-        In half of the turns, a long set leaves `message_bits` free.
+        In half of the turns, a long set leaves `message_bits` free. So does an exact set with
+        `longest_bits`, the room that the longest of those messages needs.
         """
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
         if self._grid.are_turns_limited:
-            is_added = self._add_exact_set(body, steps, reserved_bits)
+            room_bits = 0 if self._sent_steps is None else longest_bits
+            is_added = self._add_exact_set(body, steps, max(reserved_bits, room_bits))
             self._sent_steps = steps if is_added else None
             if is_added:
                 return

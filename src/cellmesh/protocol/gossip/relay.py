@@ -321,8 +321,9 @@ class Relay:
             recent_items = [pair for pair in recent_items if not pair[1].is_overheard]
             backlog = [pair for pair in backlog if not pair[1].is_overheard]
         else:
-            message_bits = self._count_message_bits(body, recent_items + backlog)
-            self._liveness.add_set(body, now_us, message_bits)
+            sizes_bits = self._list_message_sizes(body, recent_items + backlog)
+            longest_bits = max(sizes_bits, default=0) + REQUEST_SIZE_BITS
+            self._liveness.add_set(body, now_us, sum(sizes_bits), longest_bits)
         if self.queue.has_parallel_paths():
             self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
         overdue_bits = min(
@@ -544,14 +545,16 @@ class Relay:
         recipients = list_recipients(self._context.network, recipient)
         return any(self._readers_us.get(address, 0) > since_us for address in recipients)
 
-    def _count_message_bits(self, body: FrameBody, items: list[tuple[float, QueuedItem]]) -> int:
-        """Return the size of the messages among `items`, or of enough of them to fill `body`."""
-        size_bits = 0
+    def _list_message_sizes(
+        self, body: FrameBody, items: list[tuple[float, QueuedItem]]
+    ) -> list[int]:
+        """Return the bits of each message among `items`, or of enough of them to fill `body`."""
+        sizes_bits: list[int] = []
         for _, item in items:
-            if isinstance(item.content, Message | Fragment) and size_bits < body.free_bits:
+            if isinstance(item.content, Message | Fragment) and sum(sizes_bits) < body.free_bits:
                 update = Update(item.content, item.created_us + self._clock.offset_us)
-                size_bits += body.count_bits(update)
-        return size_bits
+                sizes_bits.append(body.count_bits(update))
+        return sizes_bits
 
     def _add_updates(
         self, body: FrameBody, items: list[tuple[float, QueuedItem]], reserved_bits: int
