@@ -28,6 +28,9 @@ The delay of the message in seconds, on three seeds:
 An independent tester (a model) of this fix found that a message of 187 bytes still takes about 5 minutes, and up to 15, as at `9b6f197`. Its radio
 hears three repeaters of default power that miss it by 5 dB. In two traced runs it changed between them for 4 and 6 minutes before it named its neighbour.
 
+It measures a repeater only on the frames that it receives, so its estimate is 2 to 4 dB too high, and `ONE_WAY_COST` adds too little. It stays until
+its estimate of the interference has decayed from 12 to about 7 dB. A short message gets through by fading, but several fragments do not.
+
 **Wrong guess:** that fragments leave the route no room. With the route ahead of the entries, 12 seeds took 260 to 670 s, against 240 to 630 s. That was not kept.
 
 Test: `test_long_message_passes_one_way_repeaters_within_two_minutes_of_an_outage`, an expected failure.

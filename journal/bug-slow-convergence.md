@@ -27,9 +27,10 @@ Its slowest traced hop passed about one turn in three. That is 15 rows in 42 s, 
 On `millbrook` the cycle alone takes 183 s. The last rows are 640 times 55 bits, and a turn reaches 69% of the nodes,
 so each is sent about nine times: 317 kbit. All turns together carry about 1.3 kbit/s, so that takes over 240 s.
 
-Messages share those turns. After 300 s of quiet, one seed in three of `surge`, `wide` and `thousand` lacks
-about 2 deliveries in 100,000; `thousand` ended at 1,000 s lacks 24.
-The checker finds none of them lost.
+Messages share those turns. Since [changed mail is advertised](bug-last-message-is-not-advertised.md), `surge` and the cold start of `thousand`
+deliver everything. After 300 s of quiet, one seed in three of `churn` and of `wide` still lacks one delivery, of about 45,000. The checker finds none of them lost.
+On `churn` seed 2, which had delivered everything at `9b6f197`, the reader queued a request 115 s after the send. In the next 190 s it sent no extra frame, and its
+report held only rows. Which limit on extra frames held the request back was not traced.
 
 Tests: `test_long_canyon_converges_within_two_minutes_of_quiet`, `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
-`test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet`.
+the `churn` case of `test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet`.

@@ -71,9 +71,19 @@ def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(
     assert run_reference(tmp_path, "thousand", 1000)["message_delivery_ratio"] == 1
 
 
-@pytest.mark.parametrize("case", [("thousand", 1200, 3), ("churn", 4500, 2)], ids=str)
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("thousand", 1200, 3),
+        pytest.param(("churn", 4500, 2), marks=expect_failure("slow-convergence")),
+    ],
+    ids=str,
+)
 def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path, case):
-    assert run_reference(tmp_path, *case)["message_delivery_ratio"] == 1
+    delivery_ratio = run_reference(tmp_path, *case)["message_delivery_ratio"]
+    if delivery_ratio < 0.9999:  # No expected failure: the open bug explains only a few.
+        pytest.fail(f"message_delivery_ratio={delivery_ratio}")
+    assert delivery_ratio == 1
 
 
 @expect_failure("slow-convergence")
