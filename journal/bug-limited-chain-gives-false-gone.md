@@ -41,6 +41,19 @@ and its sender's later ones waited behind it. With 51 nodes, neither of two mess
 for the longest waiting message, with an ordinary set if necessary. Both messages then arrive within 251 to 445 s, without a false gone report.
 The cost is coarser evidence in those turns. Test: `test_exact_sets_of_limited_turns_leave_room_for_the_longest_message`; before, none of its 20 turns had the message.
 
+**A regression of that fix,** found by the next tester. One variable said both that the last turn had no exact set and that a short turn had been sent. So a turn that
+left room forbade the next short turn, and a short turn cancelled the next room. They are now separate (`test_turn_that_yields_to_a_message_still_allows_an_urgent_set`).
+On a line of 8 repeaters with 4 radios each, six messages of 103 characters, seeds 1 to 5:
+
+| Code | False gone reports | Delivered, of 6 |
+|---|---|---|
+| `9b6f197`, seeds 1 and 2 | 2,852, 2,791 | 3, 4 |
+| An exact set in every turn | 0 | 0 |
+| Room in every other turn | 8, 13, 0, 57, 126 | 1, 3, 2, 0, 3 |
+| **And separate variables** | 1, 72, 0, 0, 3 | 0, 4, 4, 2, 3 |
+
+That line stays open, as `test_long_messages_cross_eight_limited_repeaters`. With 190 characters, none arrived on any of the first three.
+
 **Still open.** At 15 hops, five of eight seeds give 1 to 70 reports, many at 900 s: in a cold start a relay's first turn is at about 200 s. Hops take about
 50 s each, so from about 17 the mean age alone is the timeout. A mesh whose exact set exceeds half a turn gains only the random delay.
 

@@ -12,7 +12,8 @@
   `tests/gateways/test_web_stored_gone_report.py`.
 - **Second regression, found by a tester of the final code:** A shutdown notice from a restarted holder's disk has no age either, so the
   page showed a stopped radio as `catching_up` for 10 minutes. Once a poll has listed the radio as `catching_up`, the node's disk has no
-  report, and the log believes the next one. The tester's script then showed it after 10 s.
+  report, and the log believes the next one. The tester's script then showed it after 10 s. That holds for one boot only: at first it
+  outlasted a later restore, which the next tester found.
 - **Cost:** If the node is killed between making a gone report and streaming it, and then hears no other, the page shows the
   report up to 15 minutes late. So it does if such a notice arrives before the first poll of a boot.
 - **Test:** `test_gone_report_from_a_backup_does_not_apply_to_a_radio_heard_since` in `tests/gateways/test_web_log_recovery.py`.

@@ -48,3 +48,17 @@ def test_report_without_an_age_applies_if_the_node_made_it_after_its_boot(stub_n
         wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
         stub_node.set_view(remove_cells(view, "gone", None))
         wait_until(lambda: read_page_radios(gateway)["ana"]["state"] == "gone")
+
+
+def test_boot_out_of_contact_does_not_validate_the_report_of_a_later_restore(stub_node):
+    stub_node.boot_ids, view = ("first",), stub_node.views[1]
+    with run_gateway("web", stub_node.data_directory, "base") as gateway:
+        for state, boot_ids in ("catching_up", ("first", "second")), ("gone", ("first", "third")):
+            stub_node.stop()
+            stub_node.views[1], stub_node.boot_ids = remove_cells(view, state, None), boot_ids
+            stub_node.start()
+            wait_until(
+                lambda ids=boot_ids: tuple(get_json(gateway, "/api/messages")["boot_ids"]) == ids
+            )
+            wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"] is None)
+            assert read_page_radios(gateway)["ana"]["state"] == "catching_up"

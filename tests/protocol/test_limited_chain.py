@@ -3,10 +3,14 @@
 import math
 from itertools import combinations
 
+import pytest
+
 from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.wire.envelope import HeaderForm
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
-from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
+from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
@@ -69,3 +73,47 @@ def test_hidden_repeaters_with_one_colour_do_not_collide_in_most_turns(monkeypat
     collision_count = sum(abs(a - b) < turn_us for a in starts_us[0] for b in starts_us[1])
     assert len(starts_us[0]) >= 20
     assert collision_count < len(starts_us[0]) / 2
+
+
+def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeypatch):
+    monkeypatch.setattr(ridge.grid, "are_turns_limited", True)
+    liveness = Liveness(ridge.context, ridge.clock, ridge.state.replica)
+
+    def create_turn(now_us):
+        ridge.state.replica.note_evidence(range(3), now_us, now_us)
+        slot = ridge.grid.find_slot(SlotKind.TURN, ridge.grid.find_next_slot(now_us))
+        return ridge.envelope.create_body(HeaderForm.SHORT, slot)
+
+    liveness.add_set(create_turn(now_us := 20 * LIVENESS_STEP_US), now_us)
+    body = create_turn(now_us := 22 * LIVENESS_STEP_US)
+    liveness.add_set(body, now_us, body.free_bits, body.free_bits)
+    body = create_turn(now_us := 31 * LIVENESS_STEP_US)
+    assert liveness.add_urgent_set(body, 0, now_us)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-limited-chain-gives-false-gone.md"
+)
+def test_long_messages_cross_eight_limited_repeaters(tmp_path):
+    """Each repeater has four radios."""
+    groups = [*range(8), *(index // 4 for index in range(32))]
+    nodes = tuple(
+        Node(f"repeater-{index}", NodeKind.REPEATER, 45 + index / 1000, -120, 15, 27, ())
+        if index < 8
+        else Node(f"radio-{index}", NodeKind.HANDHELD, 45 + index / 1000, -120, 1.5, 22, ("#all",))
+        for index in range(len(groups))
+    )
+    links = tuple(
+        Link(a, b, 128 if groups[a] == groups[b] or a + 1 == b < 8 else math.inf)
+        for a, b in combinations(range(len(nodes)), 2)
+    )
+    text = (
+        "Crew 7 at 39.3712N 121.0245W: 2 injured - need medevac + 400 gal water. "
+        "Spot fire crossed Rd 14N22; win"
+    )
+    messages = tuple(Message(time_s, 8, "radio-39", text) for time_s in range(1500, 3300, 300))
+    settings = Settings(warmup_s=1400, duration_s=4500, radio=RadioConfig(max_duty_cycle=0.01))
+    scenario = Scenario("line", settings, nodes, links=links, messages=messages)
+    summary = Simulation(RunSetup(scenario), tmp_path).finish().summary
+    assert (summary["completed_delivery_count"], summary["false_gone_count"]) == (6, 0)

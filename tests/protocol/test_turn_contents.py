@@ -204,5 +204,5 @@ def test_exact_sets_of_limited_turns_leave_room_for_the_longest_message(start_me
         body.add_item(gossip._turns.build_usage(slot, False, now_us))
         gossip.relay.fill_turn(body, slot, False, now_us)
         sent_count += any(type(item) is Update and item.content == message for item in body.items)
-        exact_count += gossip._liveness._sent_steps is not None
+        exact_count += not gossip._liveness._has_yielded
     assert min(sent_count, exact_count) >= 10

@@ -243,6 +243,8 @@ class SightingLog:
         self._own_address = own_address
         self.node_boot_ids: tuple[str, ...] = ()  # See `NodeInfo`.
         self._alive_addresses: set[int] = set()  # Polled alive, and no gone report since.
+        # Polled as catching up in this boot of the node, so a gone report that follows is new.
+        self._unreported_addresses: set[int] = set()
         self._is_status_recovered = False  # The node's own, from after its restored database.
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
@@ -278,6 +280,8 @@ class SightingLog:
     def record_connection(self, info: NodeInfo) -> None:
         if self.node_boot_ids and self.node_boot_ids[-1] in info.boot_ids[:-2]:
             self._alive_addresses.clear()  # A boot that this log missed may have made a report.
+        if info.boot_ids != self.node_boot_ids:
+            self._unreported_addresses.clear()
         self.node_boot_ids = info.boot_ids
         self._is_status_recovered = "status" in info.recovered_cells
 
@@ -320,8 +324,9 @@ class SightingLog:
             if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
                 sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
         self._alive_addresses.update(view.address for view in views if view.state == "alive")
-        # The node's disk has no gone report of these, so one that follows is new.
-        self._alive_addresses -= {view.address for view in views if view.state == "catching_up"}
+        self._unreported_addresses.update(
+            view.address for view in views if view.state == "catching_up"
+        )
         for view in views:
             if previous := sightings.get(view.address):
                 is_outdated = self._is_gone_report_outdated(previous, view)
@@ -347,6 +352,8 @@ class SightingLog:
     def _is_gone_report_outdated(self, previous: Sighting, view: NodeView) -> bool:
         """A report from the node's disk has no age. This log would have seen a recent one made."""
         if view.state != "gone" or view.last_heard_s is not None or previous.state == "gone":
+            return False
+        if view.address in self._unreported_addresses:
             return False
         is_followed = previous.is_gone_report_outdated or view.address in self._alive_addresses
         age_s = previous.compute_heard_age_s(time.time(), self.speed)

@@ -84,7 +84,9 @@ class Liveness:
         self.relay_count = 0  # The other relays that this node hears.
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
-        self._sent_steps: NDArray[np.int64] | None = None  # Of the last turn, if its set is exact.
+        self._sent_steps: NDArray[np.int64] | None = None  # Of the last exact set.
+        self._has_yielded = False  # The last whole turn left out its exact set for a message.
+        self._may_send_urgent_set = False
 
     def set_report_interval(self, interval_us: int) -> None:
         catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * interval_us
@@ -120,10 +122,12 @@ class Liveness:
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
         if self._grid.are_turns_limited:
-            room_bits = 0 if self._sent_steps is None else longest_bits
+            room_bits = 0 if self._has_yielded else longest_bits
             is_added = self._add_exact_set(body, steps, max(reserved_bits, room_bits))
-            self._sent_steps = steps if is_added else None
+            self._has_yielded = not is_added and room_bits > reserved_bits
+            self._may_send_urgent_set = is_added or self._has_yielded
             if is_added:
+                self._sent_steps = steps
                 return
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
@@ -157,7 +161,7 @@ class Liveness:
 
     def add_urgent_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
         """Add an exact set if it renews evidence that expires soon; return whether it is added."""
-        if self._sent_steps is None:
+        if self._sent_steps is None or not self._may_send_urgent_set:
             return False
         steps = self._compute_steps(now_us)
         # Readers count the timeout of an owner without evidence from their boot.
@@ -168,7 +172,8 @@ class Liveness:
         if not (is_expiring & (steps > sent_steps)).any():
             return False
         if is_added := self._add_exact_set(body, steps, reserved_bits):
-            self._sent_steps = None  # The next turn is a whole one, so that messages do not starve.
+            # The next turn is a whole one, so that messages do not starve.
+            self._sent_steps, self._may_send_urgent_set = steps, False
         return is_added
 
     def add_window_set(self, body: FrameBody, now_us: int) -> None:
