@@ -117,7 +117,7 @@ The rise on `thousand` was one seed's cold start: causes 8 and 9. With their fix
 
 At `8b5b271`, `churn` has 11, 26 and 8 on seeds 1 to 3, against 5, 1 and 7 at `9b6f197`. They come in groups: 12 of the 26 are at one reader, whose
 connection exceeded the 8 minutes by under a second. With only cause 10 and the digests of changed mail, seed 1 had 6. Whether a later fix or the redrawn collisions
-caused the rise is not traced.
+caused the rise is not traced. The other nine scenarios have none on three seeds.
 
 The message p99 of `make gate` went from 43.6 s to 50.9, 44.4, 46.7 and 53.2 s over four merges of these and other fixes, so its baseline is now 53 s.
 Whether a fix or the redrawn collisions caused that is not traced.

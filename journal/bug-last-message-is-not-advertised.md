@@ -25,6 +25,12 @@ run of 400 s: `thousand` seed 3 from 1,000 s, and `settle` seed 1 from 1,500 s.
 
 The weights alone do nothing in a cold start, whose turns have no digest at all. The crews' figures rest on 30 readers.
 
-**Cost:** about 3% of the rows. The first case now delivers every message.
+The first case now delivers every message. So do `thousand` cut to 1,000 s and three seeds of `surge`, which did not before.
+`churn` and `wide` [still lack one delivery](bug-slow-convergence.md) on one seed each.
+
+**Cost.** I expected about 3%, the share of the rows that it displaces, and that was a wrong guess. With and without only this digest, `make gate` has a position staleness p95
+of 332 and 289 s, and a message p99 of 50 and 47 s. Whole runs were measured only with all later fixes, as the worst of three seeds. Against `d303026`, `millbrook`'s position p95 rose from
+377 to 622 s, `district` converges in 291 s instead of 205 s, and `settle` no longer converges within its run (1,676 s). The message p99 fell from 178 to 143 s on `surge`.
+The fix stays, because messages go before positions.
 
 Test: `test_changed_mail_is_advertised_although_parity_fills_the_turns`. Without the fix, none of its five turns has the digest.

@@ -8,5 +8,5 @@ Means of the three seeds of `make gate`:
 | With the fixes to access, bursts and reset notices | 47 s | 289 s |
 | And those to digests, liveness sets, last positions, backlogs and gap notices | 50 s | 332 s |
 
-The last row is the new baseline. Its 43 s of staleness were not measured fix by fix. The likeliest source is the digest of changed mail, which now precedes the rows
-in the turns of relays with parallel paths.
+The last row is the new baseline. All of its 43 s of staleness come from the [digest of changed mail](bug-last-message-is-not-advertised.md): without only that, the
+same code gives 47 s and 289 s.
