@@ -1,6 +1,6 @@
 # Messages stay pending at restarted radios of a large mesh
 
-**Two causes are fixed. The backlog of a crew still takes minutes.** Found by independent testers (models) of the client record.
+**Two causes are fixed. A crew's backlog still takes minutes, and single messages still stall.** Found by independent testers (models) of the client record.
 
 A live `district` under faults lacked 531 of 9,561 deliveries after 600 s of quiet, where `beee6b0` lacked 2. Thirteen messages were
 pending at three restarted radios of one crew. A second run lacked 436 of 11,240 after 900 s, with 8 pending at two radios.
@@ -33,9 +33,14 @@ sample, at intervals of 50 s, without a pending message.
 Without forced relaying, the two releases did not differ: 100 to 300 s on eight workloads. Five imitations of the live faults showed
 no stall in either, or with the fix.
 
+The second live case ran once more with the fixes, without a dropped frame. After 900 s of quiet it lacked 12 of 11,482 deliveries
+instead of 436, and 2 messages were pending instead of 8. After 2 minutes it lacked more: 2,437 against 1,876. The faults' timing differs between runs.
+
 **Cost.** Beside pending entries, a claim or a route can be one window later, or a series of granted windows.
 
 ## Not fixed
+
+The two messages of that run had been pending for 18 and 27 minutes, at two radios. Their cause is unknown, and no test shows a stall that long.
 
 The radios of a crew contend for one window in each round, and a sender repeats a fragmented message until its echo arrives. About one
 message in 10 s gets through. A radio that hears five repeaters gets no turns for its backlog. Not tried: sending the next message
