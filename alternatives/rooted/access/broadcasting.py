@@ -29,7 +29,7 @@ from alternatives.rooted.wire.frames import (
     Topic,
 )
 from alternatives.rooted.wire.header_codec import get_max_offset_us
-from cellmesh.protocol.mail.recipients import list_recipients
+from cellmesh.protocol.core.recipients import list_recipients
 from cellmesh.protocol.provisioning import Network
 
 FIRST_LIVENESS_US = 60 * SECOND_US

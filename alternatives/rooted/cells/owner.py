@@ -17,7 +17,7 @@ from alternatives.rooted.cells.rows import (
 )
 from alternatives.rooted.context import NodeContext
 from alternatives.rooted.wire.value_codec import SESSION_ID_BITS
-from cellmesh.protocol.cells.grid import is_within_tolerance, quantize_position
+from cellmesh.protocol.core.grid import is_within_tolerance, quantize_position
 from cellmesh.protocol.effects import CellAcknowledged, CellStored, SessionStarted
 from cellmesh.protocol.values import CellCopy
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from alternatives.rooted.context import SECOND_US
-from cellmesh.protocol.cells.grid import get_coordinates
+from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Member, Network
 from cellmesh.protocol.values import (
     CellCopy,

@@ -1,7 +1,7 @@
 """Names, channels and keys: the roster, and the walk-in radios learned since."""
 
 from alternatives.rooted.context import NodeContext
-from cellmesh.protocol.mail.recipients import get_channel_code, is_direct, list_roster_channels
+from cellmesh.protocol.core.recipients import get_channel_code, is_direct, list_roster_channels
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.protocol.wire.crypto import derive_pairwise_key

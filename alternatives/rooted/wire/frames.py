@@ -28,7 +28,7 @@ POLL_MARGINS_DB = (11, 18, 25)
 POWER_STEP_DB = 4
 MAX_POWER_REDUCTION_DB = 15 * POWER_STEP_DB
 
-# Recipient codes other than addresses; see `cellmesh.protocol.mail.recipients`.
+# Recipient codes other than addresses; see `cellmesh.protocol.core.recipients`.
 PREFACE_RECIPIENT = -1
 EVICTED_RECIPIENT = -2
 

@@ -29,7 +29,7 @@ from alternatives.rooted.wire.value_codec import (
     write_value,
 )
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.mail.recipients import (
+from cellmesh.protocol.core.recipients import (
     FIRST_CHANNEL_CODE,
     FIRST_HASHED_CODE,
     is_direct,

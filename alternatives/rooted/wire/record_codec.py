@@ -30,7 +30,7 @@ from alternatives.rooted.wire.value_codec import (
     write_stamp,
     write_value,
 )
-from cellmesh.protocol.cells.grid import GridPoint
+from cellmesh.protocol.core.grid import GridPoint
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, Network
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError

@@ -13,7 +13,7 @@ from alternatives.rooted.cells.rows import (
     Stamp,
 )
 from alternatives.rooted.context import SECOND_US
-from cellmesh.protocol.mail.recipients import list_roster_channels
+from cellmesh.protocol.core.recipients import list_roster_channels
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, Member, Network, NodeKind
 from cellmesh.protocol.text import compress_text, decompress_text
 from cellmesh.protocol.values import (

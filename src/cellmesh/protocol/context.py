@@ -14,6 +14,8 @@ NEVER_US = 1 << 62
 DISTANT_PAST_US = -NEVER_US
 SYNC_DURATION_US = 10_000
 
+_ENCODER = msgspec.msgpack.Encoder()
+
 
 class NodeContext:
     def __init__(self, boot: BootContext) -> None:
@@ -26,10 +28,12 @@ class NodeContext:
         self.address = self.member.address
         self.is_repeater = self.member.kind is NodeKind.REPEATER
         self.rng = boot.rng
+        self.session_id = boot.rng.getrandbits(32)
         self.boot_wall_clock_s = boot.wall_clock_s
         self.effects = Effects()
         self._stored_records = dict(boot.stored_records)
         self._deferred_records: dict[str, Any] = {}
+        self._is_sync_required = False
 
     def load_records(self, prefix: str, value_type: Any = Any) -> list[tuple[str, Any]]:
         """Return (key without `prefix`, value) for the records found at boot, in key order."""
@@ -48,16 +52,8 @@ class NodeContext:
     ) -> None:
         """Sync `value` before the pending events and transmission. None deletes the record."""
         self._deferred_records.pop(key, None)
-        data = None if value is None else msgspec.msgpack.encode(value)
+        data = None if value is None else _ENCODER.encode(value)
         self.effects.records.append(StoreRecord(key, data, subject))
-
-    def migrate_record(self, key: str, value: Any) -> None:
-        """Like `store_record`, and as if the record had been found at boot."""
-        self.store_record(key, value)
-        if (data := self.effects.records[-1].value) is None:
-            self._stored_records.pop(key, None)
-        else:
-            self._stored_records[key] = data
 
     def defer_record(self, key: str, value: Any) -> None:
         """Store `value` with the next sync. It is for data that can be fetched again."""
@@ -65,9 +61,11 @@ class NodeContext:
 
     def require_record(self, key: str, value: Any) -> None:
         """Like `store_record`, but `value` may change until the sync, and is encoded only once."""
-        if not self.effects.records:
-            self.store_record(key, None)  # Only a record in the effects starts a sync.
+        self._is_sync_required = True
         self.defer_record(key, value)
+
+    def needs_sync(self) -> bool:
+        return self._is_sync_required or bool(self.effects.records)
 
     def flush_deferred_records(self) -> None:
         for key, value in list(self._deferred_records.items()):
@@ -78,7 +76,8 @@ class NodeContext:
 
     def take_effects(self) -> Effects | None:
         effects = self.effects
-        if effects.records:
+        if self.needs_sync():
+            self._is_sync_required = False
             self.flush_deferred_records()
         elif not (
             effects.shown_copies

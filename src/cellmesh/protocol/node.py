@@ -1,14 +1,12 @@
 """The cells protocol behind the node interface."""
 
-from cellmesh.protocol.cells.mirrored_records import recover_mirrored_cells
-from cellmesh.protocol.cells.rows import IDENTITY, STATUS, TELEMETRY
-from cellmesh.protocol.clock import MeshClock
+from cellmesh.protocol.access.slots import get_slot_grid
 from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.records import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
-from cellmesh.protocol.gossip.engine import Gossip
 from cellmesh.protocol.interface import BootContext, OwnerView, WriteState
-from cellmesh.protocol.migration import migrate_records
-from cellmesh.protocol.state import ReplicatedState
+from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
@@ -22,6 +20,7 @@ from cellmesh.protocol.values import (
     validate_text,
 )
 from cellmesh.protocol.wire.bits import MalformedFrameError
+from cellmesh.protocol.wire.bodies import MessageBodies
 
 SHUTDOWN_TIMEOUT_US = 29 * SECOND_US  # The host stops the node after 30 s.
 
@@ -29,11 +28,11 @@ SHUTDOWN_TIMEOUT_US = 29 * SECOND_US  # The host stops the node after 30 s.
 class CellNode:
     def __init__(self, boot: BootContext) -> None:
         self._context = NodeContext(boot)
-        migrate_records(self._context)
-        recover_mirrored_cells(self._context)
-        self._clock = clock = MeshClock(self._context)
-        self._state = ReplicatedState(self._context, clock)
-        self._gossip = Gossip(self._context, clock, self._state)
+        bodies = MessageBodies(boot.provisioning.private_key)
+        catch_up_us = get_slot_grid(self._context.network).catch_up_us
+        self._state = NodeState(self._context, bodies, catch_up_us)
+        self._clock = self._state.clock
+        self._gossip = Gossip(self._context, self._state)
         self._now_us = 0
         self._shutdown_deadline_us = NEVER_US
         self.rejected_frame_count = 0
@@ -42,6 +41,8 @@ class CellNode:
         self.next_deadline_us = self._plan_timer(0)
 
     def take_effects(self) -> Effects | None:
+        if self._context.needs_sync():  # So the next boot's stamps are above all that it stores.
+            self._clock.store_time(self._now_us)
         return self._context.take_effects()
 
     def handle_timer(self, now_us: int) -> None:
@@ -52,9 +53,8 @@ class CellNode:
             self._context.emit_event(ShutdownCompleted())
         else:
             self._gossip.handle_timer(now_us)
-        replica = self._state.replica
-        if now_us >= replica.next_expiry_us and self._context.effects.transmission is None:
-            self._state.expire_owners(now_us)
+        if now_us >= self._state.next_review_us and self._context.effects.transmission is None:
+            self._state.review_timeouts(now_us)
         self.next_deadline_us = self._plan_timer(now_us + 1)
 
     def handle_carrier_sense(self, now_us: int, is_busy: bool) -> None:
@@ -80,7 +80,7 @@ class CellNode:
         validate_position(latitude, longitude)
         self._begin_write(now_us)
         self._gossip.uplink.reporter.fix_us = now_us
-        return self._state.owner.write_position(now_us, latitude, longitude)
+        return self._state.write_position(latitude, longitude, now_us)
 
     def write_telemetry(self, now_us: int, battery_percent: int, temperature_c: int) -> CellCopy:
         validate_telemetry(battery_percent, temperature_c)
@@ -97,43 +97,43 @@ class CellNode:
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
         validate_text("text", text, MAX_MESSAGE_SIZE_BYTES)
         self._begin_write(now_us)
-        message_id = self._state.send_message(now_us, recipient, text)
+        message_id = self._state.send_message(recipient, text, now_us)
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return message_id
 
     def begin_shutdown(self, now_us: int) -> None:
         self._now_us = now_us
-        if not self._state.owner.is_ended:
-            self._state.owner.end_session(now_us)
+        if not self._state.is_ended:
+            self._state.end_session(now_us)
             self._shutdown_deadline_us = now_us + SHUTDOWN_TIMEOUT_US
             self._gossip.uplink.note_shutdown(self._shutdown_deadline_us, now_us)
             self.next_deadline_us = self._plan_timer(now_us + 1)
 
     def list_owners(self, now_us: int) -> list[OwnerView]:
         members = self._state.directory.list_members()
-        return [self._state.view_owner(now_us, member) for member in members]
+        return [self._state.view_owner(member, now_us) for member in members]
 
     def get_owner(self, now_us: int, address: int) -> OwnerView | None:
         member = self._state.directory.get_member(address)
-        return None if member is None else self._state.view_owner(now_us, member)
+        return None if member is None else self._state.view_owner(member, now_us)
 
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
-        return self._state.outbox.get_state(message_id)
+        return self._state.get_message_state(message_id)
 
     def _write_cell(self, now_us: int, kind: int, value: int | str) -> CellCopy:
         self._begin_write(now_us)
-        copy = self._state.owner.write_cell(now_us, kind, value)
+        copy = self._state.write_cell(kind, value, now_us)
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return copy
 
     def _begin_write(self, now_us: int) -> None:
-        if self._state.owner.is_ended:
+        if self._state.is_ended:
             raise WriteRefusedError("the node is shutting down")
         self._now_us = now_us
 
     def _get_shutdown_us(self) -> int:
         """Stop once a relay has the last writes and the notice, unless others need this one."""
-        is_done = not self._state.unacknowledged_entries and self._gossip.relay is None
+        is_done = not self._state.unacknowledged and self._gossip.relay is None
         return (
             0 if is_done and self._shutdown_deadline_us != NEVER_US else self._shutdown_deadline_us
         )
@@ -141,6 +141,6 @@ class CellNode:
     def _plan_timer(self, earliest_slot_us: int) -> int:
         return min(
             self._gossip.plan_slots(earliest_slot_us, self._now_us),
-            self._state.replica.next_expiry_us,
+            self._state.next_review_us,
             self._get_shutdown_us(),
         )

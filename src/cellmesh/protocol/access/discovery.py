@@ -5,7 +5,7 @@ after the heal, a report slot is the one place where their frames need not colli
 """
 
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
-from cellmesh.protocol.cells.replica import Replica
+from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
@@ -15,11 +15,11 @@ SLOT_COUNT = 2 * REPORT_COUNT  # From which an advertisement draws, like any ext
 
 
 class GroupDiscovery:
-    def __init__(self, context: NodeContext, grid: SlotGrid, replica: Replica) -> None:
+    def __init__(self, context: NodeContext, grid: SlotGrid, presence: Presence) -> None:
         self._addresses = context.network.roster.keys() - {context.address}
         self._rng = context.rng
         self._max_interval_us = MAX_PROBE_INTERVAL_LAPS * grid.turn_interval_us
-        self._replica = replica
+        self._presence = presence
         self._address = context.address
         self._grid = grid
         self.is_cut_off = False  # At the last `claim_advertisement`.
@@ -64,5 +64,5 @@ class GroupDiscovery:
 
     def _list_heard_owners(self, now_us: int) -> list[int]:
         """Return the other owners of the roster that are not overdue."""
-        heard_us, since_us = self._replica.heard_us, now_us - self._replica.catch_up_us
+        heard_us, since_us = self._presence.heard_us, now_us - self._presence.catch_up_us
         return [each for each in self._addresses if max(0, heard_us[each]) >= since_us]

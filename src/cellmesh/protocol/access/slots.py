@@ -12,11 +12,12 @@ from functools import lru_cache
 from itertools import accumulate
 
 from cellmesh.protocol.context import SYNC_DURATION_US
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 
 # journal/slot-grid.md has the measurements behind these.
 REPORT_COUNT = 4
-REPORT_SIZE_BYTES = 16  # A fix takes 11; a full row, or a fix with three predecessors, up to 16.
+REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three predecessors, 12.
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
@@ -34,9 +35,10 @@ OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
 RELAYS_PER_TURN = 2
 MIN_COLOUR_COUNT = 8  # A line of relays that hear two on either side needs 5; radios add some.
 MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
+CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 # The stored clock is at most this far behind a sent frame. A node that boots listens for at least
-# as long, so it never reuses a slot of its previous session.
+# as long, so its neighbours refuse none of its frames as a replay.
 CLOCK_LEASE_ROUNDS = 2
 
 
@@ -75,6 +77,9 @@ class SlotGrid:
         limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
         self.turn_interval_us = max(self.lap_us, limited_us)
         self.are_turns_limited = limited_us > self.lap_us
+        # In this time, a node in contact gets evidence of each running owner.
+        catch_up_us = SHUTDOWN_NOTICE_US + CATCH_UP_CYCLES * max(self.cycle_us, limited_us)
+        self.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
 
     def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
         self.airtimes_us = airtimes_us = {

@@ -11,8 +11,8 @@ from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbours
 from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.entries import Site
-from cellmesh.protocol.store import EntryStore
+from cellmesh.protocol.core.records import SITE, Cell
+from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.wire.frames import SENDER_CHECK_BITS, Claim, TurnUsage
 
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
@@ -43,7 +43,7 @@ def compute_sender_check(sender: int, turn: int) -> int:
 
 class TurnScheduler:
     def __init__(
-        self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours, store: EntryStore
+        self, context: NodeContext, grid: SlotGrid, neighbours: Neighbours, store: RecordStore
     ) -> None:
         self._store = store
         self._context = context
@@ -167,8 +167,7 @@ class TurnScheduler:
         probability = MOVE_RATE / (2 + len(relays))
         open_colours = [each for each in range(len(costs)) if rng.random() < probability]
         self._lap_count += 1
-        entries = (self._store.get_entry(("site", each)) for each in self._grid.repeaters)
-        sites = tuple(entry for entry in entries if isinstance(entry, Site))
+        sites = tuple(filter(None, (self._store.cells[SITE][each] for each in self._grid.repeaters)))
         heard_count = sum(each.delivery_ratio for key, each in relays.items() if key in repeaters)
         is_dense = heard_count > MAX_SPARSE_COUNT
         has_site_colour = self._context.address in repeaters and (
@@ -215,7 +214,7 @@ class TurnScheduler:
             period = half
         return set(range(colour % period, len(costs), period))
 
-    def _get_site_colour(self, sites: tuple[Site, ...]) -> int:
+    def _get_site_colour(self, sites: tuple[Cell, ...]) -> int:
         """Return this repeater's colour. It is unchanged until the set of `sites` has settled."""
         grid, colour = self._grid, self._colour
         self._site_counts.append(len(sites))
@@ -223,7 +222,7 @@ class TurnScheduler:
             return assign_colours(sites, grid.colour_count).get(self._context.address, colour)
         return colour
 
-    def _is_site_colour_shared(self, colour: int, sites: tuple[Site, ...]) -> bool:
+    def _is_site_colour_shared(self, colour: int, sites: tuple[Cell, ...]) -> bool:
         """Return whether a repeater within two hops is assigned `colour` too, and claims it."""
         colours = assign_colours(sites, self._grid.colour_count)
         return any(

@@ -2,7 +2,7 @@
 
 from cellmesh.protocol.effects import Purpose
 
-MAX_GOLOMB_PREFIX_BITS = 31
+MAX_GOLOMB_PREFIX_BITS = 52  # For the stamp of a converted cell.
 MAX_UNSIGNED = (1 << 31) - 1  # Of a field with no other limit.
 
 
@@ -110,8 +110,8 @@ class BitReader:
             raise MalformedFrameError(f"value={value} exceeds maximum={maximum}")
         return value
 
-    def read_signed(self, order: int = 0) -> int:
-        return unfold_signed(self.read_unsigned(order))
+    def read_signed(self, order: int = 0, maximum: int = MAX_UNSIGNED) -> int:
+        return unfold_signed(self.read_unsigned(order, maximum))
 
     def read_rice(self, order: int) -> int:
         zero_count = self.remaining_bits - self.value.bit_length()

@@ -50,6 +50,7 @@ def decrypt_data(
     return decrypt_with_nonce(key, nonce, ciphertext, associated)
 
 
+@lru_cache(maxsize=64)
 def derive_pairwise_key(private_key: bytes, public_key: bytes) -> bytes:
     """Raise ValueError if `public_key` is a low-order point."""
     secret = X25519PrivateKey.from_private_bytes(private_key).exchange(

@@ -4,44 +4,44 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from cellmesh.protocol.cells.rows import TICK_US, Row
-from cellmesh.protocol.entries import Entry, Key
+from cellmesh.protocol.core.records import Record
+from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
-from cellmesh.protocol.store import Scope
 
-CHECK_BITS = 32
+FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
 LIVENESS_STEP_US = 2 * TICK_US
-SKETCH_FIELD_COUNT = 7
 SENDER_CHECK_BITS = 2
-INVENTORY_HASH_BITS = 10  # A full inventory hides a missing entry in 1 frame of 43.
+SUMMARY_HASH_BITS = 5  # It hides a difference in 1 frame of 32.
+SUBSECOND_KEY_BITS = 8  # An index key is a stamp's second, and so many bits of the fingerprint.
+
+# A topic is a recipient code, or one of these; see `sync/index.py`.
+ALL_TOPIC = -1
+CELLS_TOPIC = -2
+LAST_ROWS_TOPIC = -3
+ROWS_TOPIC = -4
+ROW_TOPICS = (LAST_ROWS_TOPIC, ROWS_TOPIC)
 
 
 class Fragment(NamedTuple):
-    """Part of an encoded entry that does not fit into one frame. Its sender holds the whole."""
+    """Part of an encoded record that does not fit into the frame. Its sender holds the whole."""
 
-    entry_hash: int
-    part_index: int
-    part_count: int
+    fingerprint: int
+    size_bytes: int  # Of the whole.
+    offset: int
     data: bytes
-
-    @property
-    def key(self) -> Key:
-        return ("fragment", self.entry_hash, self.part_index)
 
 
 class Update(NamedTuple):
-    content: Entry | Fragment
+    content: Record | Fragment
     created_us: int  # A lower bound; negative if unknown.
-    # The frame's sender knows that the owner of this message has lost a disk.
-    has_lost_disk: bool = False
 
 
 class Acknowledgement(NamedTuple):
-    """The sender, a relay, has stored an entry. It takes a fifth of the room of an echo."""
+    """The sender, a relay, has stored a record. It takes a fifth of the room of an echo."""
 
     fingerprint: int
-    predecessor_count: int  # The next lower numbers of the entry's session that it also has.
+    predecessor_count: int  # The next lower numbers of a message's session that it also has.
 
 
 class Reservation(NamedTuple):
@@ -51,38 +51,47 @@ class Reservation(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Shutdown:
-    """The sender's full row in this report is its last. It stands for the longer `SessionEnd`."""
-
-
-@dataclass(frozen=True)
 class Congestion:
     """Too many of the frames that the sender receives in report slots are extra ones."""
 
 
-class Digest(NamedTuple):
-    scope: Scope
-    value: int
-    is_request: bool  # The sender has found that it differs, and asks for repair.
+class Summary(NamedTuple):
+    """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys."""
 
-
-class Inventory(NamedTuple):
-    """A short hash, salted for each frame, of each entry that the sender holds in `scope`."""
-
-    scope: Scope
+    topic: int
+    bounds: tuple[int, ...]  # Descending. A range includes its lower bound.
     hashes: tuple[int, ...]
+
+
+class Filter(NamedTuple):
+    """A salted Bloom filter of the sender's records in one range. It requests all others.
+
+    A size of 0 requests a summary of that range instead.
+    """
+
+    topic: int
+    start: int
+    end: int
+    size_bits: int
+    bits: int
+
+
+class MessageRequest(NamedTuple):
+    """The frame's sender lacks these messages of `sender`."""
+
+    sender: int
+    numbers: tuple[int, ...]  # Ascending, not empty, and within one ring.
 
 
 class Rows(NamedTuple):
     """In a turn, rows in address order. Elsewhere, the sender's own, after its predecessors'."""
 
     rows: tuple[Row, ...]
-    session_check: int = 0  # In a turn; see `cells/binding.py`.
 
 
 @dataclass(frozen=True)
 class LivenessSet:
-    """The owners in `span` ran in or after `step`; see `gossip/liveness.py`."""
+    """The owners in `span` ran in or after `step`; see `sync/liveness.py`."""
 
     step: int
     span: range
@@ -93,33 +102,6 @@ class LivenessSet:
         """One bit for each address in `span` that is not an exception."""
         mask = (1 << self.span.stop) - (1 << self.span.start)
         return mask - sum(1 << address for address, _ in self.exceptions)
-
-
-class Sketch(NamedTuple):
-    """Syndromes of the rows of every `stride`th address; see `gossip/row_sketch.py`."""
-
-    stride: int
-    first_address: int
-    widths: tuple[int, ...]  # Of a row's `SKETCH_FIELD_COUNT` fields, in bits.
-    locators: tuple[int, ...]  # Twice as many as `values`.
-    values: tuple[int, ...]
-    check: int
-
-
-class ParityRequest(NamedTuple):
-    """The sender lacks `sum_count` equations for the sessions of a block."""
-
-    block_index: int
-    sum_count: int
-
-
-class SessionParity(NamedTuple):
-    """XORs of the sessions of `addresses`; see `gossip/session_parity.py`."""
-
-    stride: int  # It divides the differences between the addresses.
-    addresses: tuple[int, ...]
-    sums: tuple[int, ...]
-    check: int
 
 
 class Route(NamedTuple):
@@ -149,15 +131,12 @@ Item = (
     Update
     | Acknowledgement
     | Reservation
-    | Shutdown
     | Congestion
-    | Digest
-    | Inventory
+    | Summary
+    | Filter
+    | MessageRequest
     | Rows
     | LivenessSet
-    | Sketch
-    | SessionParity
-    | ParityRequest
     | Route
     | TurnUsage
 )

@@ -1,17 +1,8 @@
 """Bit coding of rows and liveness sets, which take most of the air."""
 
-from cellmesh.protocol.cells.grid import GridPoint
-from cellmesh.protocol.cells.rows import (
-    SUBTICK_BITS,
-    SUBTICK_MASK,
-    TELEMETRY,
-    TEXT_KINDS,
-    TICK_US,
-    Cell,
-    Form,
-    Row,
-)
-from cellmesh.protocol.entries import SESSION_ID_BITS
+from cellmesh.protocol.core.grid import GridPoint
+from cellmesh.protocol.core.records import POSITION, TELEMETRY, TEXT_HASH_BITS, Cell
+from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
 from cellmesh.protocol.wire.frames import (
@@ -21,12 +12,14 @@ from cellmesh.protocol.wire.frames import (
     LivenessSet,
     Rows,
 )
-from cellmesh.protocol.wire.value_codec import read_value, write_value
+from cellmesh.protocol.wire.record_codec import MAX_STAMP_CODE, read_value, write_value
 
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 RICE_ORDER_BITS = 3
-TICK_ORDERS = (1, 3, 2)  # Of the difference from the previous row's tick of the same kind.
+TICK_ORDER = 1  # Of the difference from the previous row's tick.
+CELL_TICK_ORDER = 3  # Of the difference from the row's tick.
+SUBTICK_ORDER = 13
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
@@ -64,46 +57,58 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
     widths = [max(max(axis), ~min(axis)).bit_length() + 1 for axis in zip(*points, strict=True)]
     for width in widths:
         writer.write_signed(width - TYPICAL_COORDINATE_BITS, 2)
-    has_subticks = writer.write_flag(
-        any(cell and cell.sequence & SUBTICK_MASK for row in rows for cell in row[3:5])
-    )
-
-    previous_ticks = [frame_tick - 2] * 3  # Of a row, of telemetry, and of a full row's position.
-
-    def write_tick(tick: int, index: int) -> None:
-        writer.write_signed(tick - previous_ticks[index], TICK_ORDERS[index])
-        previous_ticks[index] = tick
-
-    def write_sequence(sequence: int, index: int) -> None:
-        write_tick(sequence >> SUBTICK_BITS, index)
-        if has_subticks:
-            writer.write_unsigned(sequence & SUBTICK_MASK)
-
-    previous_address, previous_point, telemetry_bits = -1, None, 0
-    for address, form, tick, position, telemetry, text_sequences in rows:
+    previous_address, previous_tick, previous_point, telemetry_bits = -1, frame_tick - 2, None, 0
+    for row in rows:
+        address, form, tick, position, telemetry, text_hash, undated_kinds = row
         gap, previous_address = address - previous_address, address
         if origin.is_turn:
             _write_gap(writer, gap, gap_order)
-        if not writer.write_flag(form is Form.FIX):
-            write_tick(tick, 0)
-            if not writer.write_flag(form is Form.FULL):
+        is_short = writer.write_flag(
+            form is Form.FIX
+            and position is not None
+            and position.stamp == tick * TICK_MS
+            and not undated_kinds
+        )
+        writer.write_signed(tick - previous_tick, TICK_ORDER)
+        previous_tick = tick
+        if not is_short:
+            if writer.write_flag(form is Form.HEARTBEAT):
                 continue
-            start_bits = writer.size_bits
-            for sequence in text_sequences:
-                writer.write_unsigned(sequence)
-            writer.write_unsigned(2 * (position is None) + (telemetry is None))
-            if telemetry is not None:
-                write_sequence(telemetry.sequence, 1)
-                write_value(writer, TELEMETRY, telemetry.value)
-            telemetry_bits += writer.size_bits - start_bits
-        if position is None:
-            continue
-        write_sequence(position.sequence, 2 if form is Form.FULL else 0)
-        _write_point(writer, position.value, previous_point, gap, widths)
-        previous_point = position.value
-    if origin.is_turn and any(row.form for row in rows):
-        writer.write_bits(item.session_check, SESSION_ID_BITS)
+            if writer.write_flag(form is Form.FULL):
+                start_bits = writer.size_bits
+                if writer.write_flag(text_hash != 0):
+                    writer.write_bits(text_hash, TEXT_HASH_BITS)
+                writer.write_unsigned(2 * (position is None) + (telemetry is None))
+                if telemetry is not None:
+                    _write_stamp(writer, row, telemetry)
+                    write_value(writer, TELEMETRY, telemetry.value)
+                telemetry_bits += writer.size_bits - start_bits
+            if position is not None:
+                _write_stamp(writer, row, position)
+        if position is not None:
+            _write_point(writer, position.value, previous_point, gap, widths)
+            previous_point = position.value
     return telemetry_bits
+
+
+def _write_stamp(writer: BitWriter, row: Row, cell: Cell) -> None:
+    tick, subtick_ms = divmod(cell.stamp, TICK_MS)
+    writer.write_signed(row.tick - tick, CELL_TICK_ORDER)
+    is_undated = cell.kind in row.undated_kinds
+    if writer.write_flag(is_undated or subtick_ms > 0):
+        writer.write_flag(is_undated)
+        if writer.write_flag(subtick_ms > 0):
+            writer.write_unsigned(subtick_ms, SUBTICK_ORDER)
+
+
+def _read_stamp(reader: BitReader, row_tick: int, kind: int) -> tuple[int, tuple[int, ...]]:
+    """Return the stamp, and the kind if it is undated."""
+    stamp = (row_tick - reader.read_signed(CELL_TICK_ORDER, MAX_STAMP_CODE // TICK_MS)) * TICK_MS
+    if not reader.read_flag():
+        return stamp, ()
+    undated_kinds = (kind,) if reader.read_flag() else ()
+    subtick_ms = reader.read_unsigned(SUBTICK_ORDER, TICK_MS - 1) if reader.read_flag() else 0
+    return stamp + subtick_ms, undated_kinds
 
 
 def _write_point(
@@ -143,75 +148,40 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
     widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(2) for _ in range(2)]
     if not 1 <= min(widths) <= max(widths) <= MAX_COORDINATE_BITS:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
-    has_subticks = reader.read_flag()
-
-    previous_ticks = [frame_tick - 2] * 3
-
-    def read_tick(index: int) -> int:
-        previous_ticks[index] += reader.read_signed(TICK_ORDERS[index])
-        if not 0 <= previous_ticks[index] <= frame_tick:
-            raise MalformedFrameError(f"tick={previous_ticks[index]} is outside 0 to {frame_tick}")
-        return previous_ticks[index]
-
-    def read_sequence(index: int) -> int:
-        sequence = read_tick(index) << SUBTICK_BITS
-        return sequence | reader.read_unsigned(0, SUBTICK_MASK) if has_subticks else sequence
-
-    rows, point = [], None
+    rows, point, tick = [], None, frame_tick - 2
     for index in range(row_count):
         gap = _read_gap(reader, gap_order) if origin.is_turn else addresses[index] - address
         if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
-        if reader.read_flag():
-            sequence, point = read_sequence(0), _read_point(reader, point, gap, widths)
-            rows.append(Row(address, Form.FIX, sequence >> SUBTICK_BITS, Cell(sequence, point)))
+        is_short = reader.read_flag()
+        if not 0 <= (tick := tick + reader.read_signed(TICK_ORDER)) <= frame_tick:
+            raise MalformedFrameError(f"{tick=} is outside 0 to {frame_tick}")
+        if is_short:
+            point = _read_point(reader, point, gap, widths)
+            rows.append(Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point)))
             continue
-        tick = read_tick(0)
-        if not reader.read_flag():
+        if reader.read_flag():
             rows.append(Row(address, Form.HEARTBEAT, tick))
             continue
-        text_sequences = tuple(reader.read_unsigned() for _ in TEXT_KINDS)
-        lacks_position, lacks_telemetry = divmod(reader.read_unsigned(0, 3), 2)
+        form, text_hash, lacks_position, lacks_telemetry = Form.FIX, 0, 0, 1
+        if reader.read_flag():
+            form, text_hash = Form.FULL, reader.read_bits(TEXT_HASH_BITS * reader.read_flag())
+            lacks_position, lacks_telemetry = divmod(reader.read_unsigned(0, 3), 2)
         position = telemetry = None
+        undated_kinds: tuple[int, ...] = ()
         if not lacks_telemetry:
-            telemetry = Cell(read_sequence(1), read_value(reader, TELEMETRY))
+            stamp, undated_kinds = _read_stamp(reader, tick, TELEMETRY)
+            telemetry = Cell(address, TELEMETRY, stamp, read_value(reader, TELEMETRY))
         if not lacks_position:
-            sequence, point = read_sequence(2), _read_point(reader, point, gap, widths)
-            position = Cell(sequence, point)
-        rows.append(Row(address, Form.FULL, tick, position, telemetry, text_sequences))
-    has_check = origin.is_turn and any(row.form for row in rows)
-    return Rows(tuple(rows), reader.read_bits(SESSION_ID_BITS) if has_check else 0)
+            stamp, kinds = _read_stamp(reader, tick, POSITION)
+            point, undated_kinds = _read_point(reader, point, gap, widths), kinds + undated_kinds
+            position = Cell(address, POSITION, stamp, point)
+        rows.append(Row(address, form, tick, position, telemetry, text_hash, undated_kinds))
+    return Rows(tuple(rows))
 
 
 def _choose_rice_order(total: int, count: int) -> int:
     return min((total * 2 // (3 * count)).bit_length(), (1 << RICE_ORDER_BITS) - 1)
-
-
-def write_address_set(writer: BitWriter, span: range, addresses: tuple[int, ...]) -> None:
-    """Write the lengths of the runs of members that lie between the non-members of `span`."""
-    runs, members = [0], set(addresses)
-    for address in span:
-        if address in members:
-            runs[-1] += 1
-        else:
-            runs.append(0)
-    order = _choose_rice_order(len(addresses), len(runs))
-    writer.write_bits(order, RICE_ORDER_BITS)
-    writer.write_unsigned(len(runs) - 1, 2)
-    for length in runs:
-        writer.write_rice(length, order)
-
-
-def read_address_set(reader: BitReader, span: range) -> tuple[int, tuple[int, ...]]:
-    """Return how many addresses of `span` the set covers, and its members."""
-    order, index = reader.read_bits(RICE_ORDER_BITS), -1
-    addresses: list[int] = []
-    for _ in range(reader.read_unsigned(2) + 1):
-        start, index = index + 1, index + 1 + reader.read_rice(order)
-        addresses += span[start:index]
-    if index > len(span):
-        raise MalformedFrameError(f"an address set covers {index} of {len(span)} addresses")
-    return index, tuple(addresses)
 
 
 def write_liveness_set(writer: BitWriter, item: LivenessSet, origin: FrameOrigin) -> None:

@@ -1,1 +1,0 @@
-"""Latest-value cells: the owner that writes them and the replica that reads them."""

@@ -1,0 +1,94 @@
+"""Which missing messages a reader asks for, and when it stops waiting for one.
+
+A message that a whole ring follows is given up at once. No reader can prove that nobody holds any
+other, so that needs a timeout, which runs only while no holder is in prospect.
+"""
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.inbox import Hole, Inbox
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
+from cellmesh.protocol.core.records import LOSS, Link, Message
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.values import RING_SIZE
+
+
+class GapPolicy:
+    def __init__(self, store: RecordStore, presence: Presence, inbox: Inbox) -> None:
+        self._store = store
+        self._presence = presence
+        self._inbox = inbox
+        self._awaited_us: dict[int, tuple[Link, int]] = {}  # By sender: its first hole, and since.
+        self._lacked_us: dict[tuple[int, int], int] = {}  # By sender and number: at a relay too.
+        self._reviewed_us = 0
+        self.prospect_us = 0  # The last sign that a holder has come, or that repair is under way.
+
+    def note_lacked_numbers(self, sender: int, numbers: tuple[int, ...], now_us: int) -> None:
+        if (awaited := self._awaited_us.get(sender)) and awaited[0][1] in numbers:
+            self._lacked_us[sender, awaited[0][1]] = now_us
+
+    def list_missing_numbers(self, sender: int, needs_all: bool) -> list[int]:
+        """Return what the messages for this reader wait for, or with `needs_all`, any message."""
+        inbox, ring, numbers = self._inbox, self._store.rings.get(sender, {}), set()
+        blocked = inbox.blocked_messages.get(sender, [])
+        held_numbers = {each.number for each in blocked}
+        min_number = max(held_numbers, default=0) - RING_SIZE + 1
+        for hole in inbox.list_holes([m for m in blocked if needs_all or inbox.is_addressed(m)]):
+            if hole.link not in ring or hole.message.body is None:
+                first_number, number = max(inbox.find_hole_start(hole), min_number), hole.link[1]
+                numbers |= set(range(first_number, number)) - held_numbers | {number}
+        return sorted(numbers)
+
+    def skip_expired_holes(self, sender: int, now_us: int) -> None:
+        while (hole := self._find_first_hole(sender)) and self._is_below_ring(hole):
+            self._inbox.skip_hole(hole, now_us)
+
+    def resolve_message(self, message: Message, now_us: int) -> None:
+        """Deliver `message`, which is about to be evicted, or give a gap notice for it."""
+        inbox = self._inbox
+        while inbox.is_addressed(message) and message in inbox.blocked_messages.get(message.owner, ()):
+            inbox.skip_hole(inbox.list_holes([message])[0], now_us)
+
+    def review_holes(self, heard_us: int, now_us: int) -> None:
+        """`heard_us` is the time of the last accepted frame."""
+        timeout_us = self._presence.catch_up_us
+        if now_us > self._reviewed_us + timeout_us:  # This node was paused, and has asked nobody.
+            self._awaited_us.clear()
+        self._reviewed_us, previous_us, self._awaited_us = now_us, self._awaited_us, {}
+        for sender in list(self._inbox.blocked_messages):
+            if (hole := self._find_first_hole(sender)) is None:
+                continue
+            link, since_us = previous_us.get(sender, (None, now_us))
+            since_us = since_us if link == hole.link else now_us
+            if self._may_give_up(hole, since_us, heard_us, now_us):
+                self._inbox.skip_hole(hole, now_us)
+                self.skip_expired_holes(sender, now_us)
+            else:
+                self._awaited_us[sender] = (hole.link, since_us)
+        self._lacked_us = {
+            key: each for key, each in self._lacked_us.items() if key[0] in self._awaited_us
+        }
+
+    def _find_first_hole(self, sender: int) -> Hole | None:
+        blocked = self._inbox.blocked_messages.get(sender, ())
+        message = next(filter(self._inbox.is_addressed, blocked), None)
+        return message and self._inbox.list_holes([message])[0]
+
+    def _is_below_ring(self, hole: Hole) -> bool:
+        """The missing message's own stamp is at most that of the one which links to it."""
+        session_id, number = hole.link
+        return self._store.is_below_ring(hole.message._replace(session_id=session_id, number=number))
+
+    def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:
+        presence, sender = self._presence, hole.message.owner
+        timeout_us, loss = presence.catch_up_us, self._store.cells[LOSS][sender]
+        if now_us > max(since_us, heard_us) + GONE_TIMEOUT_US:
+            return True  # No node is in range.
+        is_sender_heard = presence.heard_us[sender] > now_us - min(2 * timeout_us, GONE_TIMEOUT_US)
+        if is_sender_heard and (loss is None or loss.stamp < hole.message.stamp):
+            return False  # The sender holds it, or will say that it has lost a disk.
+        if hole.link == hole.message.link and hole.message.body is not None:
+            return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
+        # In a large mesh some node is always in prospect, so the extension has a limit.
+        prospect_us = min(max(self.prospect_us, presence.returned_us), since_us + GONE_TIMEOUT_US)
+        lacked_us = self._lacked_us.get((sender, hole.link[1]), DISTANT_PAST_US)
+        return now_us > max(since_us, prospect_us) + timeout_us and lacked_us > now_us - timeout_us

@@ -1,0 +1,292 @@
+"""The order in which a reader gets one sender's messages, and its gap and reset notices.
+
+A message passes once the messages that it links to have. One for this reader enters the inbox as
+it passes. Without a lost disk a sender's messages form one chain; a message that passes without
+following the last one that did reveals a fork.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.records import FORK, Cell, Link, Message, Receipt
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
+from cellmesh.protocol.values import RING_SIZE
+
+CURSOR_KEY_PREFIX = "cursors/"
+MAX_CURSOR_LIST_SIZE = 2 * RING_SIZE  # The oldest element then concerns no message of any ring.
+
+
+class Gap(NamedTuple):
+    """The messages of a chain above `after_number`, up to `last_number` and `max_stamp`."""
+
+    chain_id: int
+    after_number: int
+    last_number: int
+    max_stamp: int
+
+
+class Cursor(msgspec.Struct, array_like=True):
+    """What a reader has made of one sender's messages. The lists end with the newest element."""
+
+    passed_numbers: dict[int, int] = {}  # By session: each number up to this one has passed.
+    tip: Link | None = None  # The last message that passed.
+    chain_id: int = 0  # Of `tip`.
+    delivered_links: list[Link] = []
+    gaps: list[Gap] = []
+    reset_sessions: list[int] = []  # Those that revealed a fork.
+    due_reset_count: int = 0  # The last so many have no notice, since the inbox has no message.
+    is_forked: bool = False  # No delivery since a fork is proven to be the newest.
+
+
+class Hole(NamedTuple):
+    """What `message` waits for: the message `link`, which is its own if only its text is missing."""
+
+    message: Message
+    link: Link
+
+
+def _append_bounded(elements: list[Any], element: Any) -> None:
+    elements.append(element)
+    del elements[:-MAX_CURSOR_LIST_SIZE]
+
+
+class Inbox:
+    """`publish_record` gets the receipts and the fork cells that this reader makes."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        store: RecordStore,
+        directory: Directory,
+        codec: BodyCodec,
+        publish_record: Callable[[Receipt | Cell], None],
+    ) -> None:
+        self._context = context
+        self._store = store
+        self._directory = directory
+        self._codec = codec
+        self._publish_record = publish_record
+        self.recipient_names = map_recipient_names(context.network, context.member)
+        self._cursors: dict[int, Cursor] = {
+            int(sender): cursor for sender, cursor in context.load_records(CURSOR_KEY_PREFIX, Cursor)
+        }
+        self._delivered_us: dict[int, int] = {}  # By sender: the last delivery of this boot.
+        # By sender, lowest first: the messages that have not passed.
+        self.blocked_messages: dict[int, list[Message]] = {}
+
+    def is_addressed(self, message: Message) -> bool:
+        return message.recipient in self.recipient_names
+
+    def note_fork(self, fork: Cell) -> None:
+        self._add_reset(fork.owner, self._get_cursor(fork.owner), fork.value)
+
+    def advance_cursor(self, sender: int, now_us: int) -> None:
+        """Pass, and deliver, each message of `sender` that can."""
+        cursor, blocked = self._get_cursor(sender), []
+        for message in sorted(self._store.rings.get(sender, {}).values(), key=_get_rank):
+            if self._is_in_gap(cursor, message):
+                if self.is_addressed(message) and message.link not in cursor.delivered_links:
+                    self._deliver_late_message(cursor, message, now_us)
+            elif message.number > cursor.passed_numbers.get(message.session_id, 0):
+                blocked.append(message)
+        index = 0
+        while index < len(blocked):  # A raised stamp can rank a message above its successors.
+            if self._pass_message(cursor, blocked[index], blocked, now_us):
+                passed = blocked[index]
+                blocked = [
+                    each
+                    for each in blocked
+                    if each.session_id != passed.session_id or each.number > passed.number
+                ]
+                index = 0
+            else:
+                index += 1
+        if blocked:
+            self.blocked_messages[sender] = blocked
+        else:
+            self.blocked_messages.pop(sender, None)
+
+    def list_holes(self, blocked: list[Message]) -> list[Hole]:
+        """Return what some of one sender's blocked messages wait for, lowest first."""
+        holes, messages, visited = [], list(blocked), {each.link for each in blocked}
+        while messages:
+            current = messages.pop()
+            cursor, ring = self._cursors[current.owner], self._store.rings[current.owner]
+            if self.is_addressed(current) and self._open_text(current) is None:
+                holes.append(Hole(current, current.link))
+            for link in self._list_awaited_links(cursor, current):
+                if link not in ring:
+                    holes.append(Hole(current, link))
+                elif link not in visited:
+                    visited.add(link)
+                    messages.append(ring[link])
+        return sorted(holes, key=lambda hole: (hole.message.rank, hole.link[1]))
+
+    def find_hole_start(self, hole: Hole) -> int:
+        """Return the lowest number that may be missing just below `hole.link`."""
+        cursor, (session_id, number) = self._cursors[hole.message.owner], hole.link
+        if hole.link == hole.message.link:
+            return number
+        if session_id in cursor.passed_numbers:
+            return cursor.passed_numbers[session_id] + 1
+        is_continued = cursor.tip is not None and cursor.chain_id == hole.message.chain_id
+        return cursor.tip[1] + 1 if cursor.tip and is_continued and cursor.tip[1] < number else 1
+
+    def skip_hole(self, hole: Hole, now_us: int) -> None:
+        """Give a gap notice for `hole`, and for whatever is missing below it."""
+        message, (session_id, number) = hole
+        sender, cursor = message.owner, self._cursors[message.owner]
+        first_number, passed_number = self.find_hole_start(hole), cursor.passed_numbers.get(session_id)
+        tip = cursor.tip
+        if passed_number is None and tip is not None:
+            is_fork = (
+                not self._follows_tip(cursor, message)
+                if hole.link == message.link
+                else cursor.chain_id != message.chain_id or tip[1] >= number
+            )
+            if is_fork:
+                self._cross_fork(cursor, message)
+        is_exact = passed_number is not None or hole.link == message.link
+        self._flush_resets(sender, cursor)
+        self._context.emit_event(
+            GapNoticed(
+                sender, self._directory.get_name(sender), session_id, first_number * is_exact, number
+            )
+        )
+        _append_bounded(cursor.gaps, Gap(message.chain_id, first_number - 1, number, message.stamp))
+        self._move_tip(sender, cursor, hole.link, message.chain_id)
+        self.advance_cursor(sender, now_us)
+
+    def _get_cursor(self, sender: int) -> Cursor:
+        return self._cursors.get(sender) or self._cursors.setdefault(sender, Cursor())
+
+    def _store_cursor(self, sender: int) -> None:
+        """It joins the sync of the message, or of the inbox entry, that has changed it."""
+        self._context.require_record(f"{CURSOR_KEY_PREFIX}{sender}", self._cursors[sender])
+
+    def _is_in_gap(self, cursor: Cursor, message: Message) -> bool:
+        return any(
+            gap.chain_id == message.chain_id
+            and gap.after_number < message.number <= gap.last_number
+            and message.stamp <= gap.max_stamp
+            for gap in cursor.gaps
+        )
+
+    def _list_awaited_links(self, cursor: Cursor, message: Message) -> list[Link]:
+        """The skipped messages may be for any node that is not a reader of `message`."""
+        links, ring = message.links, self._store.rings[message.owner]
+        if message.skip_count and not self.is_addressed(message):
+            links = ((message.session_id, message.number - 1),)
+        return [
+            link
+            for link in links
+            if link[1] > cursor.passed_numbers.get(link[0], 0)
+            and not (link in ring and self._is_in_gap(cursor, ring[link]))
+        ]
+
+    def _follows_tip(self, cursor: Cursor, message: Message) -> bool:
+        return cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
+
+    def _pass_message(
+        self, cursor: Cursor, message: Message, blocked: list[Message], now_us: int
+    ) -> bool:
+        is_addressed = self.is_addressed(message)
+        if self._list_awaited_links(cursor, message):
+            return False
+        text = self._open_text(message) if is_addressed else None
+        if is_addressed and text is None:
+            return False
+        # In one chain, nothing below a message that passes is still blocked, unless it is skipped.
+        if not self._follows_tip(cursor, message) or any(
+            each.session_id != message.session_id
+            and (each.stamp < message.stamp or (not message.links and each.chain_id != message.chain_id))
+            for each in blocked
+        ):
+            self._cross_fork(cursor, message)
+        if text is not None and message.link not in cursor.delivered_links:
+            if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
+                cursor.is_forked = False  # It was sent after all that the inbox has.
+            is_order_unknown = cursor.is_forked and bool(cursor.delivered_links)
+            self._deliver_message(cursor, message, text, False, is_order_unknown, now_us)
+        self._move_tip(message.owner, cursor, message.link, message.chain_id)
+        return True
+
+    def _move_tip(self, sender: int, cursor: Cursor, link: Link, chain_id: int) -> None:
+        numbers = cursor.passed_numbers
+        numbers[link[0]] = max(link[1], numbers.pop(link[0], 0))
+        if len(numbers) > MAX_CURSOR_LIST_SIZE:
+            del numbers[next(iter(numbers))]
+        cursor.tip, cursor.chain_id = link, chain_id
+        self._store_cursor(sender)
+
+    def _cross_fork(self, cursor: Cursor, message: Message) -> None:
+        cursor.is_forked = True
+        if message.session_id not in cursor.reset_sessions:
+            self._add_reset(message.owner, cursor, message.session_id)
+            self._publish_record(Cell(message.owner, FORK, message.stamp, message.session_id))
+
+    def _add_reset(self, sender: int, cursor: Cursor, session_id: int) -> None:
+        if session_id not in cursor.reset_sessions:
+            _append_bounded(cursor.reset_sessions, session_id)
+            cursor.due_reset_count += 1
+            if cursor.delivered_links or cursor.gaps:
+                self._flush_resets(sender, cursor)
+            self._store_cursor(sender)
+
+    def _flush_resets(self, sender: int, cursor: Cursor) -> None:
+        if cursor.due_reset_count:
+            for session_id in cursor.reset_sessions[-cursor.due_reset_count :]:
+                name = self._directory.get_name(sender)
+                self._context.emit_event(HistoryReset(sender, name, session_id))
+            cursor.due_reset_count = 0
+
+    def _open_text(self, message: Message) -> str | None:
+        """Return None while the body, or the key of a direct message's sender, is missing."""
+        if message.body is None:
+            return None
+        if not is_direct(message.recipient):
+            return self._codec.open_body(message.id, message.body, None)
+        member = self._directory.get_member(message.owner)
+        return member and self._codec.open_body(message.id, message.body, member.public_key)
+
+    def _deliver_late_message(self, cursor: Cursor, message: Message, now_us: int) -> None:
+        if (text := self._open_text(message)) is not None:
+            self._deliver_message(cursor, message, text, True, False, now_us)
+            self._store_cursor(message.owner)
+
+    def _deliver_message(
+        self,
+        cursor: Cursor,
+        message: Message,
+        text: str,
+        is_late: bool,
+        is_order_unknown: bool,
+        now_us: int,
+    ) -> None:
+        sender, sent_us = message.owner, self._store.get_created_us(message)
+        self._flush_resets(sender, cursor)
+        self._context.emit_event(
+            MessageDelivered(
+                message.id,
+                self._directory.get_name(sender),
+                self.recipient_names[message.recipient],
+                text,
+                None if sent_us == DISTANT_PAST_US else now_us - sent_us,
+                is_late,
+                is_order_unknown,
+            )
+        )
+        self._delivered_us[sender] = now_us
+        _append_bounded(cursor.delivered_links, message.link)
+        if is_direct(message.recipient):
+            self._publish_record(Receipt(*message[:4]))
+
+
+def _get_rank(message: Message) -> tuple[int, ...]:
+    return message.rank

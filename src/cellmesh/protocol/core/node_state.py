@@ -1,0 +1,330 @@
+"""The replicated state of one node. Every safety rule is behind this interface.
+
+It knows nothing of slots or relays. Whatever records and rows it is given, in whatever order, its
+clients get right answers, provided that each time it is given is a lower bound.
+
+| The transport | Calls |
+|---|---|
+| passes on what it hears | `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact` |
+| reports what others have | `note_held_elsewhere`, `note_lacked_elsewhere` |
+| asks what to send | `take_changes`, `unacknowledged`, `list_missing_numbers`, `get_row` |
+
+It reads `store`, `directory`, `presence` and `clock`, and changes none of them.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.gaps import GapPolicy
+from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
+from cellmesh.protocol.core.inbox import Inbox
+from cellmesh.protocol.core.outbox import Outbox
+from cellmesh.protocol.core.owner import Owner
+from cellmesh.protocol.core.presence import Presence, view_cell
+from cellmesh.protocol.core.records import (
+    CLIENT_KINDS,
+    END,
+    FORK,
+    LOSS,
+    MEMBER,
+    POSITION,
+    SITE,
+    SITE_UNIT_M,
+    Cell,
+    Key,
+    Message,
+    Receipt,
+    Record,
+    create_copy,
+    is_newer_cell,
+)
+from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.effects import SessionStarted
+from cellmesh.protocol.interface import OwnerState, OwnerView, WriteState
+from cellmesh.protocol.provisioning import Member
+from cellmesh.protocol.values import CellCopy, CellKind, MessageId
+
+RECORD_FORMAT_KEY = "format"
+RECORD_FORMAT_VERSION = 6
+PENDING_RECEIPTS_KEY = "pending-receipts"
+BOOT_COUNT_KEY = "boot-count"
+MIN_SITE_MOVE = 2  # In units of a site. Noise moves a rounded point by less.
+
+
+class NodeState:
+    def __init__(self, context: NodeContext, codec: BodyCodec, catch_up_us: int) -> None:
+        self._context = context
+        self._start_session()
+        self.clock = clock = MeshClock(context)
+        self.store = store = RecordStore(context)
+        self.directory = directory = Directory(context)
+        self._owner = Owner(context, clock, store)
+        for cell in filter(None, store.cells[MEMBER]):
+            directory.add_member(cell)
+        self.presence = Presence(context, clock, store, directory, catch_up_us)
+        self._outbox = Outbox(context, clock, store, directory, codec)
+        self._inbox = Inbox(context, store, directory, codec, self._publish_record)
+        self._gaps = GapPolicy(store, self.presence, self._inbox)
+        self._pending_receipts: dict[Key, Receipt] = {
+            each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
+        }
+        self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
+        self._boot_ids: dict[int, int] = {}  # Of the neighbours.
+        self._contact_us = DISTANT_PAST_US
+        self.unacknowledged: dict[Key, Record] = {}  # Made here, and not known to be held elsewhere.
+        if context.address not in context.network.roster and not self._owner.get_cell(MEMBER):
+            member = context.member
+            identity = (member.name, member.kind.value, member.channels, member.public_key)
+            self._owner.write_cell(MEMBER, identity, 0)
+        for sender in list(store.rings.keys() - {context.address}):
+            self._inbox.advance_cursor(sender, 0)
+        store.changes[:] = [(None, record) for record in store.iterate_records()]
+        self._update_unacknowledged()
+
+    @property
+    def is_ended(self) -> bool:
+        return self._owner.is_ended
+
+    @property
+    def has_lost_disk(self) -> bool:
+        """Whether this boot has heard an own write that its disk lacked."""
+        return self._owner.has_lost_disk
+
+    @property
+    def next_review_us(self) -> int:
+        return self.presence.next_review_us
+
+    def is_live(self, address: int) -> bool:
+        """Return whether the owner has recent evidence, and no end in force."""
+        return address == self._context.address or self.presence.is_live(address)
+
+    def write_position(self, latitude: float, longitude: float, now_us: int) -> CellCopy:
+        network, held = self._context.network, self._owner.get_cell(POSITION)
+        is_near = held is not None and is_within_tolerance(network, held.value, latitude, longitude)
+        point = held.value if held and is_near else quantize_position(network, latitude, longitude)
+        if self._context.is_repeater:
+            self._write_site(point, now_us)
+        return self.write_cell(POSITION, point, now_us)
+
+    def write_cell(self, kind: int, value: Any, now_us: int) -> CellCopy:
+        cell = self._owner.get_cell(kind)
+        if cell is None or cell.value != value or not self._owner.can_keep_version(kind, now_us):
+            cell = self._owner.write_cell(kind, value, now_us)
+            self._update_unacknowledged()
+        return create_copy(self._context.network, cell)
+
+    def send_message(self, recipient: str, text: str, now_us: int) -> MessageId:
+        message = self._outbox.send_message(recipient, text, self._has_unknown_walk_in(), now_us)
+        self._update_unacknowledged()
+        return message.id
+
+    def end_session(self, now_us: int) -> None:
+        self._owner.end_session(now_us)
+        self._update_unacknowledged()
+
+    def get_message_state(self, message_id: MessageId) -> WriteState | None:
+        if message_id.sender != self._context.address:
+            return None
+        has_receipt = self.store.get_record((*message_id, 0)) is not None
+        return self._outbox.get_state(message_id[1:]) or (WriteState.DELIVERED if has_receipt else None)
+
+    def view_owner(self, member: Member, now_us: int) -> OwnerView:
+        context = self._context
+        if member.address != context.address:
+            is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
+            return self.presence.view_owner(member, is_isolated, now_us)
+        views = {
+            CellKind(kind): view_cell(context, self.store, context.address, kind, now_us)
+            for kind in CLIENT_KINDS
+        }
+        cells = {kind: view for kind, view in views.items() if view}
+        return OwnerView(member, OwnerState.ALIVE, 0, cells)
+
+    def review_timeouts(self, now_us: int) -> None:
+        """Call this at `next_review_us`."""
+        self.presence.review_owners(now_us)
+        self._gaps.review_holes(self._contact_us, now_us)
+
+    def note_clock(self, mesh_us: int | None, now_us: int) -> int:
+        """Take another node's clock, or None if none is heard; return the size of the jump."""
+        clock, was_set = self.clock, self.clock.is_set
+        if mesh_us is None:
+            mesh_us = (clock.boot_wall_us or 0) - WALL_MARGIN_US + now_us
+        jump_us = clock.advance_to(mesh_us, now_us)
+        if not was_set or jump_us > WALL_MARGIN_US:
+            self._owner.note_clock(was_set)
+            self._outbox.note_clock(now_us)
+            self._update_unacknowledged()
+        return jump_us
+
+    def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
+        """Take an accepted frame."""
+        if self._contact_us == DISTANT_PAST_US:
+            self._owner.note_contact()
+        self._contact_us = now_us
+        if self._boot_ids.get(sender) != boot_id:
+            self._boot_ids[sender], self._gaps.prospect_us = boot_id, now_us
+        self.presence.note_alive((sender,), sent_us, now_us)
+
+    def note_alive(self, addresses: Iterable[int], time_us: int, now_us: int) -> None:
+        self.presence.note_alive(addresses, time_us, now_us)
+
+    def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
+        """Return the rows of other owners that have a new cell, or a later proof of their cells."""
+        for row in rows:
+            if row.address == self._context.address:
+                for cell in filter(None, (row.position, row.telemetry)):
+                    self._owner.merge_cell(cell)
+                if self.is_ended:
+                    self._update_unacknowledged()
+        return self.presence.merge_rows(rows, now_us)
+
+    def merge_record(self, record: Record, created_us: int, now_us: int) -> bool:
+        """Return whether `record` is new. A message is synced before any later frame is sent."""
+        old = self.store.get_record(record.key)
+        if isinstance(record, Cell):
+            self._merge_cell(record, created_us, now_us)
+        elif isinstance(record, Message):
+            self._merge_message(record, created_us, now_us)
+        else:
+            self.store.add_receipt(record)
+            if record.owner == self._context.address:
+                self._outbox.confirm_delivery(record[1:3])
+        is_new = self.store.get_record(record.key) != old
+        if record.owner == self._context.address or (is_new and self._pending_receipts):
+            self._update_unacknowledged()
+        if is_new and created_us < now_us - self.presence.catch_up_us and isinstance(record, Message):
+            self._gaps.prospect_us = now_us
+        return is_new
+
+    def note_held_elsewhere(self, record: Record) -> None:
+        """Take proof that a relay has stored `record`."""
+        if isinstance(record, Receipt):
+            if self._pending_receipts.pop(record.key, None) is None:
+                return
+            self._context.defer_record(PENDING_RECEIPTS_KEY, list(self._pending_receipts.values()))
+        elif record.owner != self._context.address:
+            return
+        elif isinstance(record, Cell):
+            self._owner.acknowledge_cell(record)
+        elif record.body is not None and record == self.unacknowledged.get(record.key):
+            self._copied_messages[record.key] = record
+        # No reader can decrypt or attribute a walk-in's message without its identity.
+        while self._copied_messages and not self._owner.is_pending(MEMBER):
+            key = next(iter(self._copied_messages))
+            self._outbox.acknowledge_message(self._copied_messages.pop(key).link)
+        self._update_unacknowledged()
+
+    def note_lacked_elsewhere(self, sender: int, numbers: tuple[int, ...], now_us: int) -> None:
+        """Take a relay's request for those messages."""
+        self._gaps.note_lacked_numbers(sender, numbers, now_us)
+
+    def take_changes(self) -> list[tuple[Record | None, Record | None]]:
+        """Return (old, new) for each change of the store since the last call, except row cells."""
+        changes, self.store.changes = self.store.changes, []
+        return changes
+
+    def list_missing_numbers(self, sender: int, needs_all: bool) -> list[int]:
+        """Return what the messages for this node wait for; with `needs_all`, any message."""
+        return self._gaps.list_missing_numbers(sender, needs_all)
+
+    def get_row(self, address: int, form: Form, now_us: int) -> Row:
+        """Return the held row in `form`, or in the fullest form that is held."""
+        if address == self._context.address:
+            return self._owner.get_row(form, now_us)
+        return self.presence.get_row(address, form)
+
+    def _start_session(self) -> None:
+        context = self._context
+        is_empty = not context.load_records("")
+        version = context.load_record(RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION if is_empty else 1)
+        if version != RECORD_FORMAT_VERSION:
+            raise ValueError(
+                f"the records have format version={version}, not {RECORD_FORMAT_VERSION}"
+            )
+        boot_count = context.load_record(BOOT_COUNT_KEY, 0) + 1
+        context.store_record(RECORD_FORMAT_KEY, version)
+        context.store_record(BOOT_COUNT_KEY, boot_count)
+        context.emit_event(SessionStarted(boot_count, context.session_id))
+
+    def _has_unknown_walk_in(self) -> bool:
+        return any(
+            heard_us > DISTANT_PAST_US and self.directory.get_member(address) is None
+            for address, heard_us in enumerate(self.presence.heard_us)
+        )
+
+    def _write_site(self, point: tuple[int, int], now_us: int) -> None:
+        scale = get_cell_size_m(self._context.network) / SITE_UNIT_M
+        site, held = (round(point[0] * scale), round(point[1] * scale)), self._owner.get_cell(SITE)
+        if held is None or math.dist(held.value, site) >= MIN_SITE_MOVE:
+            self._owner.write_cell(SITE, site, now_us)
+            self._update_unacknowledged()
+
+    def _merge_cell(self, cell: Cell, created_us: int, now_us: int) -> None:
+        owner, kind = cell[:2]
+        if owner == self._context.address and kind != FORK:
+            self._owner.merge_cell(cell)
+        elif kind in CLIENT_KINDS or kind == END:
+            self.presence.merge_cell(cell, created_us, now_us)
+        elif is_newer_cell(cell, self.store.cells[kind][owner]):
+            self.store.set_cell(cell, created_us)
+            self.store.store_cell(cell)
+            if kind == FORK and owner != self._context.address:
+                self._inbox.note_fork(cell)
+            elif kind == MEMBER:
+                self.directory.add_member(cell)
+                self.presence.note_member(owner, now_us)
+                self.presence.note_alive((owner,), created_us, now_us)
+                self._outbox.seal_waiting_messages()
+                self._update_unacknowledged()
+                self._inbox.advance_cursor(owner, now_us)
+
+    def _merge_message(self, message: Message, sent_us: int, now_us: int) -> None:
+        store, sender = self.store, message.owner
+        if sender == self._context.address:
+            loss = self._owner.get_cell(LOSS)
+            is_lost = self._outbox.merge_message(message, now_us)
+            if is_lost and (loss is None or loss.stamp < message.stamp):
+                self._owner.has_lost_disk = True
+                self._owner.write_cell(LOSS, None, now_us, message.stamp)
+            return
+        self.presence.note_alive((sender,), sent_us, now_us)
+        if store.is_below_ring(message):
+            return
+        merged = store.add_message(message)
+        store.note_created(message, sent_us)
+        if merged is not None:
+            self._inbox.advance_cursor(sender, now_us)
+            for oldest in store.list_excess_messages(merged):
+                self._gaps.resolve_message(oldest, now_us)
+                store.evict_message(oldest)
+                self._inbox.advance_cursor(sender, now_us)
+            self._gaps.skip_expired_holes(sender, now_us)
+
+    def _publish_record(self, record: Receipt | Cell) -> None:
+        """A fork cell needs no acknowledgement: each node that holds both branches makes one."""
+        if isinstance(record, Cell):
+            if is_newer_cell(record, self.store.cells[FORK][record.owner]):
+                self.store.set_cell(record, DISTANT_PAST_US)
+                self.store.store_cell(record)
+        elif self.store.add_receipt(record):
+            self._pending_receipts[record.key] = self.unacknowledged[record.key] = record
+            self._context.store_record(PENDING_RECEIPTS_KEY, list(self._pending_receipts.values()))
+
+    def _update_unacknowledged(self) -> None:
+        for key in list(self._pending_receipts):
+            if self.store.get_record(key) != self._pending_receipts[key]:
+                del self._pending_receipts[key]  # Another node has sent a later one.
+        records: list[Record] = [
+            *self._owner.list_pending_cells(),
+            *self._outbox.list_pending_messages(),
+            *self._pending_receipts.values(),
+        ]
+        self.unacknowledged = {
+            each.key: each for each in records if each.key not in self._copied_messages
+        }

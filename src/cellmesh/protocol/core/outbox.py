@@ -1,0 +1,248 @@
+"""This node's own ring: sends, acknowledgements, receipts, and the messages of its lost disks."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.recipients import get_name_code, is_direct
+from cellmesh.protocol.core.records import (
+    CHAIN_ID_BITS,
+    MAX_LINK_COUNT,
+    SECOND_MS,
+    Link,
+    Message,
+)
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
+
+SENT_KEY_PREFIX = "sent/"
+CHAIN_KEY = "chain"
+
+
+class SentMessage(msgspec.Struct, array_like=True):
+    """A message of the ring that was sent from this disk."""
+
+    link: Link
+    state: WriteState
+    is_provisional: bool = False  # It was stamped before the clock was set, and has not left.
+    unsealed: tuple[str, str] | None = None  # The recipient's name and the text, for lack of a key.
+
+
+class Chain(msgspec.Struct, array_like=True):
+    """What the next message follows."""
+
+    chain_id: int
+    last_sent: Link | None = None
+    last_recovered: Link | None = None  # The highest message of a lost disk, heard since then.
+    number: int = 0  # Of the last message of the chain.
+
+
+class Outbox:
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: MeshClock,
+        store: RecordStore,
+        directory: Directory,
+        codec: BodyCodec,
+    ) -> None:
+        self._context = context
+        self._clock = clock
+        self._store = store
+        self._directory = directory
+        self._codec = codec
+        self._ring = store.rings.setdefault(context.address, {})
+        self._sent: dict[Link, SentMessage] = {
+            sent.link: sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)
+        }
+        new_chain = Chain(context.rng.getrandbits(CHAIN_ID_BITS))
+        self._chain: Chain = context.load_record(CHAIN_KEY, new_chain, Chain)
+        # By recipient: the number of this boot's last message to it, since the last other link.
+        self._last_numbers: dict[int, int] = {}
+        self._run_start: tuple[int, tuple[Link, ...]] | None = None  # Its number and its links.
+        self._expired_links: dict[Link, None] = {}  # Since the boot, without a receipt.
+
+    def get_state(self, link: Link) -> WriteState | None:
+        sent = self._sent.get(link)
+        return None if sent is None else sent.state
+
+    def list_pending_messages(self) -> list[Message]:
+        """Return the messages that no other node is known to hold, oldest first."""
+        return [each for each in self._iterate_sent(WriteState.PENDING) if each.body is not None]
+
+    def send_message(self, name: str, text: str, may_be_unknown: bool, now_us: int) -> Message:
+        """If `may_be_unknown`, a message to an unknown name waits for that walk-in's key."""
+        context, chain = self._context, self._chain
+        recipient, public_key = self._resolve_recipient(name, may_be_unknown)
+        link = (context.session_id, chain.number + 1)
+        is_sealed = public_key is not None or not is_direct(recipient)
+        body = self._seal_text(link, name, text, public_key) if is_sealed else None
+        message = Message(
+            context.address, *link, self._compute_next_stamp(now_us), chain.chain_id, recipient, 0, (), body
+        )
+        for oldest in self._store.list_excess_messages(message):
+            if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:
+                raise WriteRefusedError(
+                    f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
+                )
+        skip_count, links = self._link_message(recipient, message.number)
+        message = message._replace(skip_count=skip_count, links=links)
+        chain.last_sent, chain.last_recovered, chain.number = link, None, link[1]
+        context.store_record(CHAIN_KEY, chain)
+        unsealed = None if is_sealed else (name, text)
+        self._store_sent(SentMessage(link, WriteState.PENDING, not self._clock.is_set, unsealed))
+        self._store.add_message(message)
+        self._store.note_created(message, now_us)
+        self._trim_ring(message)
+        return message
+
+    def seal_waiting_messages(self) -> None:
+        """Complete the messages whose recipient has become known."""
+        for message in list(self._iterate_sent(WriteState.PENDING)):
+            sent = self._sent[message.link]
+            if sent.unsealed and (member := self._directory.find_member(sent.unsealed[0])):
+                try:
+                    body = self._seal_text(message.link, *sent.unsealed, member.public_key)
+                except WriteRefusedError:
+                    continue
+                self._store_sent(msgspec.structs.replace(sent, unsealed=None))
+                self._store.add_message(message._replace(body=body))
+
+    def merge_message(self, message: Message, now_us: int) -> bool:
+        """Take an own message from another node; return whether it is from a lost disk."""
+        if message.session_id == self._context.session_id:
+            return False
+        is_known = message.link in self._ring
+        if not is_known and self._store.is_below_ring(message):
+            return False
+        if not is_known:
+            self._outrank_message(message, now_us)
+            self._follow_message(message)
+        self._clock.note_stamp(message.stamp)
+        if (merged := self._store.add_message(message)) is not None:
+            self._trim_ring(merged)
+        return not is_known
+
+    def note_clock(self, now_us: int) -> None:
+        """Stamp the messages that were sent before the clock was set."""
+        for message in list(self._iterate_sent(WriteState.PENDING)):
+            if (sent := self._sent[message.link]).is_provisional:
+                self._store_sent(msgspec.structs.replace(sent, is_provisional=False))
+                self._restamp_message(message, now_us)
+
+    def acknowledge_message(self, link: Link) -> None:
+        if self.get_state(link) is WriteState.PENDING:
+            self._store_sent(SentMessage(link, WriteState.ACKNOWLEDGED))
+            self._context.emit_event(MessageAcknowledged(self._get_id(link)))
+
+    def confirm_delivery(self, link: Link) -> None:
+        self.acknowledge_message(link)
+        if self.get_state(link) is WriteState.ACKNOWLEDGED:
+            self._store_sent(SentMessage(link, WriteState.DELIVERED))
+        elif self._expired_links.pop(link, True):
+            return
+        self._context.emit_event(ReceiptReceived(self._get_id(link)))
+
+    def _get_id(self, link: Link) -> MessageId:
+        return MessageId(self._context.address, *link)
+
+    def _iterate_sent(self, state: WriteState) -> Iterator[Message]:
+        messages = (self._ring[link] for link, sent in self._sent.items() if sent.state is state)
+        return iter(sorted(messages, key=lambda each: each.rank))
+
+    def _resolve_recipient(self, name: str, may_be_unknown: bool) -> tuple[int, bytes | None]:
+        if name.startswith("#"):
+            return self._directory.resolve_channel(name), None
+        if name == self._context.member.name:
+            raise WriteRefusedError(f"recipient {name!r} is the sender")
+        if (member := self._directory.find_member(name)) is not None:
+            return member.address, member.public_key
+        if not may_be_unknown:
+            raise WriteRefusedError(f"unknown recipient: no node is named {name!r}")
+        return get_name_code(name), None
+
+    def _seal_text(self, link: Link, name: str, text: str, public_key: bytes | None) -> bytes:
+        try:
+            return self._codec.seal_text(self._get_id(link), text, public_key)
+        except ValueError as error:
+            raise WriteRefusedError(f"recipient {name!r} has an invalid public key") from error
+
+    def _link_message(self, recipient: int, number: int) -> tuple[int, tuple[Link, ...]]:
+        """Return the skip count and the links. Only this boot's messages are skipped."""
+        chain = self._chain
+        if self._run_start is None or chain.last_recovered is not None:
+            links = tuple(filter(None, (chain.last_sent, chain.last_recovered)))
+            assert len(links) <= MAX_LINK_COUNT
+            self._run_start, self._last_numbers = (number, links), {}
+        first_number, links = self._run_start
+        may_share_reader = self._directory.may_share_reader
+        shared_numbers = (
+            each for other, each in self._last_numbers.items() if may_share_reader(other, recipient)
+        )
+        if (previous := max(shared_numbers, default=None)) is not None:
+            first_number, links = previous + 1, ((self._context.session_id, previous),)
+        self._last_numbers[recipient] = number
+        return number - first_number, links
+
+    def _compute_next_stamp(self, now_us: int) -> int:
+        """Return a stamp that ranks a message of this boot above the whole ring."""
+        session_id = self._context.session_id
+        stamps = (each.stamp + (each.session_id != session_id) for each in self._ring.values())
+        stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), max(stamps, default=0))
+        return self._clock.note_stamp(stamp)
+
+    def _restamp_message(self, message: Message, now_us: int) -> None:
+        self._store.add_message(message._replace(stamp=self._compute_next_stamp(now_us)))
+
+    def _outrank_message(self, recovered: Message, now_us: int) -> None:
+        """Raise the messages that are later than `recovered`, or pending, so none is evicted."""
+        raised = [
+            each
+            for each in sorted(self._ring.values(), key=lambda each: each.rank)
+            if each.session_id == self._context.session_id
+            or self.get_state(each.link) is WriteState.PENDING
+        ]
+        raised = [each for each in raised if each.session_id != recovered.session_id]
+        if raised and raised[0].stamp <= recovered.stamp:
+            stamp = max(self._compute_next_stamp(now_us), recovered.stamp + 1)
+            for message in raised:
+                self._store.add_message(message._replace(stamp=self._clock.note_stamp(stamp)))
+
+    def _follow_message(self, recovered: Message) -> None:
+        """Let the next send follow `recovered`, unless it is known to follow a later one."""
+        chain = self._chain
+        last = self._ring.get(chain.last_recovered) if chain.last_recovered else None
+        is_followed = any(
+            (each.session_id == recovered.session_id and each.number > recovered.number)
+            or recovered.link in each.links
+            for each in self._ring.values()
+        )
+        if not is_followed and (last is None or recovered.rank > last.rank):
+            chain.last_recovered = recovered.link
+            if chain.last_sent is None:
+                chain.chain_id, chain.number = recovered.chain_id, recovered.number
+        self._context.store_record(CHAIN_KEY, chain)
+
+    def _trim_ring(self, added: Message) -> None:
+        for oldest in self._store.list_excess_messages(added):
+            self._store.evict_message(oldest)
+            if (sent := self._sent.pop(oldest.link, None)) is None:
+                continue
+            self._context.store_record(self._get_store_key(sent), None)
+            if is_direct(oldest.recipient) and sent.state is not WriteState.DELIVERED:
+                self._context.emit_event(MessageExpired(oldest.id))
+                self._expired_links[oldest.link] = None
+                if len(self._expired_links) > RING_SIZE:
+                    del self._expired_links[next(iter(self._expired_links))]
+
+    def _get_store_key(self, sent: SentMessage) -> str:
+        return f"{SENT_KEY_PREFIX}{sent.link[0]}/{sent.link[1]}"
+
+    def _store_sent(self, sent: SentMessage) -> None:
+        self._sent[sent.link] = sent
+        self._context.store_record(self._get_store_key(sent), sent)

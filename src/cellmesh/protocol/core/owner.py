@@ -1,0 +1,188 @@
+"""This node's own cells. Their stamps follow the order of the writes, across lost disks too.
+
+The node cannot tell an old disk from a current one. So a value of this boot outranks any other
+of its own that it hears, and a value from its disk yields to a higher stamp.
+"""
+
+from typing import Any
+
+import msgspec
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.records import (
+    CLIENT_KINDS,
+    END,
+    IDENTITY,
+    POSITION,
+    ROW_KINDS,
+    SECOND_MS,
+    STATUS,
+    TELEMETRY,
+    Cell,
+    compute_text_hash,
+    create_copy,
+    freeze_value,
+    is_newer_cell,
+)
+from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.effects import CellAcknowledged, CellStored
+
+OWN_KEY_PREFIX = "own/"
+UNSET_WALL_US = 0
+
+
+class OwnCell(msgspec.Struct, array_like=True):
+    stamp: int
+    value: Any
+    first_stamp: int  # As which the client was told of the write.
+    is_pending: bool
+    # The wall clock at a write that no contact has followed, or UNSET_WALL_US; otherwise None.
+    provisional_wall_us: int | None
+
+
+class Owner:
+    def __init__(self, context: NodeContext, clock: MeshClock, store: RecordStore) -> None:
+        self._context = context
+        self._clock = clock
+        self._store = store
+        self._address = context.address
+        self._own: dict[int, OwnCell] = {}
+        self._boot_writes_us: dict[int, int] = {}  # By kind: the values that this boot wrote.
+        self._has_contact = False
+        self.is_ended = self.has_lost_disk = False
+        for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
+            own.value = freeze_value(own.value)
+            self._own[int(kind)] = own
+            store.cells[int(kind)][self._address] = Cell(
+                self._address, int(kind), own.stamp, own.value
+            )
+
+    def get_cell(self, kind: int) -> Cell | None:
+        return self._store.cells[kind][self._address]
+
+    def is_pending(self, kind: int) -> bool:
+        return kind in self._own and self._own[kind].is_pending
+
+    def list_pending_cells(self) -> list[Cell]:
+        """Return what no other node is known to hold, except row cells and earlier boots' ends."""
+        kinds = [kind for kind in self._own if self.is_pending(kind) and kind not in ROW_KINDS]
+        return list(filter(None, (self.get_cell(k) for k in kinds if k != END or self.is_ended)))
+
+    def can_keep_version(self, kind: int, now_us: int) -> bool:
+        """Return whether a write that changes nothing may return the present version.
+
+        One from the disk may be older than a lost write. One within a tick has a longer code.
+        """
+        cell = self.get_cell(kind)
+        if cell is None or kind not in self._boot_writes_us:
+            return False
+        is_aligned = kind not in ROW_KINDS or cell.stamp % TICK_MS == 0
+        return is_aligned or self._clock.compute_stamp(now_us, TICK_MS) <= cell.stamp
+
+    def write_cell(self, kind: int, value: Any, now_us: int, min_stamp: int = 0) -> Cell:
+        old, clock = self._own.get(kind), self._clock
+        stamp = clock.compute_stamp(now_us, TICK_MS if kind in ROW_KINDS else SECOND_MS)
+        stamp = max(stamp, min_stamp, old.stamp + 1 if old else 0)
+        wall_us = UNSET_WALL_US if clock.boot_wall_us is None else clock.boot_wall_us + now_us
+        self._boot_writes_us[kind] = now_us
+        own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us)
+        return self._set_cell(kind, own, now_us, False)
+
+    def end_session(self, now_us: int) -> None:
+        min_stamp = 1 + max((own.stamp for own in self._own.values()), default=0)
+        self.is_ended = True
+        self.write_cell(END, self._build_end_value(), now_us, min_stamp)
+
+    def merge_cell(self, cell: Cell) -> None:
+        """Take a version of an own cell from another node. A higher one is from a lost disk."""
+        kind, own = cell.kind, self._own.get(cell.kind)
+        if not is_newer_cell(cell, self.get_cell(kind)):
+            return
+        self.has_lost_disk = True
+        if own and (kind in self._boot_writes_us or own.provisional_wall_us == UNSET_WALL_US):
+            self._restamp_cell(kind, cell.stamp + 1)
+        else:
+            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None)
+            self._set_cell(kind, adopted, DISTANT_PAST_US, True)
+            if kind in CLIENT_KINDS:
+                self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
+
+    def acknowledge_cell(self, cell: Cell) -> None:
+        if self.is_pending(cell.kind) and cell == self.get_cell(cell.kind):
+            self._own[cell.kind].is_pending = False
+            self._context.defer_record(f"{OWN_KEY_PREFIX}{cell.kind}", self._own[cell.kind])
+            if cell.kind in CLIENT_KINDS:
+                self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
+
+    def note_clock(self, was_set: bool) -> None:
+        """Stamp each write that can be dated with its time on the present clock.
+
+        A stamp that may have been sent stays unless it lags by more than wall clocks differ.
+        """
+        margin_ms = WALL_MARGIN_US // MILLISECOND_US * was_set
+        for kind in list(self._own):
+            if (time_us := self._find_write_time_us(kind)) is not None:
+                stamp = self._clock.compute_stamp(
+                    time_us, TICK_MS if kind in ROW_KINDS else SECOND_MS
+                )
+                if stamp > self._own[kind].stamp + margin_ms:
+                    self._restamp_cell(kind, stamp)
+
+    def note_contact(self) -> None:
+        """From now on the stamps are on a shared clock, and no later boot has to date them."""
+        self._has_contact = True
+        for kind, own in self._own.items():
+            if own.provisional_wall_us is not None:
+                if own.provisional_wall_us == UNSET_WALL_US:
+                    self._boot_writes_us.setdefault(kind, 0)
+                own.provisional_wall_us = None
+                self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
+
+    def get_row(self, form: Form, now_us: int) -> Row:
+        address, offset_us, written_us = self._address, self._clock.offset_us, self._store.written_us
+        return build_row(
+            address,
+            form,
+            (now_us + offset_us) // TICK_US,
+            (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
+            (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
+            self._compute_text_hash() if form is Form.FULL else 0,
+        )
+
+    def _build_end_value(self) -> tuple[Any, ...]:
+        cells = (self.get_cell(kind) for kind in ROW_KINDS)
+        return *(cell and cell[2:] for cell in cells), self._compute_text_hash()
+
+    def _compute_text_hash(self) -> int:
+        return compute_text_hash(self.get_cell(IDENTITY), self.get_cell(STATUS))
+
+    def _find_write_time_us(self, kind: int) -> int | None:
+        """Return the monotonic time of the write, if its stamp may be from a lagging clock."""
+        wall_us, clock = self._own[kind].provisional_wall_us, self._clock
+        if kind in self._boot_writes_us or wall_us is None or kind == END:
+            return self._boot_writes_us.get(kind)
+        if wall_us == UNSET_WALL_US:
+            return 0  # Nothing dates it, so the present disk wins.
+        # Either wall clock may be wrong: the one at the write, or the one at this boot.
+        times_us = (wall_us - clock.offset_us, wall_us - (clock.boot_wall_us or 0))
+        return max((each for each in times_us if each < 0), default=0)
+
+    def _restamp_cell(self, kind: int, stamp: int) -> None:
+        own = msgspec.structs.replace(self._own[kind], stamp=stamp, is_pending=True)
+        self._set_cell(kind, own, self._store.written_us[kind][self._address], True)
+
+    def _set_cell(self, kind: int, own: OwnCell, written_us: int, has_origin: bool) -> Cell:
+        context = self._context
+        cell = Cell(self._address, kind, self._clock.note_stamp(own.stamp), own.value)
+        self._own[kind] = own
+        self._store.set_cell(cell, written_us)
+        copy = create_copy(context.network, cell) if kind in CLIENT_KINDS else None
+        context.store_record(f"{OWN_KEY_PREFIX}{kind}", own, copy)
+        if copy is not None:
+            origin = create_copy(context.network, cell._replace(stamp=own.first_stamp))
+            context.emit_event(CellStored(copy, origin if has_origin else None))
+            if self.is_ended:  # The notice names the last cells, and outranks them.
+                self.end_session(self._boot_writes_us[END])
+        return cell

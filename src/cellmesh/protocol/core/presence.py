@@ -1,0 +1,332 @@
+"""Which other owners are alive, and which of their cells a client may read.
+
+A cell is readable while its owner is alive and it is vouched for: it, or an earlier version, is
+proven to have been its owner's newest at a recent time after this node's boot. It is then not older
+than anything that this node showed before, whatever happened to its disk. Any other stored cell is
+`last_known`. All times are lower bounds on the monotonic clock.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
+from cellmesh.protocol.core.directory import Directory
+from cellmesh.protocol.core.records import (
+    CLIENT_KINDS,
+    END,
+    IDENTITY,
+    POSITION,
+    STATUS,
+    TELEMETRY,
+    TEXT_KINDS,
+    Cell,
+    compute_text_hash,
+    create_copy,
+    is_newer_cell,
+    list_last_cells,
+)
+from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
+from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
+from cellmesh.protocol.values import CellKind
+
+GONE_TIMEOUT_US = 900 * SECOND_US
+SHUTDOWN_NOTICE_US = 120 * SECOND_US  # Every reader reports a clean shutdown within this time.
+LAST_CELLS_TIMEOUT_US = 80 * SECOND_US  # A reader waits so long for the text cells of an end.
+END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
+SILENCE_STORE_INTERVAL_US = 30 * SECOND_US
+GONE_KEY = "gone"
+SILENCES_KEY = "silences"
+ALL_KINDS_MASK = (1 << len(CLIENT_KINDS)) - 1
+
+
+class Presence:
+    """`catch_up_us` is the time in which a node in contact gets evidence of each running owner."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: MeshClock,
+        store: RecordStore,
+        directory: Directory,
+        catch_up_us: int,
+    ) -> None:
+        self._context = context
+        self._clock = clock
+        self._store = store
+        self._directory = directory
+        self.catch_up_us = catch_up_us
+        self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
+        self.returned_us = 0  # When an owner was last heard after a silence of `catch_up_us`.
+        # By kind and owner: when the held version, or an earlier one, was the owner's newest.
+        self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
+        self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
+        self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
+        self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
+        self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
+        # When the timeout of an owner without evidence started, if not at the boot.
+        self._silences_us: dict[int, int] = {
+            address: max(-silence_us, catch_up_us - GONE_TIMEOUT_US)
+            for address, silence_us in context.load_record(SILENCES_KEY, ())
+        }
+        self._overdue: set[int] = set(self._silences_us)  # Their silence is on the disk.
+        self.next_review_us = SILENCE_STORE_INTERVAL_US
+        for address in sorted(self._gone):
+            context.emit_event(OwnerGone(address, is_restored=True))
+
+    def is_live(self, address: int) -> bool:
+        return self._is_live[address]
+
+    def note_alive(self, addresses: Iterable[int], time_us: int, now_us: int) -> None:
+        heard_us = self.heard_us
+        for address in addresses:
+            if time_us > heard_us[address] and address != self._context.address:
+                self._set_evidence(address, time_us, now_us)
+
+    def note_member(self, address: int, now_us: int) -> None:
+        self._silences_us[address] = now_us
+        self._context.effects.changed_owners.append(address)
+        self._review_owner(address, now_us)
+
+    def merge_cell(self, cell: Cell, written_us: int, now_us: int) -> bool:
+        """Take another owner's cell of a client kind, or its end; return whether it is new."""
+        store, address, kind = self._store, cell.owner, cell.kind
+        if is_new := is_newer_cell(cell, store.cells[kind][address]):
+            self._set_cell(cell, written_us)
+            store.store_cell(cell)
+        elif cell == store.cells[kind][address]:
+            store.note_created(cell, written_us)
+        else:
+            return False
+        if kind == END:
+            position, telemetry = list_last_cells(cell)
+            for last in filter(None, (position, telemetry)):
+                if is_newer_cell(last, store.cells[last.kind][address]):
+                    self._set_cell(last, DISTANT_PAST_US)
+                    store.store_cell(last)
+            self._prove_full_row(address, position, telemetry, cell.value[-1], written_us)
+        elif kind != TELEMETRY:  # Its proof is that of a full row.
+            self._proofs_us[kind][address] = max(self._proofs_us[kind][address], written_us)
+        self.note_alive((address,), written_us, now_us)
+        self._review_owner(address, now_us)
+        return is_new
+
+    def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
+        """Take other owners' rows; return those with a new cell, or a later proof of their cells."""
+        store, offset_us, own_address = self._store, self._clock.offset_us, self._context.address
+        heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
+        positions, vouched_masks = store.cells[POSITION], self._vouched_masks
+        new_rows, new_cells = [], []
+        for row in rows:
+            address, form, tick, position, telemetry, text_hash, undated_kinds = row
+            if address == own_address:
+                continue
+            time_us = tick * TICK_US - offset_us
+            if time_us > heard_us[address]:
+                self._set_evidence(address, time_us, now_us)
+            if not form:
+                continue
+            is_new = False
+            for cell in (position, telemetry):
+                if cell is None:
+                    continue
+                kind = cell.kind
+                if (held := store.cells[kind][address]) is cell:
+                    continue
+                written_us = cell.stamp // TICK_MS * TICK_US - offset_us
+                if kind in undated_kinds:
+                    written_us = DISTANT_PAST_US
+                if cell == held:
+                    store.note_created(cell, written_us)
+                elif is_newer_cell(cell, held):
+                    self._set_cell(cell, written_us)
+                    new_cells.append(cell)
+                    is_new = True
+            if form is Form.FULL:
+                is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
+            elif time_us > position_proofs_us[address] and position == positions[address]:
+                position_proofs_us[address], is_new = time_us, True
+            if is_new:
+                new_rows.append(row)
+                if vouched_masks[address] != ALL_KINDS_MASK or store.cells[END][address]:
+                    self._review_owner(address, now_us)
+        if new_cells:
+            store.store_row_cells(new_cells)
+        return new_rows
+
+    def get_row(self, address: int, form: Form) -> Row:
+        """Return the held row in `form`, or in the fullest form that has a proof."""
+        store, offset_us = self._store, self._clock.offset_us
+        position_us = self._proofs_us[POSITION][address]
+        times_us = (
+            self.heard_us[address],
+            position_us if store.cells[POSITION][address] else DISTANT_PAST_US,
+            min(position_us, self._proofs_us[TELEMETRY][address]),
+        )
+        while form and times_us[form] < times_us[0] - 2 * GONE_TIMEOUT_US:
+            form = Form(form - 1)
+        return build_row(
+            address,
+            form,
+            max(0, (times_us[form] + offset_us) // TICK_US),
+            (store.cells[POSITION][address], store.cells[TELEMETRY][address]),
+            (
+                store.written_us[POSITION][address] + offset_us,
+                store.written_us[TELEMETRY][address] + offset_us,
+            ),
+            self._text_hashes[address],
+        )
+
+    def review_owners(self, now_us: int) -> None:
+        """Report the owners that have timed out, and store how long the overdue ones are silent."""
+        self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US
+        silences_us = []
+        overdue_us, ends = now_us - self.catch_up_us, self._store.cells[END]
+        for address, heard_us in enumerate(self.heard_us):
+            if address in self._gone or (heard_us > overdue_us and ends[address] is None):
+                continue
+            if address != self._context.address and self._directory.get_member(address):
+                self._review_owner(address, now_us)
+                since_us = self._get_silence_start_us(address)
+                if address not in self._gone and (since_us < overdue_us or since_us < 0):
+                    silences_us.append((address, now_us - since_us))
+        if silences_us or self._overdue:
+            self._overdue = {address for address, _ in silences_us}
+            self._context.store_record(SILENCES_KEY, silences_us)
+
+    def view_owner(self, member: Member, is_isolated: bool, now_us: int) -> OwnerView:
+        address, mask = member.address, self._vouched_masks[member.address]
+        cells: tuple[dict[CellKind, CellView], ...] = ({}, {})
+        for kind in CLIENT_KINDS:
+            if view := view_cell(self._context, self._store, address, kind, now_us):
+                cells[mask >> kind & 1][CellKind(kind)] = view
+        state = OwnerState.ALIVE if mask else OwnerState.CATCHING_UP
+        end, is_gone = self._get_end(address), address in self._gone
+        heard_us = self.heard_us[address]
+        return OwnerView(
+            member,
+            OwnerState.GONE if is_gone else state,
+            None if heard_us == DISTANT_PAST_US else now_us - heard_us,
+            cells[True],
+            last_known=cells[False],
+            has_shut_down=is_gone and end is not None,
+            is_last_write_missing=end is not None and not self._has_texts(address, end.value[-1]),
+            is_reader_isolated=is_isolated,
+        )
+
+    def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
+        if time_us - self.heard_us[address] > self.catch_up_us:
+            self.returned_us = now_us
+        self.heard_us[address] = time_us
+        if address in self._overdue and time_us > now_us - self.catch_up_us:
+            self._overdue.remove(address)  # Or a restart would continue its count.
+            silences_us = [
+                (each, now_us - self._get_silence_start_us(each)) for each in sorted(self._overdue)
+            ]
+            self._context.store_record(SILENCES_KEY, silences_us)
+        if not self._is_live[address]:
+            self._review_owner(address, now_us)
+
+    def _set_cell(self, cell: Cell, written_us: int) -> None:
+        """The caller stores `cell` in the same sync, so that no shown version is lost."""
+        self._store.set_cell(cell, written_us)
+        address, kind = cell[:2]
+        effects = self._context.effects
+        if kind != END:
+            copy = create_copy(self._context.network, cell)
+            if self._vouched_masks[address] >> kind & 1:
+                effects.shown_copies.append(copy)
+                return
+            effects.held_copies.append(copy)
+        effects.changed_owners.append(address)
+
+    def _prove_full_row(
+        self, address: int, position: Cell | None, telemetry: Cell | None, text_hash: int, time_us: int
+    ) -> bool:
+        """Return whether the proof is later than the held one."""
+        cells, proofs_us = self._store.cells, self._proofs_us
+        if position == cells[POSITION][address] and time_us > proofs_us[POSITION][address]:
+            proofs_us[POSITION][address] = time_us
+        if telemetry != cells[TELEMETRY][address] or time_us <= proofs_us[TELEMETRY][address]:
+            return False
+        proofs_us[TELEMETRY][address], self._text_hashes[address] = time_us, text_hash
+        return True
+
+    def _has_texts(self, address: int, text_hash: int) -> bool:
+        cells = self._store.cells
+        return text_hash == compute_text_hash(cells[IDENTITY][address], cells[STATUS][address])
+
+    def _get_silence_start_us(self, address: int) -> int:
+        """A restarted node may have heard the owner just before it stopped."""
+        return max(self.heard_us[address], self._silences_us.get(address, 0))
+
+    def _get_end(self, address: int) -> Cell | None:
+        """Return the owner's end, unless a later stamp or later evidence proves a later boot."""
+        cells = self._store.cells
+        if (end := cells[END][address]) is None:
+            return None
+        if any((cell := cells[kind][address]) and cell.stamp > end.stamp for kind in CLIENT_KINDS):
+            return None
+        stamp_us = end.stamp * MILLISECOND_US - self._clock.offset_us
+        end_us = max(stamp_us, self._store.written_us[END][address])
+        return end if self.heard_us[address] <= end_us + END_MARGIN_US else None
+
+    def _review_owner(self, address: int, now_us: int) -> None:
+        if self._directory.get_member(address) is None:
+            return
+        heard_us, end = self.heard_us[address], self._get_end(address)
+        deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US
+        is_live = now_us < heard_us + GONE_TIMEOUT_US
+        # An end from before this boot may have been followed by a boot of its owner.
+        if end is not None and heard_us >= 0:
+            ended_us = max(self._store.written_us[END][address], heard_us - END_MARGIN_US)
+            if not self._has_texts(address, end.value[-1]):
+                ended_us += LAST_CELLS_TIMEOUT_US
+            deadline_us = min(deadline_us, ended_us)
+        if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
+            self._is_live[address] = True
+            if address in self._gone:
+                self._set_gone(address, False)
+            self._show_proven_cells(address, now_us)
+        if now_us >= deadline_us or not is_live:
+            self._is_live[address] = False
+        if now_us >= deadline_us:
+            if address not in self._gone:
+                self._set_gone(address, True)
+        elif address not in self._gone:
+            self.next_review_us = min(self.next_review_us, deadline_us)
+
+    def _show_proven_cells(self, address: int, now_us: int) -> None:
+        proofs_us, mask = self._proofs_us, self._vouched_masks[address]
+        since_us, effects = max(0, now_us - GONE_TIMEOUT_US), self._context.effects
+        has_text_proof = (
+            mask != ALL_KINDS_MASK
+            and proofs_us[TELEMETRY][address] >= since_us
+            and self._has_texts(address, self._text_hashes[address])
+        )
+        for kind in CLIENT_KINDS:
+            is_proven = proofs_us[kind][address] >= since_us
+            if not mask >> kind & 1 and (is_proven or (has_text_proof and kind in TEXT_KINDS)):
+                self._vouched_masks[address] |= 1 << kind
+                if cell := self._store.cells[kind][address]:
+                    effects.shown_copies.append(create_copy(self._context.network, cell))
+        if not mask and self._vouched_masks[address]:
+            effects.changed_owners.append(address)
+
+    def _set_gone(self, address: int, is_gone: bool) -> None:
+        self._vouched_masks[address] = 0
+        self._gone ^= {address}
+        self._context.require_record(GONE_KEY, self._gone)
+        self._context.emit_event(OwnerGone(address) if is_gone else GoneWithdrawn(address))
+
+
+def view_cell(
+    context: NodeContext, store: RecordStore, address: int, kind: int, now_us: int
+) -> CellView | None:
+    if (cell := store.cells[kind][address]) is None:
+        return None
+    written_us = store.written_us[kind][address]
+    age_us = None if written_us == DISTANT_PAST_US else now_us - written_us
+    return CellView(create_copy(context.network, cell), age_us)

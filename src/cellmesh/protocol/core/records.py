@@ -1,0 +1,171 @@
+"""Records: the facts that nodes store, push and repair.
+
+Of two records with one `key`, the one with the higher `order` supersedes the other at every node.
+A stamp is a time of the mesh clock in milliseconds. The fields are also the stored format, so a
+change needs a conversion in `cellmesh.storage`.
+"""
+
+import hashlib
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import msgspec
+
+from cellmesh.protocol.core.grid import get_coordinates
+from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.values import RING_SIZE, CellCopy, CellKind, MessageId, pack_position
+
+IDENTITY, POSITION, TELEMETRY, STATUS = CLIENT_KINDS = tuple(int(kind) for kind in CellKind)
+ROW_KINDS = (POSITION, TELEMETRY)
+TEXT_KINDS = (IDENTITY, STATUS)
+END = 4  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
+MEMBER = 5  # A walk-in's identity: (name, kind, channels, public key).
+SITE = 6  # Where a repeater stands, in units of `SITE_UNIT_M`.
+FORK = 7  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
+LOSS = 8  # The owner may lack its own messages up to this stamp. It has no value.
+KIND_COUNT = 9
+
+SESSION_ID_BITS = 32
+CHAIN_ID_BITS = 12
+TEXT_HASH_BITS = 20
+MAX_LINK_COUNT = 2
+SITE_UNIT_M = 500  # Repeaters stand kilometres apart.
+SECOND_MS = 1_000
+# The epoch of a converted cell, whose stamp is negative. It is above every epoch of a session.
+CONVERTED_EPOCH = 1 << 20
+CONVERTED_STAMP_OFFSET = 1 << 48
+
+Key = tuple[int, ...]
+Link = tuple[int, int]  # The session id and the number of a message of the same sender.
+
+
+class Cell(NamedTuple):
+    """One version of a latest-value cell."""
+
+    owner: int
+    kind: int
+    stamp: int
+    value: Any
+
+    @property
+    def key(self) -> Key:
+        return self[:2]
+
+    @property
+    def order(self) -> tuple[int, ...]:
+        """Equal stamps need a lost disk. The fingerprint then breaks the tie."""
+        return self.stamp, compute_fingerprint(self) >> 32
+
+
+class Message(NamedTuple):
+    """A reader gets the messages that `links` name, and their predecessors, before this one."""
+
+    owner: int
+    session_id: int  # Random for each boot, so a lost disk repeats no id and no nonce.
+    number: int  # Counts the messages of the sender's disk, across its restarts.
+    stamp: int  # Orders the ring. The sender raises it if a lost disk's messages outrank it.
+    chain_id: int  # Random for each disk that starts without a message.
+    recipient: int  # See `recipients.py`.
+    skip_count: int  # So many preceding numbers of the session share no reader with this message.
+    links: tuple[Link, ...]
+    body: bytes | None  # None in a header.
+
+    @property
+    def id(self) -> MessageId:
+        return MessageId(*self[:3])
+
+    @property
+    def link(self) -> Link:
+        return self[1:3]
+
+    @property
+    def key(self) -> Key:
+        return self[:3]
+
+    @property
+    def order(self) -> tuple[int, ...]:
+        return self.body is not None, self.stamp
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        return self.stamp, self.number, self.session_id
+
+
+class Receipt(NamedTuple):
+    """The recipient of a direct message has it in its inbox. All fields are the message's."""
+
+    owner: int
+    session_id: int
+    number: int
+    stamp: int
+
+    @property
+    def id(self) -> MessageId:
+        return MessageId(*self[:3])
+
+    @property
+    def key(self) -> Key:
+        return *self[:3], 0
+
+    @property
+    def order(self) -> tuple[int, ...]:
+        return (self.stamp,)
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        return self.stamp, self.number, self.session_id
+
+
+Record = Cell | Message | Receipt
+
+
+def freeze_value(value: Any) -> Any:
+    """Return a decoded value with tuples in place of its lists."""
+    return tuple(map(freeze_value, value)) if isinstance(value, list) else value
+
+
+@lru_cache(maxsize=8192)  # Nodes that share an interpreter hold the same records.
+def compute_fingerprint(fields: tuple[Any, ...]) -> int:
+    """Return a 64-bit hash of a record, or of a tuple of records."""
+    return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=8).digest())
+
+
+def compute_text_hash(identity: Cell | None, status: Cell | None) -> int:
+    """Return the hash by which a full row names the text cells. It is 0 only if there is none."""
+    if identity is None and status is None:
+        return 0
+    return compute_fingerprint((identity, status)) % ((1 << TEXT_HASH_BITS) - 1) + 1
+
+
+def list_last_cells(end: Cell) -> list[Cell | None]:
+    """Return the position and the telemetry that `end` carries."""
+    pairs = zip(ROW_KINDS, end.value, strict=False)
+    return [fields and Cell(end.owner, kind, *fields) for kind, fields in pairs]
+
+
+def is_ring_ahead(later: Message, message: Message) -> bool:
+    """Return whether `later` alone proves that a whole ring was sent after `message`."""
+    return (
+        later.number >= message.number + RING_SIZE
+        and later.chain_id == message.chain_id
+        and later.stamp >= message.stamp
+    )
+
+
+def is_newer_cell(cell: Cell, held: Cell | None) -> bool:
+    if held is None or cell.stamp != held.stamp:
+        return held is None or cell.stamp > held.stamp
+    return cell != held and cell.order > held.order
+
+
+@lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.
+def create_copy(network: Network, cell: Cell) -> CellCopy:
+    """Return the client's form of `cell`, in which (epoch, sequence) has the same order."""
+    owner, kind, stamp, value = cell
+    if kind == POSITION:
+        value = pack_position(*get_coordinates(network, value))
+    if stamp < 0:
+        epoch, sequence = CONVERTED_EPOCH, stamp + CONVERTED_STAMP_OFFSET
+    else:
+        epoch, sequence = stamp // SECOND_MS, stamp % SECOND_MS << 32 | cell.order[1]
+    return CellCopy(owner, kind, epoch, epoch % (1 << SESSION_ID_BITS), sequence, value)

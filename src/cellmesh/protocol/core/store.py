@@ -1,0 +1,187 @@
+"""The records that a node holds, in memory and on its disk.
+
+What it holds depends only on the set of records that it has been given, not on their order. Two
+nodes that exchange their differences therefore end up equal.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import chain
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.records import (
+    KIND_COUNT,
+    ROW_KINDS,
+    Cell,
+    Key,
+    Link,
+    Message,
+    Receipt,
+    Record,
+    freeze_value,
+    is_newer_cell,
+    is_ring_ahead,
+)
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.values import RING_SIZE
+
+CELL_KEY_PREFIX = "cells/"
+MESSAGE_KEY_PREFIX = "messages/"
+RECEIPT_KEY_PREFIX = "receipts/"
+# Row cells change in most frames, so each sync appends one list of them to a log.
+ROW_LOG_KEY_PREFIX = "row-log/"
+MAX_ROW_LOG_SIZE = 64  # Then one list of all row cells replaces the log.
+
+
+def _get_store_key(prefix: str, record: Record) -> str:
+    return prefix + "/".join(map(str, record.key[:3]))
+
+
+class RecordStore:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        # By kind and owner. `Owner` stores this node's own cells.
+        self.cells: list[list[Cell | None]] = [[None] * MAX_NODE_COUNT for _ in range(KIND_COUNT)]
+        # Lower bounds, on the monotonic clock, of the times of those writes.
+        self.written_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in range(KIND_COUNT)]
+        self.rings: dict[int, dict[Link, Message]] = {}  # By sender.
+        self._receipts: dict[int, dict[Link, Receipt]] = {}  # By sender. Each is a ring too.
+        self._sent_us: dict[Key, int] = {}  # The same bounds, by message.
+        # (old, new) for each change since the caller last emptied this list, except in row cells.
+        self.changes: list[tuple[Record | None, Record | None]] = []
+        self._row_log_size = 0
+        self._load_records()
+
+    def get_record(self, key: Key) -> Record | None:
+        if len(key) == 2:
+            return self.cells[key[1]][key[0]]
+        ring = (self.rings if len(key) == 3 else self._receipts).get(key[0])
+        return ring.get((key[1], key[2])) if ring else None
+
+    def get_created_us(self, record: Record) -> int:
+        if isinstance(record, Cell):
+            return self.written_us[record.kind][record.owner]
+        return self._sent_us.get(record.key, DISTANT_PAST_US)
+
+    def has_receipt(self, message: Message) -> bool:
+        return message.link in self._receipts.get(message.owner, ())
+
+    def find_newest_record(self, record: Message | Receipt) -> Message | Receipt:
+        """Return the highest record of the ring, which is not empty, that `record` belongs in."""
+        if isinstance(record, Message):
+            return max(self.rings[record.owner].values(), key=lambda each: each.rank)
+        return max(self._receipts[record.owner].values(), key=lambda each: each.rank)
+
+    def iterate_records(self) -> Iterator[Record]:
+        """Yield all records except row cells."""
+        for kind, cells in enumerate(self.cells):
+            yield from () if kind in ROW_KINDS else filter(None, cells)
+        for ring in self.rings.values():
+            yield from ring.values()
+        for receipts in self._receipts.values():
+            yield from receipts.values()
+
+    def note_created(self, record: Record, created_us: int) -> None:
+        """Take another bound of the time at which a held record was made."""
+        if created_us > self.get_created_us(record):
+            if isinstance(record, Cell):
+                self.written_us[record.kind][record.owner] = created_us
+            elif isinstance(record, Message):
+                self._sent_us[record.key] = created_us
+
+    def set_cell(self, cell: Cell, written_us: int) -> None:
+        """Replace the held version. The caller has compared them."""
+        owner, kind = cell[:2]
+        if kind not in ROW_KINDS:
+            self.changes.append((self.cells[kind][owner], cell))
+        self.cells[kind][owner], self.written_us[kind][owner] = cell, written_us
+
+    def store_cell(self, cell: Cell) -> None:
+        if cell.kind in ROW_KINDS:
+            self.store_row_cells([cell])
+        else:
+            self._context.store_record(_get_store_key(CELL_KEY_PREFIX, cell), cell)
+
+    def store_row_cells(self, cells: Sequence[Cell]) -> None:
+        context = self._context
+        if self._row_log_size >= MAX_ROW_LOG_SIZE:
+            for index in range(1, self._row_log_size):
+                context.store_record(f"{ROW_LOG_KEY_PREFIX}{index}", None)
+            held = filter(None, chain.from_iterable(self.cells[kind] for kind in ROW_KINDS))
+            cells, self._row_log_size = [each for each in held if each.owner != context.address], 0
+        context.store_record(f"{ROW_LOG_KEY_PREFIX}{self._row_log_size}", cells)
+        self._row_log_size += 1
+
+    def add_message(self, message: Message) -> Message | None:
+        """Return the merged message if it changes the ring, which may then have excess messages."""
+        ring = self.rings.setdefault(message.owner, {})
+        if (old := ring.get(message.link)) is not None:
+            fuller = old if message.body is None else message
+            message = fuller._replace(stamp=max(old.stamp, message.stamp))
+            if message.order <= old.order:
+                return None
+        ring[message.link] = message
+        self.changes.append((old, message))
+        subject = None if message.body is None else message.id
+        self._context.store_record(_get_store_key(MESSAGE_KEY_PREFIX, message), message, subject)
+        return message
+
+    def is_below_ring(self, record: Message | Receipt) -> bool:
+        """Return whether `record` is not held, and a whole ring of later ones is known."""
+        if self.get_record(record.key) is not None:
+            return False
+        if isinstance(record, Receipt):
+            ranks = [each.rank for each in self._receipts.get(record.owner, {}).values()]
+            return len(ranks) >= RING_SIZE and min(ranks) > record.rank
+        messages = self.rings.get(record.owner, {}).values()
+        return any(is_ring_ahead(each, record) for each in messages) or (
+            len(messages) >= RING_SIZE and all(each.rank > record.rank for each in messages)
+        )
+
+    def list_excess_messages(self, added: Message) -> list[Message]:
+        """Return what leaves the ring once it has `added`, lowest first."""
+        ring = self.rings[added.owner]
+        if len(ring) < RING_SIZE and added.number <= RING_SIZE:
+            return []
+        messages = sorted((ring | {added.link: added}).values(), key=lambda each: each.rank)
+        excess_count = len(messages) - RING_SIZE
+        return [
+            each
+            for index, each in enumerate(messages)
+            if index < excess_count or is_ring_ahead(added, each)
+        ]
+
+    def evict_message(self, message: Message) -> None:
+        del self.rings[message.owner][message.link]
+        self._sent_us.pop(message.key, None)
+        self.changes.append((message, None))
+        subject = None if message.body is None else message.id
+        self._context.store_record(_get_store_key(MESSAGE_KEY_PREFIX, message), None, subject)
+
+    def add_receipt(self, receipt: Receipt) -> bool:
+        """Return whether `receipt` is new."""
+        ring = self._receipts.setdefault(receipt.owner, {})
+        old = ring.get(receipt[1:3])
+        if (old is not None and old.order >= receipt.order) or self.is_below_ring(receipt):
+            return False
+        ring[receipt[1:3]] = receipt
+        self.changes.append((old, receipt))
+        self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, receipt), receipt)
+        if len(ring) > RING_SIZE:
+            oldest = ring.pop(min(ring.values(), key=lambda each: each.rank)[1:3])
+            self.changes.append((oldest, None))
+            self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, oldest), None)
+        return True
+
+    def _load_records(self) -> None:
+        context = self._context
+        row_log = context.load_records(ROW_LOG_KEY_PREFIX)
+        self._row_log_size = len(row_log)
+        stored_cells = [fields for _, fields in context.load_records(CELL_KEY_PREFIX)]
+        for fields in chain(stored_cells, *(cells for _, cells in row_log)):
+            cell = Cell(*freeze_value(fields))
+            if is_newer_cell(cell, self.cells[cell.kind][cell.owner]):
+                self.cells[cell.kind][cell.owner] = cell
+        for _, message in context.load_records(MESSAGE_KEY_PREFIX, Message):
+            self.rings.setdefault(message.owner, {})[message.link] = message
+        for _, receipt in context.load_records(RECEIPT_KEY_PREFIX, Receipt):
+            self._receipts.setdefault(receipt.owner, {})[receipt[1:3]] = receipt

@@ -1,1 +1,0 @@
-"""Messages: the rings that hold them, the outbox and ordered delivery."""

@@ -1,0 +1,1 @@
+"""What to send: push, repair, liveness and the uplink."""

@@ -1,0 +1,95 @@
+"""Frames in slots. Slot numbers never decrease, so a frame of a past slot is refused.
+
+It is a replay, or from a neighbour whose clock is behind, which then gets this node's clock.
+"""
+
+from typing import NamedTuple
+
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.effects import Purpose, Transmission
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.envelope import Header, count_overhead_bytes, open_frame, seal_frame
+from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
+from cellmesh.protocol.wire.frames import FrameOrigin, Item, Rows
+
+# A short header also names so many past slots, which reveals a clock that is a little behind.
+PAST_SLOT_COUNT = 16
+
+
+class Frame(NamedTuple):
+    origin: FrameOrigin
+    slot: int
+    items: tuple[Item, ...]
+
+
+class OutgoingFrame(NamedTuple):
+    has_clock: bool
+    body: FrameBody
+
+
+class Framer:
+    def __init__(self, context: NodeContext, grid: SlotGrid, clock: MeshClock) -> None:
+        self._context = context
+        self._grid = grid
+        self._clock = clock
+        self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
+        # Each stays until it is heard on time, or this node sends its clock.
+        self._lagging_senders: set[int] = set()
+
+    @property
+    def has_lagging_neighbour(self) -> bool:
+        return bool(self._lagging_senders)
+
+    def create_frame(self, slot: int, has_clock: bool = False) -> OutgoingFrame:
+        context = self._context
+        origin = self._create_origin(context.address, context.session_id, slot)
+        size_bytes = self._grid.get_size_bytes(slot) - count_overhead_bytes(has_clock)
+        return OutgoingFrame(has_clock, FrameBody(context.network, origin, size_bytes))
+
+    def create_transmission(
+        self, frame: OutgoingFrame, slot: int, message_ids: tuple[MessageId, ...]
+    ) -> Transmission:
+        context, body = self._context, frame.body
+        if frame.has_clock:
+            self._lagging_senders.clear()
+        header = Header(frame.has_clock, context.address, context.session_id, slot)
+        payload = seal_frame(context.network.key, header, body.writer.to_bytes())
+        sizes_bytes = {purpose: bits // 8 for purpose, bits in body.purpose_sizes_bits.items()}
+        sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
+        rows = [row for item in body.items if isinstance(item, Rows) for row in item.rows]
+        row_owners = tuple(row.address for row in rows if row.form is not Form.HEARTBEAT)
+        power_dbm = context.provisioning.max_tx_power_dbm
+        return Transmission(payload, power_dbm, sizes_bytes, message_ids, row_owners)
+
+    def open_payload(self, request_us: int, payload: bytes) -> Frame | None:
+        """Return an authentic frame that is not of a past slot. Raises MalformedFrameError.
+
+        `request_us` is when the sender must have requested the transmission.
+        """
+        network, mesh_us = self._context.network, request_us + self._clock.offset_us
+        current_slot = self._grid.find_next_slot(mesh_us) - 1
+        opened = open_frame(network.key, payload, current_slot - PAST_SLOT_COUNT + 1)
+        if opened is None or opened[0].sender == self._context.address:
+            return None
+        (_, sender, session_id, slot), body = opened
+        last_session_id, last_slot = self._last_frames.get(sender, (None, -1))
+        if slot < current_slot or slot <= last_slot:
+            if session_id != last_session_id or slot > last_slot:
+                self._lagging_senders.add(sender)
+            return None
+        origin = self._create_origin(sender, session_id, slot)
+        items = decode_items(network, origin, body)
+        self._last_frames[sender] = (session_id, slot)
+        # A turn that is late by less than its slot still overlaps this node's reports.
+        if 2 * (mesh_us - origin.time_us) > self._grid.airtimes_us[SlotKind.REPORT]:
+            self._lagging_senders.add(sender)
+        else:
+            self._lagging_senders.discard(sender)
+        return Frame(origin, slot, items)
+
+    def _create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
+        is_turn = self._grid.get_kind(slot) is SlotKind.TURN
+        return FrameOrigin(sender, session_id, self._grid.get_deadline_us(slot), is_turn)

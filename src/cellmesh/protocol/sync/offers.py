@@ -1,0 +1,85 @@
+"""The records that a radio holds and the relays seem to lack.
+
+Hundreds of radios may hold the same one. So each waits for a time whose probability doubles with
+every echo time: the first of n holders sends after log2(owner count / n) of them, and few others
+do before its echo.
+"""
+
+import math
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.core.records import Key, Record
+from cellmesh.protocol.sync.repair import SETTLE_ROUNDS
+
+DOUBLING_ROUNDS = 1.5
+MIN_PARALLEL_RELAY_COUNT = 3  # Among so many relays, one that lacks a record gets it from another,
+PARALLEL_LACK_COUNT = 3  # unless it is lacked so many times without being heard in a turn.
+OFFER_TIMEOUT_ROUNDS = 40  # Without a renewal or an echo.
+MAX_TRACKED_RECORD_COUNT = 1024
+
+
+class Offers:
+    def __init__(self, context: NodeContext, grid: SlotGrid) -> None:
+        self._context = context
+        self._grid = grid
+        self._records: dict[Key, tuple[Record, int]] = {}  # With the time from which each is due.
+        self._lack_counts: dict[Key, int] = {}
+        self._delay_us = 0  # One draw for all present offers, so that one holder sends them all.
+        self._renewed_us = 0
+        self.due_us = NEVER_US  # Of the first.
+        self.relay_count = 0  # Those that this node hears.
+
+    def list_records(self) -> list[Record]:
+        return [record for record, _ in self._records.values()]
+
+    def list_due_records(self, now_us: int) -> list[tuple[Record, int]]:
+        return [pair for pair in self._records.values() if pair[1] <= now_us]
+
+    def note_lack(self, record: Record, now_us: int) -> None:
+        """Take a relay's filter or request, which lacks `record`."""
+        counts, is_own = self._lack_counts, record.owner == self._context.address
+        counts[record.key] = counts.pop(record.key, 0) + 1
+        if len(counts) > MAX_TRACKED_RECORD_COUNT:
+            del counts[next(iter(counts))]
+        is_parallel = self.relay_count >= MIN_PARALLEL_RELAY_COUNT
+        if not is_parallel or counts[record.key] >= PARALLEL_LACK_COUNT - is_own:
+            self._add_record(record, None if is_own else 0, now_us)
+
+    def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
+        """Take a new record from outside the turns. Its sender may stop before a relay has it."""
+        self._add_record(record, None if is_relay else SETTLE_ROUNDS * self._grid.round_us, now_us)
+
+    def note_echo(self, record: Record, now_us: int) -> bool:
+        """Take proof that a relay holds `record`; return whether it was offered."""
+        self._lack_counts.pop(record.key, None)
+        offer = self._records.get(record.key)
+        if is_offered := offer is not None and record.order >= offer[0].order:
+            self._renewed_us = now_us
+            self.remove_record(record.key)
+        return is_offered
+
+    def remove_record(self, key: Key) -> None:
+        if self._records.pop(key, None):
+            self.due_us = min((due_us for _, due_us in self._records.values()), default=NEVER_US)
+
+    def expire_records(self, now_us: int) -> None:
+        """The relays' next filters renew those that they still lack."""
+        since_us = now_us - OFFER_TIMEOUT_ROUNDS * self._grid.round_us
+        if max(self._renewed_us, self.due_us) < since_us:
+            self.clear_records()
+
+    def clear_records(self) -> None:
+        self._records.clear()
+        self.due_us = NEVER_US
+
+    def _add_record(self, record: Record, min_delay_us: int | None, now_us: int) -> None:
+        """A `min_delay_us` of None means that this node sends it at once."""
+        if not self._records:
+            rank = self._context.rng.random() * self._grid.owner_count
+            self._delay_us = round(DOUBLING_ROUNDS * math.log2(1 + rank) * self._grid.round_us)
+        due_us = now_us if min_delay_us is None else now_us + min_delay_us + self._delay_us
+        old, old_due_us = self._records.get(record.key, (record, due_us))
+        fuller = max(old, record, key=lambda each: each.order)
+        self._records[record.key] = (fuller, min(due_us, old_due_us))
+        self._renewed_us, self.due_us = now_us, min(self.due_us, due_us)

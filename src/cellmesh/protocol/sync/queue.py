@@ -1,0 +1,179 @@
+"""The records that a relay has yet to send.
+
+An item's exposure counts 1 for each of the relay's own sends, and the sender's nearness for each
+overheard one. A pushed item is due until its exposure reaches a limit. An answer is due until it
+has had as much exposure as the request demanded.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from cellmesh.protocol.core.records import Key, Message, Record
+
+AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
+PATH_SEND_COUNT = 14
+MIN_PATH_RETRY_COUNT = 2
+FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
+
+
+@dataclass(slots=True)
+class QueuedItem:
+    record: Record
+    queued_us: int
+    fresh_until_us: int = 0
+    deficit: float = 0  # The limit minus the exposure.
+    demand: float = 0
+    is_pushed: bool = False  # It is queued for all readers, not only on request.
+    is_sent: bool = False
+    is_overheard: bool = False  # In a turn of another relay.
+    is_lost: bool = False  # A peer has missed the turn that had it.
+    holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
+    retry_count: float = 0  # How often it may yet be sent for the peers that are not holders.
+    has_had_window: bool = False
+    offset: int = 0  # Of its next fragment.
+
+    @property
+    def is_repeat(self) -> bool:
+        """This relay has sent it, and no node is known to have missed it."""
+        return self.is_sent and self.demand <= 0 and not self.is_lost
+
+
+class GossipQueue:
+    def __init__(self, round_us: int, turn_interval_us: int) -> None:
+        self._round_us = round_us
+        self._retry_timeout_us = max(FRESH_ROUNDS * round_us, 4 * turn_interval_us)
+        self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
+        self._retry_count = 0
+        self.peers: set[int] = set()
+
+    def __contains__(self, key: Key) -> bool:
+        return key in self._items
+
+    def set_peers(self, peers: set[int], relay_count: int, radio_count: int = 0) -> None:
+        """The fewer relays this one hears, the fewer parallel paths its `peers` have.
+
+        `radio_count` of them are radios, which relay only where the tree has no other path.
+        """
+        self.peers, self._retry_count = peers, PATH_SEND_COUNT // (1 + relay_count)
+        if 2 * radio_count > relay_count:
+            self._retry_count = max(self._retry_count, MIN_PATH_RETRY_COUNT)
+
+    def has_parallel_paths(self) -> bool:
+        return self._retry_count < MIN_PATH_RETRY_COUNT
+
+    def push_record(self, record: Record, limit: float, created_us: int, now_us: int) -> None:
+        self._items.pop(record.key, None)
+        self._items[record.key] = QueuedItem(
+            record,
+            now_us,
+            created_us + FRESH_ROUNDS * self._round_us,
+            deficit=limit,
+            is_pushed=True,
+            retry_count=max(self._retry_count, 1),
+        )
+
+    def request_record(self, record: Record, demand: float, now_us: int) -> None:
+        item = self._items.setdefault(record.key, QueuedItem(record, now_us))
+        item.demand = max(item.demand, demand)
+        if record.order > item.record.order:
+            item.record = record
+
+    def remove_item(self, key: Key) -> None:
+        self._items.pop(key, None)
+
+    def note_holder(self, key: Key, holder: int) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.holders.add(holder)
+            item.is_lost &= not self.peers <= item.holders
+
+    def note_loss(self, key: Key) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.is_lost = bool(self.peers - item.holders)
+
+    def note_heard_record(self, record: Record, exposure: float, sender: int) -> None:
+        if (item := self._items.get(record.key)) is not None and record.order >= item.record.order:
+            item.deficit -= exposure
+            item.demand -= exposure
+            item.is_overheard |= exposure > 0
+            self.note_holder(record.key, sender)
+
+    def note_send(self, item: QueuedItem, share: float) -> None:
+        """Take this relay's send of that share of the record's bytes."""
+        item.deficit -= share
+        item.retry_count -= share
+        if not item.offset:  # Last, so that a repeat starves no other item.
+            item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
+            self._items[item.record.key] = self._items.pop(item.record.key)
+
+    def list_records(self) -> list[Record]:
+        return [item.record for item in self._items.values()]
+
+    def list_window_items(self, now_us: int) -> list[QueuedItem]:
+        """Return the new messages that a peer on a single path has not been heard with."""
+        if self.has_parallel_paths():
+            return []
+        return [
+            item
+            for item in self._items.values()
+            if now_us < item.fresh_until_us
+            and item.holders  # The uplink sends this node's own.
+            and not item.has_had_window
+            and isinstance(item.record, Message)
+            and self._is_lacked_by_peer(item)
+        ]
+
+    def has_backlog(self) -> bool:
+        """Return whether an item is requested, or is unsent although a peer may lack it."""
+        return any(
+            item.demand > 0 or (not item.is_sent and self._is_lacked_by_peer(item))
+            for item in self._items.values()
+        )
+
+    def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
+        """Return the fresh items, least exposed first, and the others in FIFO order."""
+        fresh_items, other_items = [], []
+        for key, item in list(self._items.items()):
+            is_sole_copy = item.is_pushed and not item.is_overheard
+            if not item.is_sent and (is_sole_copy or self._is_needed_on_path(item)):
+                item.queued_us = now_us  # No other node may send it, so it waits for room.
+            waited_us = now_us - item.queued_us
+            is_awaiting_relay = self._is_lacked_by_peer(item) or (
+                is_sole_copy and self.has_parallel_paths()
+            )
+            if not (
+                item.demand > 0
+                or item.offset
+                or item.deficit > waited_us / (AGEING_ROUNDS * self._round_us)
+                or (is_awaiting_relay and waited_us < self._retry_timeout_us)
+            ):
+                del self._items[key]
+            elif now_us < item.fresh_until_us:
+                fresh_items.append(item)
+            else:
+                other_items.append(item)
+        fresh_items.sort(
+            key=lambda item: (
+                not (item.is_lost or item.offset),
+                item.is_repeat,
+                item.is_overheard and self.has_parallel_paths(),
+                -item.deficit,
+            )
+        )
+        return _interleave_owners(fresh_items), other_items
+
+    def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
+        return item.retry_count > 0 and bool(self.peers - item.holders)
+
+    def _is_needed_on_path(self, item: QueuedItem) -> bool:
+        return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
+
+
+def _interleave_owners(items: list[QueuedItem]) -> list[QueuedItem]:
+    """Return `items` in round robin among their owners, so that no backlog delays other owners."""
+    counts: Counter[tuple[int, bool]] = Counter()
+
+    def count_owner_items(item: QueuedItem) -> tuple[bool, int]:
+        counts[item.record.owner, item.is_repeat] += 1
+        return item.is_repeat, counts[item.record.owner, item.is_repeat]
+
+    return sorted(items, key=count_owner_items)

@@ -1,0 +1,135 @@
+"""What a node does with the records and acknowledgements that it receives."""
+
+from itertools import chain
+
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.recipients import get_name_code
+from cellmesh.protocol.core.records import END, Cell, Message, Receipt, Record
+from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
+from cellmesh.protocol.sync.fragments import Fragmenter
+from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.relay import Relay
+from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, Update
+
+
+class RecordReceiver:
+    def __init__(
+        self,
+        context: NodeContext,
+        state: NodeState,
+        repair: Repair,
+        fragmenter: Fragmenter,
+        offers: Offers,
+        uplink: Uplink,
+    ) -> None:
+        self._context = context
+        self._state = state
+        self._repair = repair
+        self._fragmenter = fragmenter
+        self._offers = offers
+        self._uplink = uplink
+        self.relay: Relay | None = None
+
+    def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
+        state, relay, (origin, exposure, demand) = self._state, self.relay, reception
+        content, mesh_us = update
+        record, is_whole = content, not isinstance(content, Fragment)
+        if isinstance(record, Fragment):
+            exposure *= len(record.data) / record.size_bytes
+            if (whole := self._fragmenter.merge_fragment(record)) is None:
+                if relay is not None and not origin.is_turn:
+                    # By contention, each relay would capture other parts, and none would get all.
+                    relay.grants.note_request(origin.sender, now_us)
+                return
+            record = whole
+        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
+        if origin.is_turn:
+            self._note_echo(record, now_us)
+        is_new = state.merge_record(record, created_us, now_us)
+        self.spread_changes(now_us)
+        if relay is not None:
+            relay.queue.note_heard_record(record, exposure, origin.sender)
+            relay.acknowledgements.add_exposure(record, exposure * is_whole)
+            # A relay repeats only its own records until they are acknowledged.
+            is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
+            if is_awaited and self._is_covered(record):
+                relay.acknowledgements.add_record(record, demand)
+        if demand and not is_new:
+            self._correct_sender(record, demand, now_us)
+        if is_new and not origin.is_turn and not self._context.is_repeater:
+            # A radio's turn is weak, and few relays may all have missed the frame.
+            is_end = isinstance(record, Cell) and record.kind == END
+            if relay is not None or is_end or self._offers.relay_count < MAX_SPARSE_COUNT:
+                self._offers.note_overheard_record(record, relay is not None, now_us)
+
+    def receive_acknowledgement(
+        self, item: Acknowledgement, reception: Reception, now_us: int
+    ) -> None:
+        relay = self.relay
+        awaited = chain(
+            self._state.unacknowledged.values(),
+            self._offers.list_records(),
+            relay.queue.list_records() + relay.acknowledgements.list_records() if relay else (),
+        )
+        for record in list_acknowledged_records(self._state.store, item, awaited):
+            self._note_echo(record, now_us)
+            if relay is not None:
+                relay.queue.note_holder(record.key, reception.origin.sender)
+                relay.acknowledgements.add_exposure(record, reception.exposure)
+
+    def spread_changes(self, now_us: int) -> None:
+        for old, new in self._state.take_changes():
+            self._repair.note_change(old, new, now_us)
+            if old is not None:
+                self._offers.remove_record(old.key)
+            if self.relay is None:
+                if new is not None and new.key in self._state.unacknowledged:
+                    self._uplink.note_own_record(new, now_us)
+            elif new is not None:
+                self.relay.push_record(new, now_us)
+            elif old is not None:
+                self.relay.queue.remove_item(old.key)
+
+    def offer_record(self, record: Record, demand: float, now_us: int) -> None:
+        """Send a record that a neighbour is shown to lack."""
+        if self.relay is not None:
+            self.relay.offer_record(record, demand, now_us)
+        else:
+            self._offers.note_lack(record, now_us)
+
+    def _is_author(self, address: int, record: Record) -> bool:
+        """The owner of a receipt is the message's sender, but its author is the recipient."""
+        if not isinstance(record, Receipt):
+            return address == record.owner
+        message = self._state.store.get_record(record.id)
+        return not isinstance(message, Message) or message.recipient in (
+            address,
+            get_name_code(self._state.directory.get_name(address)),
+        )
+
+    def _is_covered(self, record: Record) -> bool:
+        """Return whether this node holds `record`, or needs it no more than any other node does."""
+        held = self._state.store.get_record(record.key)
+        if isinstance(record, Message):
+            return isinstance(held, Message) and (held.body is not None or record.body is None)
+        return held == record or not isinstance(record, Cell)
+
+    def _correct_sender(self, record: Record, demand: float, now_us: int) -> None:
+        """Offer what supersedes a record that a neighbour still sends."""
+        store = self._state.store
+        held = store.get_record(record.key)
+        if held is not None and held.stamp > record.stamp:
+            self.offer_record(held, demand, now_us)
+        elif isinstance(record, Cell):
+            if held is not None and held != record:
+                self.offer_record(held, demand, now_us)
+        elif isinstance(record, Message) and held is None and store.is_below_ring(record):
+            self._repair.offer_ring_proof(record, demand, now_us)
+
+    def _note_echo(self, record: Record, now_us: int) -> None:
+        self._uplink.note_echo(record, now_us)
+        self._state.note_held_elsewhere(record)

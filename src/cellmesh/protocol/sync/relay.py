@@ -1,0 +1,335 @@
+"""What a relay sends in its turn: acknowledgements, liveness, pushed records, repair and rows."""
+
+from collections import deque
+
+from cellmesh.protocol.access.contention import WindowGrants
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
+from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.records import (
+    END,
+    MEMBER,
+    ROW_KINDS,
+    SITE,
+    TEXT_KINDS,
+    Cell,
+    Key,
+    Message,
+    Receipt,
+    Record,
+)
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
+from cellmesh.protocol.sync.fragments import Fragmenter
+from cellmesh.protocol.sync.framing import Frame
+from cellmesh.protocol.sync.index import list_topics
+from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.queue import FRESH_ROUNDS, GossipQueue, QueuedItem
+from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
+from cellmesh.protocol.sync.summaries import PUSH_ROUNDS
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import (
+    ALL_TOPIC,
+    CELLS_TOPIC,
+    LAST_ROWS_TOPIC,
+    ROWS_TOPIC,
+    Reservation,
+    Rows,
+    Update,
+)
+
+MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
+READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
+REQUEST_SIZE_BITS = 60
+# Exposure limits. They are tuned, not derived: journal/exposure.md has the measurements.
+MESSAGE_EXPOSURE = 3.3
+TRANSIT_EXPOSURE = 2.0  # Of a message of which this relay hears no reader, or one that was delayed.
+RECEIPT_EXPOSURE = 1.5
+OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
+CELL_EXPOSURE = 2.0
+KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5}  # Every reader must have an end within 120 s.
+END_REPEAT_INTERVAL_US = SHUTDOWN_NOTICE_US // 3  # The first sends share their losses.
+OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
+# Shares of the room that is left, while rows are due. They are also the least that repair gets.
+MAIL_ANSWER_SHARE = 0.8
+CELL_ANSWER_SHARE = 0.35
+REQUEST_SHARE = 0.4
+REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
+MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
+IDLE_SUMMARY_COUNT = 4
+OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
+
+
+class Relay:
+    def __init__(
+        self,
+        context: NodeContext,
+        grid: SlotGrid,
+        state: NodeState,
+        repair: Repair,
+        fragmenter: Fragmenter,
+        liveness: Liveness,
+        now_us: int,
+    ) -> None:
+        self._start_us = now_us
+        self._context = context
+        self._grid = grid
+        self._state = state
+        self._repair = repair
+        self._liveness = liveness
+        self._fragmenter = fragmenter
+        self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
+        self._readers: dict[int, tuple[int, int]] = {}  # By address: the boot's id, and when heard.
+        self._topics_us: dict[int, int] = {}  # When this relay last heard a reader of each.
+        self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
+        self._own_queued_us: dict[Key, int] = {}
+        self._end_repeats_us: dict[Cell, int] = {}
+        self._unsent_message_count = 0  # Those that the last turn left.
+        self.queue = GossipQueue(grid.round_us, grid.turn_interval_us)
+        self.acknowledgements = PendingAcknowledgements(state.store)
+        self.grants = WindowGrants(grid)
+        self.rows = RowSelector(context, grid, state)
+
+    def has_backlog(self) -> bool:
+        """A repeater's radios also wait for the messages that all its peers already hold."""
+        return self.queue.has_backlog() or (
+            self._context.is_repeater and self._unsent_message_count > 0
+        )
+
+    def set_peers(self, peers: set[int], relay_count: int, radio_count: int, now_us: int) -> None:
+        """On a single path, a repeater that is a peer for the first time may lack every site."""
+        self.queue.set_peers(peers, relay_count, radio_count)
+        self._liveness.relay_count = relay_count
+        self.rows.is_single_path = not self.queue.has_parallel_paths()
+        if self.rows.is_single_path and peers & self._unmet_repeaters:
+            for site in filter(None, self._state.store.cells[SITE]):
+                self.queue.push_record(site, OLD_EXPOSURE, DISTANT_PAST_US, now_us)
+        self._unmet_repeaters -= peers
+
+    def note_sender(self, sender: int, session_id: int, now_us: int) -> None:
+        """A node that has booted, or returned, may lack anything of its topics."""
+        last_session_id, heard_us = self._readers.get(sender, (None, 0))
+        self._readers[sender] = (session_id, now_us)
+        is_returned = session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
+        if is_returned:
+            self.rows.note_returned_reader(now_us)
+        if (member := self._state.directory.get_member(sender)) is None:
+            return
+        for topic in map_recipient_names(self._context.network, member):
+            self._topics_us[topic] = now_us
+            if is_returned:
+                self._repair.summarizer.note_need(topic, now_us)
+        for topic in (CELLS_TOPIC, LAST_ROWS_TOPIC, ALL_TOPIC) if is_returned else ():
+            self._repair.summarizer.note_need(topic, now_us)
+
+    def note_heard_turn(self, frame: Frame, exposure: float) -> None:
+        if self.queue.has_parallel_paths():
+            self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
+
+    def note_sent_turn(self, body: FrameBody, slot: int) -> None:
+        row_items = [item for item in body.items if isinstance(item, Rows)]
+        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
+        contents = [item.content for item in body.items if isinstance(item, Update)]
+        keys = [each.key for each in contents if isinstance(each, Record)]
+        self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
+
+    def note_peer_turns(self, received_mask: int, lost_mask: int, peer: int, slot: int) -> None:
+        """A peer that received a turn holds its records. This only ends retries: it is no proof."""
+        colour_count = self._grid.colour_count
+        first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
+        for turn, keys in self._sent_turns:
+            for key in keys if turn >= first_turn else ():
+                if received_mask >> turn % colour_count & 1:
+                    self.queue.note_holder(key, peer)
+            if turn >= first_turn and lost_mask >> turn % colour_count & 1:
+                while keys:  # Several usages report the same turn.
+                    self.queue.note_loss(keys.pop())
+
+    def push_record(self, record: Record, now_us: int) -> None:
+        """Take a record that is new to this node."""
+        store, queue = self._state.store, self.queue
+        if not (topics := list_topics(record)):
+            return
+        created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
+        settled_us = now_us + PUSH_ROUNDS * self._grid.round_us
+        for topic in (topics[0], ALL_TOPIC):
+            self._repair.summarizer.note_change(topic, settled_us)
+        limit = self._get_exposure_limit(record, now_us)
+        if isinstance(record, Receipt):
+            if isinstance(message := store.get_record(record.id), Message):
+                queue.remove_item(message.key)
+                self._repair.summarizer.note_change(message.recipient, DISTANT_PAST_US)
+        elif isinstance(record, Cell) and record.kind == END:
+            self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
+        if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:
+            # If this relay was running when it was made, its readers probably lack it too.
+            limit = TRANSIT_EXPOSURE if created_us > self._start_us else OLD_EXPOSURE
+        queue.push_record(record, limit, created_us, now_us)
+
+    def offer_record(self, record: Record, demand: float, now_us: int) -> None:
+        if isinstance(record, Cell) and record.kind in ROW_KINDS and self.rows.offer_cell(record, now_us):
+            return
+        self.queue.request_record(record, demand, now_us)
+
+    def repeat_own_records(self, now_us: int) -> None:
+        """Keep the oldest of this node's unacknowledged records queued."""
+        queued_us, self._own_queued_us = self._own_queued_us, {}
+        for key, record in list(self._state.unacknowledged.items())[:OWN_RECORD_COUNT]:
+            self._own_queued_us[key] = queued_us.get(key, now_us)
+            if now_us > self._own_queued_us[key] + self._grid.turn_interval_us:
+                self._own_queued_us[key] = now_us
+                self.queue.request_record(record, 1, now_us)
+
+    def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
+        if (address := self.grants.grant_window(slot, now_us)) is not None:
+            body.add_item(Reservation(address))
+        self._repeat_ends(now_us)
+        fresh_items, answers = self.queue.list_due_items(now_us)
+        repeats = [item for item in fresh_items if item.is_repeat] if answers else []
+        fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
+        sizes_bits = self._list_message_sizes(body, fresh_items + answers)
+        longest_bits = max(sizes_bits, default=0) + REQUEST_SIZE_BITS
+        self._liveness.add_set(body, now_us, sum(sizes_bits), longest_bits)
+        if self.queue.has_parallel_paths():
+            self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
+        overdue_bits = self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS
+        overdue_bits = min(overdue_bits, int(body.free_bits * OVERDUE_SHARE))
+        reserved_bits = overdue_bits + self.acknowledgements.count_bits(body)
+        rows, due_count = self.rows.list_rows(body.free_bits // MIN_ROW_SIZE_BITS, now_us)
+        due_bits = count_row_bits(body, rows[:due_count])
+        is_repair_first = self._context.rng.random() < REPAIR_FIRST_SHARE
+        if not is_repair_first:
+            self._add_items(body, fresh_items, reserved_bits)
+            self.acknowledgements.flush_items(body)
+        is_idle = has_spare_airtime and not answers and 2 * due_bits < body.free_bits
+        self._add_repair(body, answers, body.free_bits if is_repair_first and fresh_items else due_bits, is_idle, now_us)
+        if is_repair_first:
+            self._add_items(body, fresh_items, reserved_bits)
+            self.acknowledgements.flush_items(body)
+        self._add_items(body, repeats, overdue_bits)
+        self._unsent_message_count = sum(
+            not item.is_sent and isinstance(item.record, Message) for item in fresh_items + answers
+        )
+        self.rows.add_rows(body, rows if has_spare_airtime else rows[:due_count], slot, now_us)
+
+    def fill_window(self, body: FrameBody, now_us: int) -> bool:
+        """Return whether to send `body`. A window is contended, so that counts as no exposure."""
+        items = self.queue.list_window_items(now_us)
+        for item in items:
+            item.has_had_window = True
+            body.add_item(create_update(self._state, item.record))
+        # A frame would not shorten a backlog, and would keep this relay from receiving radios.
+        return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
+
+    def _add_repair(
+        self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
+    ) -> None:
+        """`due_bits` is the size of what waits behind. It keeps the room beyond repair's share."""
+        repair, rng = self._repair, self._context.rng
+
+        def reserve_bits(share: float) -> int:
+            return min(due_bits, int(body.free_bits * (1 - share)))
+
+        # Known differences mostly go first: finding more of them does not shorten a backlog.
+        are_answers_first = rng.random() > REPAIR_FIRST_SHARE
+        mail = [item for item in answers if not isinstance(item.record, Cell)]
+        cells = [item for item in answers if isinstance(item.record, Cell)]
+        classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
+        if rng.random() < CELL_ANSWER_SHARE:
+            classes.reverse()
+        for items, share in classes if are_answers_first else ():
+            self._add_items(body, items, reserve_bits(share), Purpose.REPAIR)
+        repair.add_requests(body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us)
+        repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
+        summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
+        repair.summarizer.add_summaries(body, self._list_topics(now_us), summary_count, min_score, now_us)
+        if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
+            repair.add_sweep(body, reserve_bits(REQUEST_SHARE))
+        for items, share in () if are_answers_first else classes:
+            self._add_items(body, items, reserve_bits(share), Purpose.REPAIR)
+
+    def _list_topics(self, now_us: int) -> list[int]:
+        """Return the topics of the readers in range. Rows are compared only while none changes."""
+        since_us = now_us - self._get_reader_timeout_us()
+        topics = [
+            topic
+            for topic, heard_us in self._topics_us.items()
+            if heard_us > since_us and self._repair.index.has_records(topic)
+        ]
+        is_quiet = now_us > self.rows.changed_us + PUSH_ROUNDS * self._grid.round_us
+        if is_quiet:
+            self._repair.summarizer.note_change(ROWS_TOPIC, self.rows.changed_us)
+        return [ALL_TOPIC, CELLS_TOPIC, ROWS_TOPIC if is_quiet else LAST_ROWS_TOPIC, *topics]
+
+    def _get_reader_timeout_us(self) -> int:
+        interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
+        return max(READER_TIMEOUT_CYCLES * interval_us, 2 * self._state.presence.catch_up_us)
+
+    def _get_exposure_limit(self, record: Record, now_us: int) -> float:
+        if isinstance(record, Cell):
+            return KIND_EXPOSURES.get(record.kind, CELL_EXPOSURE)
+        if isinstance(record, Receipt):
+            return RECEIPT_EXPOSURE
+        heard_us = self._topics_us.get(record.recipient, DISTANT_PAST_US)
+        is_transit = heard_us < now_us - self._get_reader_timeout_us()
+        if is_direct(record.recipient) and self._state.store.has_receipt(record):
+            return OLD_EXPOSURE
+        return TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
+
+    def _repeat_ends(self, now_us: int) -> None:
+        store = self._state.store
+        for end, due_us in list(self._end_repeats_us.items()):
+            created_us = store.get_created_us(end)
+            if store.get_record(end.key) != end or now_us >= created_us + SHUTDOWN_NOTICE_US:
+                del self._end_repeats_us[end]
+            elif now_us >= due_us:
+                self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
+                texts = filter(None, (store.cells[kind][end.owner] for kind in TEXT_KINDS))
+                recent = [each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000]
+                for cell in (*recent, end):
+                    self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+
+    def _list_message_sizes(self, body: FrameBody, items: list[QueuedItem]) -> list[int]:
+        """Return the bits of each message among `items`, or of enough of them to fill `body`."""
+        sizes_bits: list[int] = []
+        for item in items:
+            if isinstance(item.record, Message) and sum(sizes_bits) < body.free_bits:
+                sizes_bits.append(body.count_bits(create_update(self._state, item.record)))
+        return sizes_bits
+
+    def _add_items(
+        self,
+        body: FrameBody,
+        items: list[QueuedItem],
+        reserved_bits: int,
+        purpose: Purpose | None = None,
+    ) -> None:
+        """The first answer may use the reserve, so that a long one cannot block the queue."""
+        max_whole_bits = MAX_WHOLE_SHARE * (body.free_bits + body.writer.size_bits)
+        for index, item in enumerate(items):
+            if index and body.free_bits - reserved_bits < MIN_RECORD_SIZE_BITS:
+                break
+            update = create_update(self._state, item.record)
+            item_reserve_bits = 0 if purpose and not index else reserved_bits
+            item_purpose = None if item.is_pushed else purpose
+            if body.add_item(update, item_purpose, item_reserve_bits):
+                item.offset = 0
+                self.queue.note_send(item, 1)
+            elif body.count_bits(update) > max_whole_bits and (
+                fragment := self._fragmenter.add_fragment(
+                    body, update, item.offset, item_purpose, item_reserve_bits
+                )
+            ):
+                item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
+                self.queue.note_send(item, len(fragment.data) / fragment.size_bytes)
+
+
+def create_update(state: NodeState, record: Record) -> Update:
+    """A header needs no age, and an age is known only of the held version."""
+    held = state.store.get_record(record.key)
+    if held != record:
+        return Update(record, DISTANT_PAST_US)
+    return Update(record, state.store.get_created_us(record) + state.clock.offset_us)

@@ -1,0 +1,316 @@
+"""Repair: how a node finds what it lacks, asks for it, and answers others.
+
+1. A relay sends salted hashes of ranges of a topic (`summaries.py`).
+2. A node that wants the topic, and differs in a range, sends a salted Bloom filter of its records
+   there. If that does not fit, it asks for hashes of smaller ranges.
+3. A holder offers each record that is not in a filter. A relay that cannot explain a filter's bits
+   sends its own, so records also travel from radios to relays.
+4. A reader that knows which messages it waits for requests them by number.
+
+It cannot stall while each link delivers some frames. Records change only by exact data: nothing is
+solved for. Every topic is summarized again and again, over all its keys. Each hash and filter has
+a new salt, so no false match recurs. A range that is too large gets smaller at each step. A
+difference is dropped unrequested only after its range has changed or matched, and the next summary
+restores it. Answers wait in one FIFO queue, which has a share of the turns (`relay.py`).
+"""
+
+from collections.abc import Callable
+from functools import reduce
+from itertools import pairwise
+from typing import NamedTuple
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
+from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
+from cellmesh.protocol.sync.index import (
+    IndexEntry,
+    RecordIndex,
+    compute_digest,
+    compute_filter_bits,
+    compute_range_hash,
+    list_topics,
+    split_range,
+)
+from cellmesh.protocol.sync.summaries import PUSH_ROUNDS, Summarizer, find_settled_bound
+from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import (
+    ALL_TOPIC,
+    ROW_TOPICS,
+    Filter,
+    FrameOrigin,
+    MessageRequest,
+    Summary,
+)
+from cellmesh.protocol.wire.repair_codec import FILTER_SIZE_UNIT_BITS, MAX_FILTER_SIZE_BITS
+
+SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
+MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records,
+MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
+MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
+SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
+READERS_PER_ROUND = 50  # The readers of a topic spread their requests over time at this rate.
+MAX_RANGE_COUNT = 12  # The differences that a node keeps for one topic.
+MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
+
+
+class Reception(NamedTuple):
+    """What one received frame means to this node."""
+
+    origin: FrameOrigin
+    exposure: float  # The share of this node's readers that the frame is taken to have reached.
+    demand: float  # The exposure that an answer needs, or 0 if this node should not answer.
+
+
+class Difference(NamedTuple):
+    start: int
+    end: int
+    digest: int  # Of this node's records in the range, when it was found to differ.
+
+
+class Repair:
+    """`offer_record` gets each record, or header, that a neighbour lacks, and the demand."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        grid: SlotGrid,
+        state: NodeState,
+        offer_record: Callable[[Record, float, int], None],
+    ) -> None:
+        self._context = context
+        self._grid = grid
+        self._state = state
+        self._offer_record = offer_record
+        self._own_topics = map_recipient_names(context.network, context.member).keys()
+        self.index = RecordIndex(state)
+        self.summarizer = Summarizer(context, grid, self.index)
+        self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
+        self._topics_due_us: dict[int, int] = {}
+        self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
+        self._forwarded_requests: dict[int, MessageRequest] = {}  # Of radios, by sender.
+        self._awaited_topics: set[int] = set()  # Those of this node's last requests.
+        self.is_relay = False
+        self.has_progress = False  # A request has had an answer.
+        self.unanswered_count = 0
+
+    def note_change(self, old: Record | None, new: Record | None, now_us: int) -> None:
+        self.index.note_change(old, new)
+        if new is not None and not self._awaited_topics.isdisjoint(list_topics(new)):
+            self._awaited_topics.clear()
+            self.has_progress = True
+        if isinstance(new, Message) and new.owner != self._context.address:
+            self._plan_request(new, now_us)
+
+    def set_role(self, is_relay: bool, now_us: int) -> None:
+        """A relay wants every message, because it passes them on."""
+        is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
+        for sender in self._state.store.rings if is_new_relay else ():
+            if self._state.list_missing_numbers(sender, True):
+                self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
+
+    def get_due_us(self, is_mail_only: bool = False) -> int:
+        """Return when the next request is due."""
+        due_us = min(self._requests_due_us.values(), default=(NEVER_US,))[0]
+        for topic, topic_us in self._topics_due_us.items():
+            if topic_us < due_us and (topic >= 0 or not is_mail_only):
+                due_us = topic_us
+        return due_us
+
+    def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
+        topic, salt = item.topic, reception.origin.salt
+        if self.is_relay:
+            self.summarizer.note_heard_summary(item, reception.exposure, now_us)
+        elif topic == ALL_TOPIC or (topic >= 0 and topic not in self._own_topics):
+            return
+        differences = []
+        for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
+            digest = compute_digest(self.index.list_entries(topic, start, end))
+            if compute_range_hash(digest, salt) != value:
+                differences.append(Difference(start, end, digest))
+        if differences or not self.is_relay:  # A relay may still differ from a third one.
+            self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
+
+    def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
+        topic, start, end, size_bits, bits = item
+        origin, _, demand = reception
+        if not (self.is_relay or origin.is_turn):
+            return
+        if not size_bits:
+            if self.is_relay and self._context.rng.random() < 2 * demand:
+                self.summarizer.request_split(topic, start, end)
+            return
+        entries, own_bits = self.index.list_entries(topic, start, end), 0
+        for entry in entries:
+            own_bits |= (entry_bits := compute_filter_bits(entry, size_bits, origin.salt))
+            for record in entry.records if entry_bits & ~bits else ():
+                self._offer_record(record, demand, now_us)
+        if not self.is_relay:
+            return
+        if not origin.is_turn:
+            self.summarizer.note_need(topic, now_us)
+        if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
+            self._set_differences(topic, start, end, [], now_us)
+        elif bits & ~own_bits:
+            difference = Difference(start, end, compute_digest(entries))
+            self._set_differences(topic, start, end, [difference], now_us)
+
+    def receive_request(self, item: MessageRequest, reception: Reception, now_us: int) -> None:
+        state, (origin, _, demand) = self._state, reception
+        if origin.is_turn:
+            state.note_lacked_elsewhere(item.sender, item.numbers, now_us)
+            if self._forwarded_requests.get(item.sender) == item:
+                del self._forwarded_requests[item.sender]
+        elif not self.is_relay:
+            return
+        member = None if origin.is_turn else state.directory.get_member(origin.sender)
+        ring = sorted(state.store.rings.get(item.sender, {}).values(), key=lambda each: each.rank)
+        lacked_numbers = set(item.numbers)
+        for message in (each for each in ring if each.number in item.numbers):
+            needs_body = member is None or message.recipient in map_recipient_names(
+                self._context.network, member
+            )
+            self._offer_record(message if needs_body else message._replace(body=None), demand, now_us)
+            if message.body is not None or not needs_body:
+                lacked_numbers.discard(message.number)
+        if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
+            newest = ring[-1]
+            self.offer_ring_proof(newest._replace(number=max(lacked_numbers), body=None), demand, now_us)
+        # After a lost disk, another branch can have the same numbers, so a radio may still lack one.
+        if not origin.is_turn and (lacked_numbers or state.list_missing_numbers(item.sender, True)):
+            self._forwarded_requests[item.sender] = item
+
+    def offer_ring_proof(self, message: Message, demand: float, now_us: int) -> None:
+        """Offer the headers which show that `message` has left the ring, if it may have."""
+        ring = sorted(self._state.store.rings[message.owner].values(), key=lambda each: each.rank)
+        if is_ring_ahead(ring[-1], message):
+            ring = ring[-1:]
+        elif len(ring) < RING_SIZE or len({(each.chain_id, each.number) for each in ring}) == (
+            ring[-1].number - ring[0].number + 1
+        ) == len(ring):
+            return
+        for each in ring:
+            self._offer_record(each._replace(body=None), demand, now_us)
+
+    def add_requests(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+        """Add the requests that are due and fit, those for mail first."""
+        item_count = len(body.items)
+        for sender, item in list(self._forwarded_requests.items()):
+            if not self.is_relay or body.add_item(item, None, reserved_bits):
+                del self._forwarded_requests[sender]
+        for sender in sorted(self._requests_due_us, key=self._requests_due_us.__getitem__):
+            if self._requests_due_us[sender][0] <= now_us:
+                self._add_message_request(body, sender, reserved_bits, now_us)
+        due_us = self._topics_due_us
+        # A topic that has waited for a lap goes first, so that mail cannot starve it.
+        for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
+            if due_us[topic] <= now_us:
+                self._add_filters(body, topic, reserved_bits, now_us)
+        self.unanswered_count += len(body.items) > item_count
+
+    def add_sweep(self, body: FrameBody, reserved_bits: int) -> None:
+        """Add a filter of some range of all records, for the radios that hold what no relay does."""
+        rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
+        entries = self.index.list_entries(ALL_TOPIC, 0, end)
+        if len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
+            end = split_range(entries, 0, end, [rng.randrange(1, len(entries))])[-1] or end
+            entries = self.index.list_entries(ALL_TOPIC, 0, end)
+        start = split_range(entries, 0, end, [SWEEP_RECORD_COUNT])[-1]
+        entries = [each for each in entries if each.key >= start]
+        self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+
+    def _draw_delay_us(self, topic: int) -> int:
+        """Return how long a radio leaves a request to the topic's other readers."""
+        if self.is_relay:
+            return 0
+        network = self._context.network
+        reader_count = len(network.roster if topic < 0 else list_recipients(network, topic))
+        return round(self._context.rng.random() * reader_count / READERS_PER_ROUND * self._grid.round_us)
+
+    def _plan_request(self, message: Message, now_us: int) -> None:
+        """Each new message of a sender is progress, after which the others may be on their way."""
+        sender, round_us = message.owner, self._grid.round_us
+        if not self._state.list_missing_numbers(sender, self.is_relay):
+            if self._requests_due_us.pop(sender, None):
+                self.has_progress = True
+            return
+        due_us = now_us + round_us + self._draw_delay_us(message.recipient) // PUSH_ROUNDS
+        if (planned := self._requests_due_us.get(sender)) is not None:
+            due_us = max(min(planned[0], due_us + round_us), now_us) if planned[0] > now_us else planned[0]
+        self._requests_due_us[sender] = (due_us, 2 * round_us)
+
+    def _add_message_request(self, body: FrameBody, sender: int, reserved_bits: int, now_us: int) -> None:
+        state, grid = self._state, self._grid
+        own_numbers = state.list_missing_numbers(sender, False)
+        numbers = tuple(own_numbers or state.list_missing_numbers(sender, self.is_relay))[:RING_SIZE]
+        if not numbers:
+            del self._requests_due_us[sender]
+            return
+        while not body.add_item(MessageRequest(sender, numbers), None, reserved_bits):
+            if not (numbers := numbers[: len(numbers) // 2]):
+                return
+        if body.origin.is_turn:
+            state.note_lacked_elsewhere(sender, numbers, now_us)
+        self._awaited_topics.add(sender)
+        max_interval_us = (
+            state.presence.catch_up_us // 4
+            if own_numbers
+            else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
+        )
+        interval_us = min(2 * self._requests_due_us[sender][1], max_interval_us)
+        self._requests_due_us[sender] = (now_us + interval_us, interval_us)
+
+    def _set_differences(
+        self, topic: int, start: int, end: int, differences: list[Difference], now_us: int
+    ) -> None:
+        """Replace what is known of the keys from `start` to `end`."""
+        others = self._differences.get(topic, [])
+        others = [each for each in others if each.end <= start or each.start >= end]
+        if differences := sorted(others + differences, reverse=True)[:MAX_RANGE_COUNT]:
+            self._differences[topic] = differences
+            if topic not in self._topics_due_us:
+                self._topics_due_us[topic] = now_us + self._draw_delay_us(topic)
+        elif self._differences.pop(topic, None) is not None:
+            del self._topics_due_us[topic]
+
+    def _add_filters(self, body: FrameBody, topic: int, reserved_bits: int, now_us: int) -> None:
+        """A range that has changed is being repaired, at this node's request or at another's."""
+        index, differences = self.index, self._differences[topic]
+        differences[:] = [
+            each for each in differences if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
+        ]
+        while differences:
+            # One filter of adjacent ranges is shorter than two.
+            for count in range(len(differences), 0, -1):
+                start, end = differences[count - 1].start, differences[0].end
+                item, entries = Filter(topic, start, end, 0, 0), index.list_entries(topic, start, end)
+                if self._add_filter(body, item, entries, reserved_bits):
+                    break
+            else:
+                if len(entries) < MIN_SPLIT_COUNT or (body.items and not self.is_relay):
+                    break
+                if self.is_relay:
+                    self.summarizer.request_split(topic, start, end)
+                elif not body.add_item(item, None, reserved_bits):
+                    break
+            del differences[:count]
+            self._awaited_topics.add(topic)
+        if not differences:
+            del self._differences[topic], self._topics_due_us[topic]
+        elif topic in ROW_TOPICS and not self.is_relay:
+            self._topics_due_us[topic] = now_us + self._draw_delay_us(topic)
+
+    def _add_filter(
+        self, body: FrameBody, item: Filter, entries: list[IndexEntry], reserved_bits: int
+    ) -> bool:
+        """Add `item`, which is empty, with as many bits for `entries` as help and fit."""
+        size_bits = min(MAX_FILTER_BITS_PER_RECORD * len(entries), MAX_FILTER_SIZE_BITS)
+        size_bits = max(1, size_bits // FILTER_SIZE_UNIT_BITS) * FILTER_SIZE_UNIT_BITS
+        excess_bits = body.count_bits(item._replace(size_bits=size_bits)) + reserved_bits - body.free_bits
+        size_bits -= max(0, excess_bits) + -max(0, excess_bits) % FILTER_SIZE_UNIT_BITS
+        if size_bits < max(1, MIN_FILTER_BITS_PER_RECORD * len(entries)):
+            return False
+        bits = (compute_filter_bits(each, size_bits, body.origin.salt) for each in entries)
+        return body.add_item(item._replace(size_bits=size_bits, bits=reduce(int.__or__, bits, 0)))

@@ -1,0 +1,284 @@
+"""Bit coding of records. A field that the frame implies takes one bit."""
+
+from typing import Any, NamedTuple
+
+from cellmesh.protocol.core.recipients import (
+    FIRST_CHANNEL_CODE,
+    FIRST_HASHED_CODE,
+    list_roster_channels,
+)
+from cellmesh.protocol.core.records import (
+    CHAIN_ID_BITS,
+    END,
+    FORK,
+    IDENTITY,
+    KIND_COUNT,
+    LOSS,
+    MAX_LINK_COUNT,
+    MEMBER,
+    POSITION,
+    ROW_KINDS,
+    SECOND_MS,
+    SESSION_ID_BITS,
+    SITE,
+    TELEMETRY,
+    TEXT_HASH_BITS,
+    Cell,
+    Message,
+    Receipt,
+    Record,
+)
+from cellmesh.protocol.core.rows import TICK_MS
+from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
+from cellmesh.protocol.text import compress_text, decompress_text
+from cellmesh.protocol.values import (
+    MAX_DISPLAY_NAME_SIZE_BYTES,
+    MAX_MESSAGE_SIZE_BYTES,
+    MAX_STATUS_SIZE_BYTES,
+    MAX_TEMPERATURE_C,
+    MIN_TEMPERATURE_C,
+    pack_telemetry,
+    unpack_telemetry,
+)
+from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+
+COORDINATE_ORDER = 9
+TYPICAL_TEMPERATURE_C = 22
+NODE_KINDS = tuple(kind.value for kind in NodeKind)
+HASHED_CODE_BITS = 33
+MAX_STAMP_CODE = 1 << 50  # Of a folded difference in milliseconds.
+STAMP_ORDER = 3
+ABSOLUTE_STAMP_ORDER = 32
+NUMBER_ORDER = 2
+
+
+class RecordContext(NamedTuple):
+    sender: int
+    session_id: int
+    time_ms: int  # About the record's stamp, or 0.
+    previous: Message | None  # The preceding item of the frame.
+
+
+def write_recipient(writer: BitWriter, recipient: int) -> None:
+    if writer.write_flag(recipient < FIRST_CHANNEL_CODE):
+        writer.write_bits(recipient, ADDRESS_BITS)
+    elif recipient < FIRST_HASHED_CODE:
+        writer.write_unsigned(recipient - FIRST_CHANNEL_CODE + 1, 1)
+    else:
+        writer.write_unsigned(0, 1)
+        writer.write_bits(recipient - FIRST_HASHED_CODE, HASHED_CODE_BITS)
+
+
+def read_recipient(reader: BitReader) -> int:
+    if reader.read_flag():
+        return reader.read_bits(ADDRESS_BITS)
+    if code := reader.read_unsigned(1):
+        return FIRST_CHANNEL_CODE + code - 1
+    return FIRST_HASHED_CODE + reader.read_bits(HASHED_CODE_BITS)
+
+
+def _write_implied(writer: BitWriter, value: int, implied: int, width: int) -> None:
+    if not writer.write_flag(value == implied):
+        writer.write_bits(value, width)
+
+
+def _read_implied(reader: BitReader, implied: int, width: int) -> int:
+    value = implied if reader.read_flag() else reader.read_bits(width)
+    if value < 0:
+        raise MalformedFrameError("a fragmented record refers to its frame")
+    return value
+
+
+def _write_stamp(writer: BitWriter, stamp: int, near_ms: int, unit_ms: int = SECOND_MS) -> None:
+    order = STAMP_ORDER if near_ms else ABSOLUTE_STAMP_ORDER
+    writer.write_signed(stamp // unit_ms - near_ms // unit_ms, order)
+    if writer.write_flag(stamp % unit_ms > 0):
+        writer.write_bits(stamp % unit_ms, unit_ms.bit_length())
+
+
+def _read_stamp(reader: BitReader, near_ms: int, unit_ms: int = SECOND_MS) -> int:
+    order = STAMP_ORDER if near_ms else ABSOLUTE_STAMP_ORDER
+    count = near_ms // unit_ms + reader.read_signed(order, MAX_STAMP_CODE // unit_ms)
+    return count * unit_ms + reader.read_bits(unit_ms.bit_length() * reader.read_flag())
+
+
+def _write_text(writer: BitWriter, text: str) -> None:
+    writer.write_sized_bytes(compress_text(text))
+
+
+def _read_text(reader: BitReader, max_size_bytes: int = MAX_MESSAGE_SIZE_BYTES) -> str:
+    try:
+        text = decompress_text(reader.read_sized_bytes())
+    except ValueError as error:
+        raise MalformedFrameError(f"invalid text: {error}") from error
+    if len(text.encode()) > max_size_bytes:
+        raise MalformedFrameError(f"text exceeds max_size_bytes={max_size_bytes}")
+    return text
+
+
+def write_value(writer: BitWriter, kind: int, value: Any) -> None:
+    if kind in (POSITION, SITE):
+        writer.write_signed(value[0], COORDINATE_ORDER)
+        writer.write_signed(value[1], COORDINATE_ORDER)
+    elif kind == TELEMETRY:
+        battery_percent, temperature_c = unpack_telemetry(value)
+        writer.write_bits(battery_percent, 7)
+        writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
+    elif kind == FORK:
+        writer.write_bits(value, SESSION_ID_BITS)
+    elif kind != LOSS:
+        _write_text(writer, value)
+
+
+def read_value(reader: BitReader, kind: int) -> Any:
+    if kind in (POSITION, SITE):
+        return tuple(reader.read_signed(COORDINATE_ORDER, 1 << 30) for _ in range(2))
+    if kind == TELEMETRY:
+        battery_percent = reader.read_bits(7)
+        temperature_c = TYPICAL_TEMPERATURE_C + reader.read_signed(4)
+        if battery_percent > 100 or not MIN_TEMPERATURE_C <= temperature_c <= MAX_TEMPERATURE_C:
+            raise MalformedFrameError(f"{battery_percent=} or {temperature_c=} is out of range")
+        return pack_telemetry(battery_percent, temperature_c)
+    if kind in (FORK, LOSS):
+        return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
+    return _read_text(
+        reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
+    )
+
+
+def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
+    name, kind, channels, public_key = value
+    _write_text(writer, name)
+    writer.write_unsigned(NODE_KINDS.index(kind))
+    writer.write_bytes(public_key)
+    roster_channels = list_roster_channels(network)
+    writer.write_unsigned(len(channels), 2)
+    for channel in channels:
+        if writer.write_flag(channel in roster_channels):
+            writer.write_unsigned(roster_channels.index(channel), 2)
+        else:
+            _write_text(writer, channel)
+
+
+def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
+    name, kind = _read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
+    public_key, roster_channels = reader.read_bytes(KEY_SIZE_BYTES), list_roster_channels(network)
+    channels = tuple(
+        roster_channels[reader.read_unsigned(2, len(roster_channels) - 1)]
+        if reader.read_flag()
+        else _read_text(reader)
+        for _ in range(reader.read_unsigned(2))
+    )
+    return name, kind, channels, public_key
+
+
+def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: RecordContext) -> None:
+    _write_implied(writer, cell.owner, context.sender, ADDRESS_BITS)
+    writer.write_unsigned((cell.kind - END) % KIND_COUNT, 1)
+    _write_stamp(writer, cell.stamp, context.time_ms)
+    if cell.kind == MEMBER:
+        _write_member(writer, network, cell.value)
+    elif cell.kind == END:
+        for kind, fields in zip(ROW_KINDS, cell.value, strict=False):
+            if writer.write_flag(fields is not None):
+                _write_stamp(writer, fields[0], cell.stamp, TICK_MS)
+                write_value(writer, kind, fields[1])
+        _write_implied(writer, cell.value[-1], 0, TEXT_HASH_BITS)
+    else:
+        write_value(writer, cell.kind, cell.value)
+
+
+def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> Cell:
+    owner = _read_implied(reader, context.sender, ADDRESS_BITS)
+    kind = (reader.read_unsigned(1, KIND_COUNT - 1) + END) % KIND_COUNT
+    stamp = _read_stamp(reader, context.time_ms)
+    if kind == MEMBER:
+        return Cell(owner, kind, stamp, _read_member(reader, network))
+    if kind != END:
+        return Cell(owner, kind, stamp, read_value(reader, kind))
+    cells = [
+        (_read_stamp(reader, stamp, TICK_MS), read_value(reader, each))
+        if reader.read_flag()
+        else None
+        for each in ROW_KINDS
+    ]
+    return Cell(owner, kind, stamp, (*cells, _read_implied(reader, 0, TEXT_HASH_BITS)))
+
+
+def _write_id(writer: BitWriter, record: Message | Receipt, context: RecordContext) -> None:
+    _write_implied(writer, record.owner, context.sender, ADDRESS_BITS)
+    _write_implied(writer, record.session_id, context.session_id, SESSION_ID_BITS)
+    writer.write_unsigned(record.number - 1, NUMBER_ORDER)
+
+
+def _read_id(reader: BitReader, context: RecordContext) -> tuple[int, int, int]:
+    return (
+        _read_implied(reader, context.sender, ADDRESS_BITS),
+        _read_implied(reader, context.session_id, SESSION_ID_BITS),
+        reader.read_unsigned(NUMBER_ORDER) + 1,
+    )
+
+
+def _write_message(writer: BitWriter, message: Message, context: RecordContext) -> None:
+    previous = context.previous
+    if previous is not None and writer.write_flag(
+        (previous[:2], previous.chain_id) == (message[:2], message.chain_id)
+    ):
+        writer.write_signed(message.number - previous.number - 1)
+        _write_stamp(writer, message.stamp, previous.stamp)
+    else:
+        _write_id(writer, message, context)
+        writer.write_bits(message.chain_id, CHAIN_ID_BITS)
+        _write_stamp(writer, message.stamp, context.time_ms)
+    write_recipient(writer, message.recipient)
+    writer.write_unsigned(message.skip_count)
+    writer.write_unsigned((len(message.links) - 1) % (MAX_LINK_COUNT + 1))
+    for session_id, number in message.links:
+        _write_implied(writer, session_id, message.session_id, SESSION_ID_BITS)
+        writer.write_signed(number - (message.number - message.skip_count - 1))
+    if writer.write_flag(message.body is not None):
+        writer.write_sized_bytes(message.body or b"")
+
+
+def _read_message(reader: BitReader, context: RecordContext) -> Message:
+    if (previous := context.previous) is not None and reader.read_flag():
+        owner, session_id, chain_id = *previous[:2], previous.chain_id
+        number = previous.number + 1 + reader.read_signed()
+        stamp = _read_stamp(reader, previous.stamp)
+    else:
+        owner, session_id, number = _read_id(reader, context)
+        chain_id, stamp = reader.read_bits(CHAIN_ID_BITS), _read_stamp(reader, context.time_ms)
+    recipient, skip_count = read_recipient(reader), reader.read_unsigned(0, number - 1)
+    links = tuple(
+        (
+            _read_implied(reader, session_id, SESSION_ID_BITS),
+            number - skip_count - 1 + reader.read_signed(),
+        )
+        for _ in range((reader.read_unsigned(0, MAX_LINK_COUNT) + 1) % (MAX_LINK_COUNT + 1))
+    )
+    if any(link[1] < 1 or (link[0] == session_id and link[1] >= number) for link in links):
+        raise MalformedFrameError(f"a message of {number=} has {links=}")
+    body = reader.read_sized_bytes() if reader.read_flag() else None
+    return Message(owner, session_id, number, stamp, chain_id, recipient, skip_count, links, body)
+
+
+def write_record(
+    writer: BitWriter, network: Network, record: Record, context: RecordContext
+) -> None:
+    if isinstance(record, Cell):
+        _write_cell(writer, network, record, context)
+    elif isinstance(record, Message):
+        _write_message(writer, record, context)
+    else:
+        _write_id(writer, record, context)
+        _write_stamp(writer, record.stamp, context.time_ms)
+
+
+def read_record(
+    reader: BitReader, network: Network, record_type: type, context: RecordContext
+) -> Record:
+    if record_type is Cell:
+        return _read_cell(reader, network, context)
+    if record_type is Message:
+        return _read_message(reader, context)
+    return Receipt(*_read_id(reader, context), _read_stamp(reader, context.time_ms))
