@@ -1,5 +1,7 @@
 """False and late gone reports, on both sides of each limit. Node 0 is the owner, 1 the reader."""
 
+from dataclasses import replace
+
 import pytest
 
 
@@ -8,8 +10,16 @@ def show_owner(history):
     history.show(1, 2, history.write(0, 1, "here"))
 
 
+def is_tested_pair(violation):
+    """The other pairs make no gone reports, so theirs are missing."""
+    return violation.kind != "late_gone" or (violation.node, violation.owner) == (
+        "node-1",
+        "node-0",
+    )
+
+
 def list_kinds(history):
-    return [violation.kind for violation in history.check().violations]
+    return [each.kind for each in history.check().violations if is_tested_pair(each)]
 
 
 @pytest.mark.parametrize(
@@ -85,7 +95,7 @@ def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history
     history.add_action(600, "heal", 1)
     history.record(1, gone_s, "owner_gone", 0)
     result = history.check()
-    assert [violation.kind for violation in result.violations] == expected
+    assert [each.kind for each in result.violations if is_tested_pair(each)] == expected
     assert result.summary["shown_through_carrier_count"] == 1
 
 
@@ -142,4 +152,68 @@ def test_restored_report_must_be_on_the_readers_disk(
     history.apply(1, snapshot_s, "snapshot")
     history.restart(1, 600, disk_action)
     history.record(1, 601, "owner_gone", 0, True)
+    assert list_kinds(history) == expected
+
+
+def silence_owner(history):
+    history.add_frame(100, 0, [2])
+    history.apply(0, 102, "crash")
+
+
+@pytest.mark.parametrize(("gone_s", "is_late"), [(1130, False), (1131, True), (None, True)])
+def test_restarted_reader_that_shows_nothing_must_still_report(history, gone_s, is_late):
+    silence_owner(history)
+    history.record(2, 1000, "owner_gone", 0)
+    history.restart(1, 199)
+    if gone_s:
+        history.record(1, gone_s, "owner_gone", 0)
+    result = history.check()
+    assert [each[:3] for each in result.violations] == is_late * [
+        (1_130_000_000, "late_gone", "node-1")
+    ]
+    assert (result.summary["late_gone_count"], result.exit_status) == (is_late, is_late)
+
+
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [
+        ("withdrawn", ["late_gone"]),
+        ("withdrawn after a frame", []),
+        ("forgotten at a restart", ["late_gone"]),
+        ("restored at a restart", []),
+    ],
+)
+def test_report_must_stand_while_the_owner_is_silent(history, case, expected):
+    silence_owner(history)
+    history.record(1, 1000, "owner_gone", 0)
+    if case == "withdrawn after a frame":
+        history.boot(0, 1490)
+        history.add_frame(1499, 0, [1])
+    if "withdrawn" in case:
+        history.record(1, 1500, "gone_withdrawal", 0)
+    else:
+        history.restart(1, 1100)
+    if case == "restored at a restart":
+        history.record(1, 1101, "owner_gone", 0, True)
+    assert list_kinds(history) == expected
+
+
+@pytest.mark.parametrize(("on_roster", "expected_count"), [(True, 2), (False, 0)])
+def test_member_that_was_never_heard_must_be_reported(history, on_roster, expected_count):
+    *nodes, last = history.scenario.nodes
+    history.scenario = replace(history.scenario, nodes=(*nodes, replace(last, on_roster=on_roster)))
+    history.node_calls[2].clear()
+    violations = history.check().violations
+    assert [(each.kind, each.owner) for each in violations] == expected_count * [
+        ("late_gone", "node-2")
+    ]
+
+
+@pytest.mark.parametrize(("gone_s", "expected"), [(720, []), (721, ["late_gone"])])
+def test_shutdown_must_be_reported_by_a_reader_that_is_catching_up(history, gone_s, expected):
+    history.restart(1, 100)
+    history.apply(0, 600, "shutdown", "stop")
+    history.add_frame(601, 0, [2])
+    history.record(2, 601, "owner_gone", 0)
+    history.record(1, gone_s, "owner_gone", 0)
     assert list_kinds(history) == expected

@@ -60,7 +60,9 @@ def test_gap_notice_may_cover_numbers_that_are_not_messages(history):
     [
         ("cell", "before", True),
         ("cell", "after", False),
-        ("cell", "earlier session", False),
+        ("cell", "earlier session", True),
+        ("cell", "earlier session, before the next run", False),
+        ("cell", "session without messages", False),
         ("cell", None, False),
         ("message", None, False),
         ("lost cell", None, True),
@@ -77,6 +79,11 @@ def test_reader_that_knew_a_wiped_session_needs_a_reset_notice(
     history.restart(1, 5, "wipe" if knowledge == "lost cell" else None)
     first = send_acknowledged_message(history)
     history.add_action(15, "partition", 2)
+    if reset == "earlier session, before the next run":
+        history.notice_reset(1, 20.5, first)
+    history.restart(0, 17)
+    if reset == "session without messages":
+        history.notice_reset(1, 31, (0, history.sessions[0][1]))
     history.restart(0, 20, "wipe")
     second = history.send(0, 30, "node-1")
     if reset in ("before", "earlier session"):

@@ -33,6 +33,8 @@ CATCHING_UP_EVENTS = (
 class RecordedViews:
     def __init__(self, history):
         self._versions = VersionIndex(history)
+        columns = history.versions
+        self._labels = list(zip(columns["epoch"], columns["sequence"], strict=True))
         self._view = ReaderView(
             READER, history.read_copies(READER), self._versions, ResetIndex(history)
         )
@@ -54,7 +56,7 @@ class RecordedViews:
         )
         ranks = view.ranks[view.find_rows(get_cells(owner, ALL_KINDS), np.array(time_us))]
         return is_gone, {
-            kind: (versions.epochs[rank], versions.sequences[rank])
+            kind: self._labels[versions.version_ids[rank]]
             for kind, rank in enumerate(ranks)
             if not versions.is_missing[rank]
         }

@@ -122,6 +122,8 @@ class RandomMesh:
             builder.show(node, time_s, *(copy for copy in copies if rng.random() < 0.8))
         if rng.random() < 0.002:
             builder.record(node, time_s, "owner_gone", (node + rng.randrange(1, 6)) % 6)
+        if rng.random() < 0.001:
+            builder.record(node, time_s, "gone_withdrawal", (node + rng.randrange(1, 6)) % 6)
         for reader, message in list(self.pending):
             if reader == node and rng.random() < self.gossip_probability / 3:
                 self.pending.remove((reader, message))
@@ -144,6 +146,7 @@ def test_metrics_equal_the_reference(tmp_path, seed):
     for key in ("message_delivery_ratio", "message_on_time_ratio"):
         assert summary[key] == pytest.approx(expected.pop(key))
     assert {key: summary[key] for key in expected} == expected
+    assert summary["map_fill_s"] == reference.summarize_map_fills()
     assert summary["false_gone_count"] == reference.count_false_gone()
     late_reports = {
         (row["kind"], int(row["node"][-1]), int(row["owner"][-1]))

@@ -17,7 +17,7 @@ def list_kinds(history, losses, gone_s):
     for time_s, probability in losses.items():
         recorder.record_action(to_microseconds(time_s), "loss", (), str(probability))
     recorder.flush()
-    return [violation.kind for violation in history.check().violations]
+    return [each.kind for each in history.check().violations if each.node == "node-1"]
 
 
 @pytest.mark.parametrize(

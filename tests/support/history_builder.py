@@ -32,6 +32,7 @@ class HistoryBuilder:
         self.actions = []  # (time_s, action, nodes, value)
         self.frames = []  # (end_s, sender, receivers, accepting receivers, purpose sizes)
         self.sessions = {}  # node -> (epoch, session_id)
+        self.has_opaque_versions = False  # Then a version's fields name no session, and decrease.
         self._counter = 0
         self._contents = {}  # message -> (recipient, text)
 
@@ -61,9 +62,14 @@ class HistoryBuilder:
     def store(self, node, time_s, value, kind=STATUS, origin=None, is_synced=True):
         self._counter += 1
         copy = (node, kind, *self.sessions[node], self._counter, value)
+        if self.has_opaque_versions:
+            copy = (node, kind, *[10**6 - self._counter] * 3, value)
+        return self.store_copy(time_s, copy, origin, is_synced)
+
+    def store_copy(self, time_s, copy, origin=None, is_synced=True):
         if is_synced:
-            self.record(node, time_s, "sync", f"cell/{kind}", copy, False)
-        self.record(node, time_s, "cell_store", copy, origin)
+            self.record(copy[0], time_s, "sync", f"cell/{copy[1]}", copy, False)
+        self.record(copy[0], time_s, "cell_store", copy, origin)
         return copy
 
     def write(self, node, time_s, value, kind=STATUS, is_synced=True):
@@ -77,9 +83,9 @@ class HistoryBuilder:
     def show(self, reader, time_s, *copies):
         self.record(reader, time_s, "shown_copies", list(copies))
 
-    def send(self, node, time_s, recipient="#all", is_synced=True):
+    def send(self, node, time_s, recipient="#all", is_synced=True, number=None):
         self._counter += 1
-        message = (node, self.sessions[node][1], self._counter)
+        message = (node, self.sessions[node][1], number or self._counter)
         self._contents[message] = (recipient, f"text {self._counter}")
         self.record(node, time_s, "send", message, *self._contents[message])
         if is_synced:

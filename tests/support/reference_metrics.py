@@ -54,6 +54,7 @@ class ReferenceMetrics:
         self.propagation = Propagation(builder.scenario)
         # The state after all events of each second.
         self.boot_times, self.components, self.groups, self.shown, self.held = [], [], [], [], []
+        self.gone = []
         self.stores = defaultdict(list)  # (owner, kind) -> [(time_s, copy)]
         self.sends = []  # (time_s, sender, message or None, recipient)
         self.first_times = {}  # (event name, node, message) -> time_s
@@ -68,6 +69,7 @@ class ReferenceMetrics:
         self._boot_times, self._paused = {}, set()
         self._shown = [{} for _ in self.nodes]
         self._held = [set() for _ in self.nodes]
+        self._gone = [set() for _ in self.nodes]
         groups, blocked = [0] * len(self.nodes), set()
         for time_s in range(self.end_s):
             for node, name, arguments in calls[time_s]:
@@ -89,6 +91,7 @@ class ReferenceMetrics:
             self.boot_times.append(dict(self._boot_times))
             self.groups.append(list(groups))
             self.shown.append([dict(cells) for cells in self._shown])
+            self.gone.append([set(owners) for owners in self._gone])
             self.held.append([set(entries) for entries in self._held])
 
     def _apply_call(self, time_s, node, name, arguments):
@@ -98,7 +101,7 @@ class ReferenceMetrics:
             case "lifecycle", "crash":
                 del self._boot_times[node]
                 self._paused.discard(node)
-                self._shown[node] = {}
+                self._shown[node], self._gone[node] = {}, set()
             case "lifecycle", "pause" | "resume":
                 self._paused ^= {node}
             case "lifecycle", "wipe":
@@ -107,8 +110,12 @@ class ReferenceMetrics:
                 self.stores[copy[:2]].append((time_s, copy))
             case "shown_copies", copies:
                 self._shown[node].update({copy[:2]: copy for copy in copies})
+                self._gone[node] -= {copy[0] for copy in copies}
+            case "gone_withdrawal", owner:
+                self._gone[node].discard(owner)
             case "owner_gone", owner:
                 self._shown[node] = {k: v for k, v in self._shown[node].items() if k[0] != owner}
+                self._gone[node].add(owner)
                 self.gone_reports.append((time_s, node, owner))
             case "send", message, recipient, _:
                 self.sends.append((time_s, node, message, recipient))
@@ -208,6 +215,32 @@ class ReferenceMetrics:
         }
         return figures | {"position_error_m": summarize_values(errors_m, "p50 p95")}
 
+    def compute_map_fill(self, reader, boot_s):
+        start_s = max(boot_s, 60)
+        owners = {
+            owner
+            for owner in self.components[start_s].get(reader, set()) - {reader}
+            if boot_s <= 60 or self.boot_times[boot_s][owner] <= boot_s - 300
+        }
+        if (
+            not owners
+            or boot_s + 600 > self.end_s
+            or self.boot_times[start_s][reader] != boot_s
+            or any(len(row.get(reader, ())) < 2 for row in self.components[start_s : boot_s + 600])
+        ):
+            return []
+        for time_s in range(boot_s, self.end_s):
+            owners &= self.components[max(time_s, start_s)].get(reader, set())
+            shown_count = sum((owner, 1) in self.shown[time_s][reader] for owner in owners)
+            if owners and Fraction(shown_count, len(owners)) >= Fraction("0.95"):
+                return [time_s - boot_s]
+        return [math.inf]
+
+    def summarize_map_fills(self):
+        boots = {boot for boot_times in self.boot_times for boot in boot_times.items()}
+        fills_s = [fill_s for boot in boots for fill_s in self.compute_map_fill(*boot)]
+        return summarize_values(fills_s, "p50 p95")
+
     def compute_catch_up_delay(self, reader, message, sent_s):
         resolved_s, start_s = self.get_resolved_time(reader, message), sent_s
         for time_s in range(sent_s, self.end_s):
@@ -299,11 +332,13 @@ class ReferenceMetrics:
         heard = {(frame[0], frame[1]) for frame in self.builder.frames if frame[2]}
         reports = set()
         for owner in self.nodes:
-            heard_s = math.inf
+            heard_s, has_sent = 0, any(frame[1] == owner for frame in self.builder.frames)
             together_s, evidence_s = [0] * len(self.nodes), [0] * len(self.nodes)
             for time_s, groups in enumerate(self.groups):
                 if (time_s, owner) in heard:
                     heard_s = time_s
+                elif not has_sent and owner in self.boot_times[time_s]:
+                    heard_s = math.inf
                 evidence_s[owner] = time_s + 1
                 evidence_s = [
                     max(evidence_s[node] for node in self.nodes if groups[node] == group)
@@ -313,9 +348,16 @@ class ReferenceMetrics:
                     if groups[reader] == groups[owner]:
                         together_s[reader] = time_s + 1
                     shown_owners = [cell[0] for cell in self.shown[time_s][reader]]
-                    if reader in self.components[time_s] and owner in shown_owners:
-                        if time_s >= min(heard_s, evidence_s[reader]) + 930:
-                            reports.add(("late_gone", reader, owner))
-                        if together_s[reader] <= time_s - 930 < evidence_s[reader]:
-                            reports.add(("shown_through_carrier", reader, owner))
+                    if reader == owner or reader not in self.components[time_s]:
+                        continue
+                    is_shown = owner in shown_owners
+                    is_unreported = (
+                        owner not in self.gone[time_s][reader]
+                        and time_s >= self.boot_times[time_s][reader] + 930
+                    )
+                    is_due = time_s >= min(heard_s, evidence_s[reader]) + 930
+                    if is_due and (is_shown or is_unreported):
+                        reports.add(("late_gone", reader, owner))
+                    if is_shown and together_s[reader] <= time_s - 930 < evidence_s[reader]:
+                        reports.add(("shown_through_carrier", reader, owner))
         return reports

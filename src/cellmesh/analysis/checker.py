@@ -5,6 +5,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
 from cellmesh.analysis.checks.stuck import check_stuck_copies
@@ -17,7 +19,7 @@ from cellmesh.analysis.metrics.airtime import measure_airtime
 from cellmesh.analysis.metrics.convergence import PeriodResult
 from cellmesh.analysis.metrics.delays import measure_messages, summarize_messages
 from cellmesh.analysis.metrics.isolation import measure_isolation
-from cellmesh.analysis.metrics.percentiles import Figures, encode_figure
+from cellmesh.analysis.metrics.percentiles import Figures, Samples, encode_figure
 from cellmesh.analysis.reader_pass import ReaderPass
 from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.truth.run import Run
@@ -99,6 +101,7 @@ def check_run(
         **message_figures,
         **isolation.figures,
         **staleness.figures,
+        "map_fill_s": Samples(np.array(totals.map_fills_s)).summarize(("p50", "p95")),
         **_summarize_convergence(periods),
         **_count_violations(log),
         **airtime.figures,

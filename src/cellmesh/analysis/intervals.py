@@ -27,6 +27,14 @@ def expand_ranges(starts: Integers, counts: Integers) -> Integers:
     return values
 
 
+def find_decreases(rows: Integers, orders: Integers) -> list[tuple[int, int]]:
+    """Return (row, first row with the maximum) for each order below the maximum before it."""
+    maximums = np.maximum.accumulate(orders)
+    indexes = np.flatnonzero(orders < maximums)
+    previous_indexes = maximums.searchsorted(maximums[indexes])
+    return list(zip(rows[indexes].tolist(), rows[previous_indexes].tolist(), strict=True))
+
+
 def merge_intervals(starts_us: Integers, ends_us: Integers) -> tuple[Integers, Integers]:
     """Return the union as sorted intervals that neither overlap nor touch."""
     starts_us, ends_us = np.sort(starts_us), np.sort(ends_us)

@@ -11,6 +11,7 @@ from cellmesh.analysis.checks.stuck import list_outdated_periods
 from cellmesh.analysis.history.reading import hash_columns
 from cellmesh.analysis.intervals import NEVER_US, Integers
 from cellmesh.analysis.metrics.convergence import ReaderLags, list_quiet_periods
+from cellmesh.analysis.metrics.map_fill import measure_map_fills_s
 from cellmesh.analysis.metrics.staleness import SampleCounts, StalenessSampler
 from cellmesh.analysis.parallel import MAX_PROCESS_COUNT, map_in_processes
 from cellmesh.analysis.truth.run import Run
@@ -25,13 +26,14 @@ MIN_READERS_PER_PROCESS = 32
 class ReaderTotals:
     """The findings of consecutive readers. Lists have an entry for each reader."""
 
-    first_held_us: Integers  # By rank: when a node other than the owner first held it.
+    first_held_us: Integers  # By rank: when a node other than the owner first held its version.
     new_version_counts: Integers = field(default_factory=lambda: np.zeros(KIND_COUNT, np.int64))
     log: ViolationLog = field(default_factory=ViolationLog)
     samples: SampleCounts = field(default_factory=SampleCounts)
     outdated_periods: list[Integers] = field(default_factory=list)
     copy_digests: list[bytes] = field(default_factory=list)
     lags: list[list[ReaderLags]] = field(default_factory=list)  # Then by quiet period.
+    map_fills_s: list[float] = field(default_factory=list)  # An entry for each boot that counts.
 
     def merge(self, later: "ReaderTotals") -> None:
         np.minimum(self.first_held_us, later.first_held_us, out=self.first_held_us)
@@ -41,6 +43,7 @@ class ReaderTotals:
         self.copy_digests += later.copy_digests
         self.outdated_periods += later.outdated_periods
         self.lags += later.lags
+        self.map_fills_s += later.map_fills_s
 
 
 class ReaderPass:
@@ -62,6 +65,7 @@ class ReaderPass:
         totals, *later_totals = map_in_processes(self._process_batch, batches, job_count)
         for later in later_totals:
             totals.merge(later)
+        totals.first_held_us = totals.first_held_us[self._run.versions.first_store_ranks]
         for reader, reader_lags in enumerate(totals.lags):
             for period, lags in zip(self.periods, reader_lags, strict=True):
                 period.add_reader_lags(reader, lags)
@@ -85,8 +89,10 @@ class ReaderPass:
         totals.outdated_periods.append(list_outdated_periods(run, view, pairs.connected))
         self.sampler.sample_reader(view, pairs.settled, totals.samples)
         totals.lags.append([p.find_reader_lags(view, pairs.established) for p in self.periods])
+        totals.map_fills_s += measure_map_fills_s(run, view, pairs.connected)
         np.minimum.at(totals.first_held_us, view.held_ranks, view.held_times_us)
         # Each cell's first row is its missing rank, and every later increase is a new version.
-        is_increase = np.diff(np.maximum.accumulate(view.ranks), prepend=-1) > 0
+        first_ranks = run.versions.first_store_ranks[view.ranks]
+        is_increase = np.diff(np.maximum.accumulate(first_ranks), prepend=-1) > 0
         increase_counts = np.bincount(view.cells[is_increase] % KIND_COUNT)
         totals.new_version_counts += increase_counts - run.history.node_count

@@ -60,6 +60,7 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
         ),
         ("Position staleness (s)", _format_percentiles(positions, *staleness_names)),
         ("", _format_percentiles(positions, "moving_p95", "worst_owner_p95", "worst_reader_p95")),
+        ("Map fill (s)", _format_percentiles(summary["map_fill_s"], "p50", "p95")),
         ("Position error (m)", _format_percentiles(summary["position_error_m"], "p50", "p95")),
         *(
             (

@@ -44,7 +44,7 @@ INBOX_KINDS = {
 GONE_KINDS = {ViolationKind.FALSE_GONE, ViolationKind.LATE_GONE}
 EXPLANATIONS = {
     ViolationKind.FALSE_GONE: "False gone: a node that had been in contact was reported gone.",
-    ViolationKind.LATE_GONE: "Late gone: a node was still shown when it should have been gone.",
+    ViolationKind.LATE_GONE: "Late gone: a node was not reported gone when it should have been.",
 }
 
 PROMISE_TEXTS = {

@@ -15,7 +15,7 @@ from cellmesh.analysis.intervals import (
     expand_ranges,
 )
 from cellmesh.analysis.truth.connectivity import PairIntervals
-from cellmesh.analysis.truth.gone_reports import GoneReports
+from cellmesh.analysis.truth.gone_reports import GoneReports, GoneStates
 from cellmesh.analysis.truth.lifecycle import MAX_REPORT_DELAY_US
 from cellmesh.analysis.truth.partitions import Separations
 from cellmesh.analysis.truth.run import Run
@@ -49,12 +49,21 @@ class GoneChecker:
         history = run.history
         frames, receptions = history.frames, history.receptions
         self._reports = GoneReports(history)
+        self._states = GoneStates(history)
+        # Nodes that wrote format 1 reported only the owners that they had shown.
+        self._is_expected = np.array(
+            [
+                node.on_roster and history.manifest.format_version > 1
+                for node in history.scenario.nodes
+            ]
+        )
         frame_rows = frames["frame_id"].searchsorted(receptions["frame_id"])
         is_genuine = frames["sender"] >= 0
         is_received = is_genuine & (np.bincount(frame_rows, minlength=len(is_genuine)) > 0)
         self._unheard = self._find_unheard_intervals(
             frames["sender"][is_received], frames["end_us"][is_received]
         )
+        self._never_heard = self._find_initial_silences(is_genuine, is_received)
         # Only acceptances from an owner that some reader reports gone can matter.
         is_relevant = is_genuine & np.isin(frames["sender"], self._reports.owners)
         accepted = np.flatnonzero(receptions["is_accepted"] & is_relevant[frame_rows])
@@ -93,6 +102,17 @@ class GoneChecker:
         has_next = np.flatnonzero(heard.keys[1:] == heard.keys[:-1])
         next_heard_us[has_next] = heard.starts_us[has_next + 1]
         return heard.replace_bounds(heard.starts_us + LATEST_GONE_US, next_heard_us)
+
+    def _find_initial_silences(self, is_genuine: Booleans, is_received: Booleans) -> IntervalSet:
+        """Return when each node was not yet heard, or not yet booted if it sent no frame."""
+        history, running = self._run.history, self._run.lifecycle.running
+        senders = history.frames["sender"]
+        ends_us = np.full(history.node_count, history.end_us)
+        np.minimum.at(ends_us, running.keys, running.starts_us)
+        ends_us[senders[is_genuine]] = history.end_us
+        np.minimum.at(ends_us, senders[is_received], history.frames["end_us"][is_received])
+        owners = np.flatnonzero(ends_us > LATEST_GONE_US)
+        return IntervalSet(owners, np.full_like(owners, LATEST_GONE_US), ends_us[owners])
 
     def _find_notice_holders(self, owner: int, shutdown_us: int, is_accepted: Booleans) -> Integers:
         """Return the nodes that reported the owner gone within 120 s. `is_accepted` is by frame.
@@ -168,6 +188,7 @@ class GoneChecker:
             np.stack([spans.keys, spans.starts_us, spans.ends_us, np.full_like(spans.keys, cause)])
             for spans, cause in (
                 (self._unheard, _UNHEARD),
+                (self._never_heard, _UNHEARD),
                 (unbridged, _PARTITIONED),
                 (bridged, _BRIDGED),
             )
@@ -180,6 +201,49 @@ class GoneChecker:
             ):
                 windows.append(np.array([[owner], [deadline_us], [next_boot_us], [_SHUT_DOWN]]))
         return np.concatenate(windows, axis=1)
+
+    def _find_missing_reports(
+        self,
+        view: ReaderView,
+        owners: Integers,
+        starts_us: Integers,
+        ends_us: Integers,
+        causes: Integers,
+    ) -> dict[int, int]:
+        """Return by window the first time at which the reader's clients did not see `gone`.
+
+        A reader counts a silence from its own boot. Only the boot that could have got a shutdown
+        notice must report it. An owner that is not on the roster counts once that boot showed it.
+        """
+        lifecycle, reader = self._run.lifecycle, view.reader
+        active, gone = lifecycle.active, self._states.compute_intervals(reader)
+        unreported_us: dict[int, int] = {}
+        for row in np.flatnonzero(active.keys == reader)[::-1]:
+            boot_us = int(lifecycle.running.find_starts(reader, active.starts_us[row]))
+            first_us = np.where(
+                causes == _SHUT_DOWN,
+                np.where(boot_us <= starts_us - SHUTDOWN_NOTICE_US, starts_us, NEVER_US),
+                np.maximum(starts_us, boot_us + LATEST_GONE_US),
+            ).clip(active.starts_us[row] + MAX_REPORT_DELAY_US)
+            last_us = np.minimum(ends_us, active.ends_us[row])
+            windows = np.flatnonzero(
+                (first_us < last_us) & (causes != _BRIDGED) & (owners != reader)
+            )
+            due_owners, first_us, last_us = owners[windows], first_us[windows], last_us[windows]
+            reported_us = gone.find_starts(due_owners, first_us)
+            # A copy that was shown after the report, or without one, shows a known, live owner.
+            runs = view.find_runs(due_owners, np.maximum(reported_us, boot_us), first_us)
+            was_shown = np.zeros(len(windows), bool)
+            was_shown[runs.windows[~self._run.versions.is_missing[runs.ranks]]] = True
+            late_us = np.where(
+                was_shown, first_us, np.maximum(first_us, gone.find_ends(due_owners, first_us))
+            )
+            is_known = was_shown | (reported_us >= 0) | self._is_expected[due_owners]
+            is_late = is_known & (late_us < last_us)
+            unreported_us.update(
+                zip(windows[is_late].tolist(), late_us[is_late].tolist(), strict=True)
+            )
+        return unreported_us
 
     def _check_late_reports(
         self, view: ReaderView, pairs: PairIntervals, log: ViolationLog
@@ -200,13 +264,16 @@ class GoneChecker:
             first_shown_us.update(
                 zip(runs.windows[shown].tolist(), runs.starts_us[shown].tolist(), strict=True)
             )
+        unreported_us = self._find_missing_reports(view, owners, starts_us, ends_us, causes)
         # Overlapping causes count once.
         reported_until_us: dict[tuple[int, ViolationKind], int] = {}
-        for window, time_us in sorted(first_shown_us.items(), key=lambda item: item[::-1]):
+        late_us = unreported_us | first_shown_us
+        for window, time_us in sorted(late_us.items(), key=lambda item: item[::-1]):
             owner, cause = owners[window], causes[window]
             is_bridged = cause == _BRIDGED
             kind = ViolationKind.SHOWN_THROUGH_CARRIER if is_bridged else ViolationKind.LATE_GONE
             previous_end_us = reported_until_us.get((owner, kind), 0)
             if time_us >= previous_end_us:
-                log.add(time_us, kind, view.reader, owner, f"shown, although {_CAUSES[cause]}")
+                state = "shown" if window in first_shown_us else "not reported gone"
+                log.add(time_us, kind, view.reader, owner, f"{state}, although {_CAUSES[cause]}")
             reported_until_us[owner, kind] = max(previous_end_us, ends_us[window])

@@ -1,39 +1,35 @@
 """The exemption for order across a lost disk.
 
 Two runs of one owner that never heard of each other have no provable order. The later wall-clock
-stamp then wins if both clocks were set, and otherwise the owner's present disk. A reader that knew
-the earlier run gets a history reset notice before the next message.
+time then wins if both clocks were set, and otherwise the owner's present disk. A reader that knew
+an earlier message gets a history reset notice before the next one.
 """
 
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
 
+from cellmesh.analysis.checks.epochs import has_raised_epoch
 from cellmesh.analysis.intervals import NEVER_US, SECOND_US
 from cellmesh.analysis.truth.messages import LateDelivery, Message, ResetNotice
 from cellmesh.analysis.truth.run import Run
+from cellmesh.analysis.truth.sessions import find_session
 from cellmesh.analysis.truth.versions import KIND_COUNT
 from cellmesh.analysis.truth.views import ReaderView
 from cellmesh.analysis.violations import ViolationKind
 
-STAMP_RESOLUTION_S = 1  # Closer stamps are a tie, which either write may win.
+CLOCK_RESOLUTION_S = 1  # Closer wall-clock times are a tie, which either write may win.
 
 
-class _Write(NamedTuple):
-    session_id: int
-    time_us: int
-
-
-def _compare_stamps(run: Run, owner: int, first: _Write, second: _Write) -> bool | None:
-    """Return whether `first` may win by its stamp, or None unless both clocks were set."""
-    stamps_s = []
-    for session_id, time_us in (first, second):
-        session = run.sessions[owner].get(session_id)
+def _compare_wall_clocks(run: Run, owner: int, first_us: int, second_us: int) -> bool | None:
+    """Return whether the write at `first_us` may win, or None unless both clocks were set."""
+    readings_s = []
+    for time_us in (first_us, second_us):
+        session = find_session(run.sessions[owner], time_us)
         if session is None or session.clock_origin_s is None:
             return None
-        stamps_s.append(session.clock_origin_s + time_us / SECOND_US)
-    return stamps_s[0] > stamps_s[1] - STAMP_RESOLUTION_S
+        readings_s.append(session.clock_origin_s + time_us / SECOND_US)
+    return readings_s[0] > readings_s[1] - CLOCK_RESOLUTION_S
 
 
 def _has_inherited_write(run: Run, owner: int, write_rank: int, time_us: int) -> bool:
@@ -41,49 +37,46 @@ def _has_inherited_write(run: Run, owner: int, write_rank: int, time_us: int) ->
     return any(run.disks.is_inherited(owner, each, time_us) for each in stored_us.tolist())
 
 
-def _has_heard_of_write(run: Run, owner: int, write_rank: int, time_us: int) -> bool:
-    """Return whether the owner's disk had held the write, or an epoch raised above the write's."""
-    return _has_inherited_write(run, owner, write_rank, time_us) or any(
-        session.is_raised
-        and session.epoch > run.versions.epochs[write_rank]
-        and session.started_us > run.versions.stored_us[write_rank]
-        and run.disks.is_inherited(owner, session.started_us, time_us)
-        for session in run.sessions[owner].values()
-    )
+def is_earlier_write_winner(run: Run, rank: int, displaced_rank: int, time_us: int) -> bool:
+    """Return whether the two writes have no provable order, and the rule picks that of `rank`.
 
-
-def classify_displacement(
-    run: Run, kind: ViolationKind, republished_rank: int, displaced_rank: int
-) -> ViolationKind:
-    """Return `kind` unless the two writes have no provable order and the rule picks the earlier."""
+    It displaces the later write at `time_us`. If the owner stored it after that write, the
+    owner's choice is judged instead.
+    """
     versions = run.versions
-    owner = int(versions.cells[displaced_rank]) // KIND_COUNT
-    earlier_rank, later_rank = ranks = versions.write_ranks[[republished_rank, displaced_rank]]
-    session_ids = run.history.versions["session_id"][versions.version_ids[ranks]]
-    earlier, later = map(_Write, session_ids.tolist(), versions.stored_us[ranks].tolist())
-    republished_us = int(versions.stored_us[republished_rank])
-    # A write of the current boot is later than one of any other boot.
-    is_current_boot = later.time_us >= run.lifecycle.running.find_starts(owner, republished_us) >= 0
-    if is_current_boot or _has_heard_of_write(run, owner, earlier_rank, later.time_us):
-        return kind
-    is_winner = _compare_stamps(run, owner, earlier, later)
+    owner = int(versions.cells[rank]) // KIND_COUNT
+    earlier_rank, later_rank = ranks = versions.write_ranks[[rank, displaced_rank]]
+    earlier_us, later_us = versions.stored_us[ranks].tolist()
+    if rank > later_rank:
+        time_us = int(versions.stored_us[rank])
+        # The owner knows that a write of its current boot is later than one of any other boot.
+        if later_us >= run.lifecycle.running.find_starts(owner, time_us) >= 0:
+            return False
+    if _has_inherited_write(run, owner, earlier_rank, later_us) or has_raised_epoch(
+        run, earlier_rank, later_us
+    ):
+        return False
+    is_winner = _compare_wall_clocks(run, owner, earlier_us, later_us)
     if is_winner is None:
-        is_winner = not _has_inherited_write(run, owner, later_rank, republished_us)
-    return ViolationKind.UNORDERED_AFTER_DISK_LOSS if is_winner else kind
+        return _has_inherited_write(run, owner, earlier_rank, time_us) and not (
+            _has_inherited_write(run, owner, later_rank, time_us)
+        )
+    return is_winner
 
 
 def are_later_writes_lost(run: Run, view: ReaderView, row: int) -> bool:
     """Return whether both disks lost every shown write that is later than the one at `row`.
 
-    The owner's disk is judged at the republication, and the reader's at `row`.
+    The owner's disk is judged when it stored the earlier write again, and the reader's at `row`.
     """
     versions, rank = run.versions, view.ranks[row]
-    owner, republished_us = int(view.cells[row]) // KIND_COUNT, int(versions.stored_us[rank])
+    owner, stored_us = int(view.cells[row]) // KIND_COUNT, int(versions.stored_us[rank])
     write_ranks = versions.write_ranks[view.ranks[:row]]
     is_later = (view.cells[:row] == view.cells[row]) & (write_ranks > versions.write_ranks[rank])
     return not any(
-        run.disks.is_inherited(view.reader, shown_us, int(view.times_us[row]))
-        or _has_inherited_write(run, owner, write_rank, republished_us)
+        write_rank > rank
+        or run.disks.is_inherited(view.reader, shown_us, int(view.times_us[row]))
+        or _has_inherited_write(run, owner, write_rank, stored_us)
         for write_rank, shown_us in zip(
             write_ranks[is_later].tolist(), view.times_us[:row][is_later].tolist(), strict=True
         )
@@ -106,18 +99,15 @@ class InboxExemptions:
         if (
             resets
             and self._is_unknown_to_sender(message, later_messages)
-            and all(self._has_later_stamp(message, later) for later in later_messages)
+            and all(self._has_later_wall_clock(message, later) for later in later_messages)
         ):
             return ViolationKind.UNORDERED_AFTER_DISK_LOSS
         return ViolationKind.MESSAGE_REORDERED
 
     def is_announced(self, message: Message, resets: Iterable[ResetNotice]) -> bool:
-        """Return whether a notice stands for `message`.
-
-        It precedes all later messages, and names a session that started without `message`.
-        """
+        """Return whether a notice of the loss of `message` precedes all later messages."""
         return any(
-            reset.newest_order < message.order and self._names_later_run(reset, message)
+            reset.newest_order < message.order and self._concerns_loss(reset, message)
             for reset in resets
         )
 
@@ -136,12 +126,27 @@ class InboxExemptions:
             )
         )
 
-    def _names_later_run(self, reset: ResetNotice, message: Message) -> bool:
-        session = self._run.sessions[message.sender].get(reset.event.session_id)
-        return (
-            session is not None
-            and session.started_us > message.sent_us
+    def _concerns_loss(self, reset: ResetNotice, message: Message) -> bool:
+        """Return whether the notice names a run on either side of the loss of `message`.
+
+        That is a session that started without `message`. Once such a session exists, it may also
+        be that of a message that the reader knew, which is no older than its inbox's newest.
+        """
+        sessions = self._run.sessions[message.sender]
+        later_ids = {
+            session_id
+            for session_id, session in sessions.items()
+            if message.sent_us < session.started_us <= reset.event.time_us
             and not self._is_inherited(message, session.started_us)
+        }
+        return reset.event.session_id in later_ids or (
+            bool(later_ids)
+            and any(
+                each.order >= reset.newest_order
+                and each.sent_us <= reset.event.time_us
+                and (each.order >= message.order or message.knows_message(each))
+                for each in self._run.ledger.by_session[message.sender, reset.event.session_id]
+            )
         )
 
     def _list_unannounced(self, delivery: LateDelivery) -> list[Message]:
@@ -149,7 +154,7 @@ class InboxExemptions:
         orders = (
             reset.newest_order
             for reset in delivery.resets
-            if self._names_later_run(reset, delivery.message)
+            if self._concerns_loss(reset, delivery.message)
         )
         last_order, messages = min(orders, default=-1), delivery.later_messages
         return [message for message in messages if message.order <= last_order] or messages
@@ -163,14 +168,12 @@ class InboxExemptions:
     def _is_unknown_to_sender(self, message: Message, later_messages: list[Message]) -> bool:
         """Return whether a lost disk hid `message` from its sender at each of the later sends."""
         return not any(
-            self._is_inherited(message, later.sent_us)
-            or later.known_predecessors >> message.order & 1
+            self._is_inherited(message, later.sent_us) or later.knows_message(message)
             for later in later_messages
         )
 
-    def _has_later_stamp(self, message: Message, other: Message) -> bool:
-        first, second = (_Write(each.session_id, each.sent_us) for each in (message, other))
-        return bool(_compare_stamps(self._run, message.sender, first, second))
+    def _has_later_wall_clock(self, message: Message, other: Message) -> bool:
+        return bool(_compare_wall_clocks(self._run, message.sender, message.sent_us, other.sent_us))
 
     def _knows_lost_run(
         self, reader: int, time_us: int, sender: int, before_loss_us: int, after_loss_us: int

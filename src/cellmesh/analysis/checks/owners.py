@@ -1,12 +1,14 @@
 """Promises 1 and 2 at the owner of a latest-value cell: what it stores and acknowledges."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import groupby, pairwise
+from itertools import groupby
 from operator import attrgetter
 
 import numpy as np
 
-from cellmesh.analysis.checks.lost_disk import classify_displacement
+from cellmesh.analysis.checks.epochs import check_owner_epochs
+from cellmesh.analysis.checks.lost_disk import is_earlier_write_winner
 from cellmesh.analysis.history.reading import NULL, Event
 from cellmesh.analysis.history.schema import IDENTITY, POSITION, EventType
 from cellmesh.analysis.intervals import Integers
@@ -21,22 +23,32 @@ _LOST = ViolationKind.ACKNOWLEDGED_WRITE_LOST
 
 def check_owners(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
     """`first_held_us[rank]` is when a node other than the owner first held that version."""
-    _check_sessions(run, log)
+    check_owner_epochs(run, log)
     _check_stored_versions(run, log)
     _check_writes(run, log)
     _check_disks(run, first_held_us, log)
 
 
-def _check_sessions(run: Run, log: ViolationLog) -> None:
-    starts = run.history.iterate_events(EventType.SESSION_STARTED)
-    for previous, event in pairwise(starts):
+def _iterate_reused_versions(run: Run) -> Iterator[tuple[int, str]]:
+    """Yield (rank, cause) for each store under the fields of another value, or of a known write."""
+    versions, columns = run.versions, run.history.versions
+    ranks = np.sort(versions.first_ranks[versions.first_ranks != NULL])
+    ids = versions.version_ids[ranks]
+    keys = np.stack(
+        [versions.cells[ranks], *(columns[n][ids] for n in ("epoch", "session_id", "sequence"))]
+    )
+    order = np.lexsort(keys)
+    for rank in ranks[order[1:]][~np.diff(keys[:, order]).any(axis=0)].tolist():
+        yield rank, "which names two values"
+    for earlier_rank in np.flatnonzero(versions.next_ranks).tolist():
+        rank = int(versions.next_ranks[earlier_rank])
+        owner = int(versions.cells[rank]) // KIND_COUNT
         if (
-            previous.node == event.node
-            and event.epoch <= previous.epoch
-            and not run.disks.has_lost_disk(event.node, previous.time_us, event.time_us)
+            versions.origin_version_ids[rank] == NULL
+            and rank > earlier_rank + 1
+            and run.disks.is_inherited(owner, *versions.stored_us[[earlier_rank, rank]].tolist())
         ):
-            detail = f"opens epoch={event.epoch} after epoch={previous.epoch} on the same disk"
-            log.add(event.time_us, ViolationKind.EPOCH_NOT_RAISED, event.node, event.node, detail)
+            yield rank, "which names an earlier write on the same disk"
 
 
 def _check_stored_versions(run: Run, log: ViolationLog) -> None:
@@ -47,16 +59,8 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
         detail = f"stores {versions.describe_rank(rank)}, {cause}"
         log.add(versions.stored_us[rank], kind, owner, owner, detail)
 
-    has_predecessor = ~versions.is_missing[1:] & ~versions.is_missing[:-1]
-    is_reused = (np.diff(versions.session_orders) == 0) & (np.diff(versions.sequences) == 0)
-    for rank in np.flatnonzero(has_predecessor & is_reused).tolist():
-        report_rank(ViolationKind.VERSION_REUSED, rank + 1, "which names two values")
-    for rank in np.flatnonzero(
-        has_predecessor & ~is_reused & (np.diff(versions.stored_us) < 0)
-    ).tolist():
-        cause = f"after {versions.describe_rank(rank + 1)}"
-        report_rank(ViolationKind.VERSION_REGRESSION, rank, cause)
-
+    for rank, cause in _iterate_reused_versions(run):
+        report_rank(ViolationKind.VERSION_REUSED, rank, cause)
     is_republished = versions.origin_version_ids != NULL
     for rank in np.flatnonzero(is_republished).tolist():
         origin_id = versions.origin_version_ids[rank]
@@ -73,7 +77,7 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
     for rank in np.flatnonzero(
         ~is_explained & ~np.isin(versions.version_ids, written_ids)
     ).tolist():
-        # A node that raises its epoch stores its current value again, without an origin.
+        # A node may store its current value again without an origin, as format 1 records it.
         previous_id, version_id = versions.version_ids[rank - 1 : rank + 1]
         if previous_id == NULL or versions.get_value(previous_id) != versions.get_value(version_id):
             report_rank(ViolationKind.UNWRITTEN_VALUE, rank, "which no client wrote")
@@ -91,7 +95,7 @@ def _check_writes(run: Run, log: ViolationLog) -> None:
         detail = f"a write returns {versions.describe_version(version_ids[index])}, {cause}"
         log.add(times_us[index], kind, nodes[index], nodes[index], detail)
 
-    ranks = versions.ranks[version_ids]
+    ranks = versions.find_ranks(version_ids, times_us)
     is_current = (versions.stored_us[ranks] <= times_us) & (
         times_us <= versions.superseded_us[ranks]
     )
@@ -149,31 +153,45 @@ class _DiskChecker:
         self._run = run
         self._versions = run.versions
         self._log = log
-        self._ranks: list[int] = run.versions.ranks.tolist()
+        events = run.history.events
+        rows = np.flatnonzero(events["version_id"] != NULL)
+        version_ids, times_us = events["version_id"][rows], events["time_us"][rows]
+        self._ranks: dict[tuple[int, int], int] = dict(  # By (version id, time of an event).
+            zip(
+                zip(version_ids.tolist(), times_us.tolist(), strict=True),
+                run.versions.find_ranks(version_ids, times_us).tolist(),
+                strict=True,
+            )
+        )
+        self._version_ids: list[int] = run.versions.version_ids.tolist()
         self._cells: list[int] = run.versions.cells.tolist()
         self._write_ranks: list[int] = run.versions.write_ranks.tolist()
         self._first_held_us: list[int] = first_held_us.tolist()
 
     def check_node(self, events: list[Event]) -> None:
         disk, snapshot = _Disk(), _Disk()
-        synced_ranks: set[int] = set()
+        synced_ids: set[int] = set()
         for event in events:
-            rank = NULL if event.version_id == NULL else self._ranks[event.version_id]
+            rank = self._ranks.get((event.version_id, event.time_us), NULL)
             match event.type:
                 case EventType.CELL_SYNCED if rank != NULL:
                     disk.records[event.key] = rank
-                    synced_ranks.add(rank)
+                    synced_ids.add(event.version_id)
                 case EventType.CELL_SYNCED | EventType.CELL_EVICTED:
                     disk.records.pop(event.key, None)
                 case EventType.CELL_STORED if rank != NULL:
                     acknowledged_rank = disk.acknowledged.get(self._cells[rank], rank)
                     if self._write_ranks[rank] < self._write_ranks[acknowledged_rank]:
-                        kind = classify_displacement(self._run, _LOST, rank, acknowledged_rank)
+                        kind = _LOST
+                        if is_earlier_write_winner(
+                            self._run, rank, acknowledged_rank, event.time_us
+                        ):
+                            kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS
                         cause = f"is replaced by the older {self._versions.describe_rank(rank)}"
                         self._report_loss(disk, event.time_us, kind, acknowledged_rank, cause)
                 case EventType.CELL_ACKNOWLEDGED:
-                    self._check_acknowledgement(event, rank, synced_ranks)
-                    if rank in synced_ranks:
+                    self._check_acknowledgement(event, rank, synced_ids)
+                    if event.version_id in synced_ids:
                         cell = self._cells[rank]
                         disk.acknowledged[cell] = max(rank, disk.acknowledged.get(cell, rank))
                 case EventType.CRASH | EventType.STOP:
@@ -182,11 +200,11 @@ class _DiskChecker:
                     snapshot = disk.copy()
                 case EventType.WIPE | EventType.RESTORE:
                     disk = _Disk() if event.type is EventType.WIPE else snapshot.copy()
-                    synced_ranks = set(disk.records.values())
+                    synced_ids = {self._version_ids[each] for each in disk.records.values()}
         self._check_durability(disk, self._run.history.end_us)
 
-    def _check_acknowledgement(self, event: Event, rank: int, synced_ranks: set[int]) -> None:
-        if rank not in synced_ranks:
+    def _check_acknowledgement(self, event: Event, rank: int, synced_ids: set[int]) -> None:
+        if event.version_id not in synced_ids:
             kind = ViolationKind.ACK_WITHOUT_OWNER_COPY
         elif self._first_held_us[rank] > event.time_us:
             kind = ViolationKind.ACK_WITHOUT_SECOND_HOLDER

@@ -38,7 +38,7 @@ def check_stuck_copies(
 ) -> None:
     """Report the longest stuck copy of each reader and owner.
 
-    Only versions of the owner's current boot count as newer, because others may be lost. An
+    Only versions stored since the owner last lost a disk count as newer: others may be lost. An
     outdated copy is stuck from when another reader holds one; a missing copy, as of an owner that
     stays gone, from when the owner stores one.
     """
@@ -53,8 +53,8 @@ def check_stuck_copies(
     for reader, (ranks, starts_us, ends_us) in enumerate(periods_by_reader):
         cells = versions.cells[ranks]
         owners = cells // KIND_COUNT
-        boot_keys = combine_keys(cells, run.lifecycle.running.find_starts(owners, starts_us))
-        newer_ranks = np.maximum(ranks + 1, store_keys.searchsorted(boot_keys))
+        loss_keys = combine_keys(cells, run.disks.find_last_losses_us(owners, starts_us))
+        newer_ranks = np.maximum(ranks + 1, store_keys.searchsorted(loss_keys))
         available_us = np.where(
             versions.is_missing[ranks], stored_us[newer_ranks], spread_us[newer_ranks]
         )

@@ -3,8 +3,11 @@
 from bisect import bisect_left, bisect_right
 from typing import NamedTuple
 
+import numpy as np
+
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
+from cellmesh.analysis.intervals import NEVER_US, Integers, combine_keys
 
 
 class _Image(NamedTuple):
@@ -29,6 +32,15 @@ class DiskLineage:
                 is_wipe = event.type is EventType.WIPE
                 self.loss_times_us[node].append(event.time_us)
                 self._images[node].append(_EMPTY_IMAGE if is_wipe else snapshots[node])
+        self._loss_keys = np.concatenate(
+            [combine_keys(node, [0, *times_us]) for node, times_us in enumerate(self.loss_times_us)]
+        )
+
+    def find_last_losses_us(self, nodes: Integers, times_us: Integers) -> Integers:
+        """Return each node's last wipe or restore by each time, or 0."""
+        indexes = self._loss_keys.searchsorted(combine_keys(nodes, times_us), "right") - 1
+        losses_us: Integers = self._loss_keys[indexes] & NEVER_US
+        return losses_us
 
     def has_lost_disk(self, node: int, start_us: int, end_us: int) -> bool:
         return any(start_us <= time_us <= end_us for time_us in self.loss_times_us[node])

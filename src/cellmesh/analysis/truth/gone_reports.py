@@ -4,8 +4,40 @@ import numpy as np
 
 from cellmesh.analysis.history.reading import EVENT_TYPES, History
 from cellmesh.analysis.history.schema import EventType
-from cellmesh.analysis.intervals import Booleans, Integers
+from cellmesh.analysis.intervals import NEVER_US, Booleans, Integers, IntervalSet
 from cellmesh.analysis.truth.views import ReaderView
+
+
+class GoneStates:
+    """When each reader called an owner gone: from a report to its withdrawal or the next boot."""
+
+    def __init__(self, history: History) -> None:
+        events = history.events
+        rows = history.find_events(EventType.OWNER_GONE, EventType.GONE_WITHDRAWN, EventType.BOOT)
+        self._readers, self._owners, self._times_us = (
+            events[name][rows].astype(np.int64) for name in ("node", "owner", "time_us")
+        )
+        self._is_report = np.isin(rows, history.find_events(EventType.OWNER_GONE))
+
+    def compute_intervals(self, reader: int) -> IntervalSet:
+        """Return an interval for each report, with the owner as the key. They may overlap."""
+        rows = np.arange(*self._readers.searchsorted([reader, reader + 1]))
+        boot_rows = rows[self._owners[rows] < 0]
+        rows = rows[self._owners[rows].argsort(kind="stable")]
+        reports, withdrawals = rows[self._is_report[rows]], rows[~self._is_report[rows]]
+        row_count = len(self._owners)
+        keys = np.append(
+            self._owners[withdrawals] * row_count + withdrawals, np.iinfo(np.int64).max
+        )
+        offsets = self._owners[reports] * row_count
+        end_rows = np.minimum(
+            keys[keys.searchsorted(offsets + reports)] - offsets,
+            np.append(boot_rows, row_count)[boot_rows.searchsorted(reports)],
+        )
+        ends_us = np.where(
+            end_rows < row_count, self._times_us.take(end_rows, mode="clip"), NEVER_US
+        )
+        return IntervalSet(self._owners[reports], self._times_us[reports], ends_us)
 
 
 class GoneReports:

@@ -40,6 +40,10 @@ class Message:
     def is_refused(self) -> bool:
         return self.session_id == NULL
 
+    def knows_message(self, other: "Message") -> bool:
+        """Return whether the sender's disk knew of its `other` message at this send."""
+        return bool(self.known_predecessors >> other.order & 1)
+
     def get_first_held_us(self, node: int) -> int:
         return self.holdings[node][0][0] if node in self.holdings else NEVER_US
 
@@ -107,7 +111,7 @@ class MessageLedger:
         self.late_deliveries: list[LateDelivery] = []
         # By (reader, sender), in order.
         self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
-        self._by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
+        self.by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
         disk_events = history.iterate_events(
             EventType.MESSAGE_SENT,
@@ -139,22 +143,37 @@ class MessageLedger:
 
     def list_noticed_messages(self, notice: Event) -> list[Message]:
         """Return the messages in a gap notice's range that are addressed to its reader."""
-        messages = self._by_session.get((notice.owner, notice.session_id), [])
+        session_messages = self.by_session.get((notice.owner, notice.session_id), [])
         get_number = attrgetter("number")
-        first_index = bisect_left(messages, notice.number, key=get_number)
-        end_index = bisect_right(messages, notice.last_number, key=get_number)
-        messages = messages[first_index:end_index]
-        if notice.number == 0 and messages:  # It includes the predecessors of the session's start.
-            messages += [
-                message
-                for message in self.messages
-                if message.sender == notice.owner
-                and messages[0].known_predecessors >> message.order & 1
-            ]
+        first_index = bisect_left(session_messages, notice.number, key=get_number)
+        end_index = bisect_right(session_messages, notice.last_number, key=get_number)
+        messages = session_messages[first_index:end_index]
+        if notice.number == 0 and session_messages:
+            messages += self._list_predecessors(session_messages[0], notice.last_number)
         return [
             message
             for message in messages
             if message.is_addressed_to(notice.node) and message.sent_us <= notice.time_us
+        ]
+
+    def _list_predecessors(self, first: Message, last_number: int) -> list[Message]:
+        """Return what a range from 0 to `last_number` covers before the session's `first` message.
+
+        A sender that continued its numbers from a header knew the lower ones without holding them.
+        """
+        earlier = [
+            message
+            for message in self.messages
+            if message.sender == first.sender
+            and message.order < first.order
+            and not message.is_refused
+        ]
+        is_continued = any(message.number == first.number - 1 for message in earlier)
+        return [
+            message
+            for message in earlier
+            if (first.knows_message(message) and first.number - 1 <= last_number)
+            or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
 
     def _read_sends(self, history: History) -> None:
@@ -181,8 +200,8 @@ class MessageLedger:
                 key = (event.node, event.session_id, event.number)
                 if self.by_key.setdefault(key, message) is not message:
                     self.reused_keys.append(message)
-                self._by_session[key[:2]].append(message)
-        for messages in self._by_session.values():
+                self.by_session[key[:2]].append(message)
+        for messages in self.by_session.values():
             messages.sort(key=attrgetter("number"))
 
 

@@ -36,3 +36,8 @@ def index_sessions(history: History) -> defaultdict[int, dict[int, Session]]:
             sessions[event.node].setdefault(event.session_id, session)
             is_raised = True
     return sessions
+
+
+def find_session(sessions: dict[int, Session], time_us: int) -> Session | None:
+    """Return the last of one node's `sessions` that started by `time_us`."""
+    return next((each for each in reversed(sessions.values()) if each.started_us <= time_us), None)

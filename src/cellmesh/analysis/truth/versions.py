@@ -1,9 +1,9 @@
-"""The versions that the owners stored, in their true order."""
+"""The versions that the owners stored, in true time order. A version's fields are opaque."""
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellmesh.analysis.history.reading import NULL, History
+from cellmesh.analysis.history.reading import EVENT_TYPES, NULL, History
 from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
 from cellmesh.analysis.intervals import NEVER_US, Floats, Integers
 
@@ -22,70 +22,118 @@ def decode_positions(values: Integers) -> tuple[Floats, Floats]:
     return (values >> 32) / UNITS_PER_DEGREE - 90, (values & 0xFFFFFFFF) / UNITS_PER_DEGREE - 180
 
 
-class VersionIndex:
-    """Ranks number the stored versions by (cell, true session order, sequence).
+def _list_restored_versions(history: History) -> list[tuple[int, int]]:
+    """Return (event row, version id) for each version that a restored disk made current again.
 
-    Each cell has one more rank, below those of its versions, for a missing copy. `ranks` is
+    The row is the next session's start. A version that the boot replaced at once is left out.
+    """
+    events, kinds = history.events, history.versions["kind"]
+    rows = history.find_events(
+        EventType.CELL_SYNCED,
+        EventType.SESSION_STARTED,
+        EventType.WIPE,
+        EventType.SNAPSHOT,
+        EventType.RESTORE,
+    )
+    nodes, restored = events["node"][rows], []
+    for node in np.unique(events["node"][history.find_events(EventType.RESTORE)]):
+        disk: dict[int, tuple[int, int]] = {}  # (sync time, version id) by kind.
+        snapshot, is_restored = {}, False
+        for row in rows[nodes == node].tolist():
+            time_us, version_id = events["time_us"][row], events["version_id"][row]
+            match EVENT_TYPES[events["type"][row]]:
+                case EventType.CELL_SYNCED:
+                    disk[kinds[version_id]] = (time_us, version_id)
+                case EventType.SNAPSHOT:
+                    snapshot = dict(disk)
+                case EventType.WIPE:
+                    disk = {}
+                case EventType.RESTORE:
+                    disk, is_restored = dict(snapshot), True
+                case EventType.SESSION_STARTED if is_restored:
+                    restored += [(row, each) for us, each in disk.values() if us < time_us]
+                    is_restored = False
+    return restored
+
+
+def _list_stores(history: History) -> Integers:
+    """Return the columns (event row, version id, origin's version id) of the owners' stores."""
+    events, columns = history.events, history.versions
+    rows = history.find_events(EventType.CELL_STORED)
+    restored = np.array(_list_restored_versions(history), np.int64).reshape(-1, 2).T
+    stores: Integers = np.hstack(
+        [[rows, events["version_id"][rows], events["origin_version_id"][rows]], restored[[0, 1, 1]]]
+    )
+    is_own = columns["owner"][stores[1]] == events["node"][stores[0]]
+    return stores[:, is_own & (columns["kind"][stores[1]].astype(np.uint8) < KIND_COUNT)]
+
+
+class VersionIndex:
+    """Ranks number the stores of each cell in the order in which its owner made them.
+
+    A version has several ranks if it became current again after a lost disk: it was restored,
+    adopted from the mesh, or written again. `write_ranks` holds the rank of the client write
+    behind each store, and so orders the versions by true write time.
+
+    Each cell has one more rank, below those of its stores, for a missing copy. `first_ranks` is
     indexed by version id and is `NULL` for a version that its owner never stored. `missing_ranks`
     is indexed by cell. All other arrays are indexed by rank.
     """
 
     def __init__(self, history: History) -> None:
         self._columns = columns = history.versions
-        events = history.events
         cell_count = history.node_count * KIND_COUNT
-        rows = history.find_events(EventType.CELL_STORED)
-        stored_ids = events["version_id"][rows]
-        rows = rows[
-            (columns["owner"][stored_ids] == events["node"][rows])
-            & (columns["kind"][stored_ids].astype(np.uint8) < KIND_COUNT)
-        ]
-        stored_ids, first_indexes = np.unique(events["version_id"][rows], return_index=True)
-        rows = rows[first_indexes]
+        rows, stored_ids, origin_ids = _list_stores(history)
+        cells = get_cells(columns["owner"][stored_ids], columns["kind"][stored_ids])
+        cells = np.append(cells, np.arange(cell_count))
+        order = np.lexsort((np.append(rows, np.full(cell_count, NULL)), cells))
 
-        session_rows: dict[tuple[int, int], int] = {}
-        for index, event in enumerate(history.iterate_events(EventType.SESSION_STARTED)):
-            session_rows.setdefault((event.node, event.session_id), index)
-        owners = columns["owner"][stored_ids]
-        sessions = zip(owners.tolist(), columns["session_id"][stored_ids].tolist(), strict=True)
-        session_orders = np.array([session_rows.get(s, NULL) for s in sessions], np.int64)
+        def sort_stores(values: ArrayLike, missing_value: int) -> Integers:
+            column = np.append(np.asarray(values, np.int64), np.full(cell_count, missing_value))
+            return column[order]
 
-        def append_missing(values: ArrayLike, missing_value: ArrayLike) -> Integers:
-            return np.append(np.asarray(values, np.int64), np.full(cell_count, missing_value))
-
-        cells = append_missing(
-            get_cells(owners, columns["kind"][stored_ids]), np.arange(cell_count)
-        )
-        session_orders = append_missing(session_orders, NULL - 1)
-        sequences = append_missing(columns["sequence"][stored_ids], NULL)
-        order = np.lexsort((sequences, session_orders, cells))
         self.cells: Integers = cells[order]
-        self.session_orders: Integers = session_orders[order]  # `NULL` if it never started.
-        self.sequences: Integers = sequences[order]
-        self.epochs: Integers = append_missing(columns["epoch"][stored_ids], NULL)[order]
-        self.version_ids: Integers = append_missing(stored_ids, NULL)[order]
-        self.stored_us: Integers = append_missing(events["time_us"][rows], NEVER_US)[order]
-        self.origin_version_ids = append_missing(events["origin_version_id"][rows], NULL)[order]
+        self.version_ids = sort_stores(stored_ids, NULL)
+        self.origin_version_ids = sort_stores(origin_ids, NULL)
+        self.stored_us = sort_stores(history.events["time_us"][rows], NEVER_US)
+        session_rows = history.find_events(EventType.SESSION_STARTED)
+        self.session_orders = sort_stores(session_rows.searchsorted(rows, "right"), NULL)
         self.is_missing = self.version_ids == NULL
         self.missing_ranks: Integers = np.flatnonzero(self.is_missing)
-        stored_ranks = np.flatnonzero(~self.is_missing)
-        self.ranks: Integers = np.full(len(columns["owner"]), NULL)
-        self.ranks[self.version_ids[stored_ranks]] = stored_ranks
-        # A missing rank separates the cells, so the last version of a cell is never superseded.
+        # A missing rank separates the cells, so the last store of a cell is never superseded.
         self.superseded_us: Integers = np.append(self.stored_us[1:], NEVER_US)
+
+        ranks = np.flatnonzero(~self.is_missing)
+        ranks = ranks[self.version_ids[ranks].argsort(kind="stable")]
+        is_repeated = np.diff(self.version_ids[ranks], prepend=NULL) == 0
+        self.first_ranks: Integers = np.full(len(columns["owner"]), NULL)
+        self.first_ranks[self.version_ids[ranks[~is_repeated]]] = ranks[~is_repeated]
+        self.first_store_ranks: Integers = np.arange(len(cells))  # Of the same version.
+        self.first_store_ranks[ranks] = self.first_ranks[self.version_ids[ranks]]
+        # The next store of the same version, or else rank 0, which is never stored.
+        self.next_ranks: Integers = np.zeros(len(cells), np.int64)
+        self.next_ranks[ranks[np.flatnonzero(is_repeated) - 1]] = ranks[is_repeated]
+        self.repeated_us: Integers = self.stored_us[self.next_ranks]
         self.write_ranks = self._find_write_ranks()
 
     def _find_write_ranks(self) -> Integers:
-        """Return the rank at which each version's value was first written."""
         write_ranks = np.arange(len(self.cells))
         for rank in np.flatnonzero(self.origin_version_ids != NULL).tolist():
-            origin_rank = self.ranks[self.origin_version_ids[rank]]
-            if self.missing_ranks[self.cells[rank]] < origin_rank < rank:
+            origin_rank = self.first_ranks[self.origin_version_ids[rank]]
+            while self.missing_ranks[self.cells[rank]] < origin_rank < rank:
                 write_ranks[rank] = write_ranks[origin_rank]
+                origin_rank = self.next_ranks[origin_rank]
         return write_ranks
 
+    def find_ranks(self, version_ids: Integers, times_us: Integers) -> Integers:
+        """Return each version's last store by each time, or else its first, or `NULL`."""
+        ranks = self.first_ranks[version_ids]
+        while (is_repeated := (self.repeated_us[ranks] <= times_us) & (ranks != NULL)).any():
+            ranks[is_repeated] = self.next_ranks[ranks[is_repeated]]
+        return ranks
+
     def find_current_ranks(self, time_us: int) -> Integers:
-        """Return the rank of each cell's newest version that was stored by `time_us`."""
+        """Return the rank of each cell's last store by `time_us`."""
         ranks = np.arange(len(self.cells))
         ranks[~self.is_missing & (self.stored_us > time_us)] = 0
         current_ranks: Integers = np.maximum.reduceat(ranks, self.missing_ranks)

@@ -57,7 +57,8 @@ class ResetIndex:
 class ReaderView:
     """Each change of a shown cell, sorted by cell and then in order. Every cell has a row at 0.
 
-    Copies that their owner had not stored are left out.
+    Copies that their owner had not stored are left out. When the owner stores a shown version
+    again, the view gets a row with the new rank. `is_recorded` is false for such a row.
     """
 
     def __init__(
@@ -65,13 +66,13 @@ class ReaderView:
     ) -> None:
         self.reader = reader
         self._is_missing = versions.is_missing
-        ranks = versions.ranks[copies["version_id"]]
+        ranks = versions.find_ranks(copies["version_id"], copies["time_us"])
         cells = versions.cells[ranks]
         self.is_stored_copy: Booleans = (ranks != NULL) & (
             versions.stored_us[ranks] <= copies["time_us"]
         )
         is_foreign = self.is_stored_copy & (cells // KIND_COUNT != reader)
-        self.held_ranks: Integers = ranks[is_foreign]
+        self.held_ranks: Integers = versions.first_store_ranks[ranks[is_foreign]]
         self.held_times_us: Integers = copies["time_us"][is_foreign]
         shown_rows = np.flatnonzero(is_foreign & copies["is_shown"])
         reset_cells, reset_times_us, copy_row_counts = resets.list_resets(reader)
@@ -88,9 +89,21 @@ class ReaderView:
             sources
         ]
         self.times_us: Integers = np.append(copies["time_us"][shown_rows], reset_times_us)[sources]
+        self.is_recorded: Booleans = np.ones(len(sources), bool)
+        self._ends_us = self._compute_ends_us()
+        while len(rows := np.flatnonzero(versions.repeated_us[self.ranks] < self._ends_us)):
+            ranks = versions.next_ranks[self.ranks[rows]]
+            self.cells = np.insert(self.cells, rows + 1, self.cells[rows])
+            self.ranks = np.insert(self.ranks, rows + 1, ranks)
+            self.times_us = np.insert(self.times_us, rows + 1, versions.stored_us[ranks])
+            self.is_recorded = np.insert(self.is_recorded, rows + 1, False)
+            self._ends_us = self._compute_ends_us()
         self._sort_keys = combine_keys(self.cells, self.times_us)
-        self._ends_us = np.append(self.times_us[1:], NEVER_US)
-        self._ends_us[:-1][self.cells[1:] != self.cells[:-1]] = NEVER_US
+
+    def _compute_ends_us(self) -> Integers:
+        ends_us = np.append(self.times_us[1:], NEVER_US)
+        ends_us[:-1][self.cells[1:] != self.cells[:-1]] = NEVER_US
+        return ends_us
 
     def find_rows(self, cells: Integers, times_us: Integers) -> Integers:
         """Return the row that is in effect for each cell after all changes at each time."""
