@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from pathlib import Path
 
-from audit.checks import Finding, cells, durability, final_states, liveness, messages
+from audit.checks import Finding, cells, durability, final_states, liveness, messages, order
 from audit.checks.index import RecordIndex
 from audit.checks.timing import Timing, measure_timing
 from cellmesh.client.model import InboxGap, InboxMessage
@@ -13,8 +13,9 @@ from cellmesh.client.model import InboxGap, InboxMessage
 FAULT_INDEPENDENT_CHECKS = (
     cells.check_write_results,
     cells.check_shown_values,
-    cells.check_version_order,
-    cells.check_write_order,
+    order.check_version_order,
+    order.check_version_numbers,
+    order.check_write_order,
     cells.check_cell_continuity,
     durability.check_own_cells,
     durability.check_sent_messages,
@@ -25,7 +26,7 @@ FAULT_INDEPENDENT_CHECKS = (
 ATTACHED_CHECKS = (*FAULT_INDEPENDENT_CHECKS, final_states.check_final_states)
 CHECKS = (
     *FAULT_INDEPENDENT_CHECKS,
-    cells.check_row_order,
+    order.check_row_order,
     cells.check_ages,
     durability.check_isolated_acknowledgements,
     durability.check_exits,

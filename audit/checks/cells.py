@@ -1,15 +1,15 @@
-"""Promise 1: readers never go back and show only written values. Ages are upper bounds."""
+"""Promise 1: readers show only written values, and keep showing them. Ages are upper bounds."""
 
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any, get_args
+from typing import Any
 
 import msgspec
 
 from audit.checks import Finding
 from audit.checks.index import RecordIndex, list_cells
-from audit.record import Read, Source, Write
+from audit.record import Read, Write
 from cellmesh.client.model import Cell, CellName, Version
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
@@ -64,59 +64,6 @@ def check_shown_values(index: RecordIndex) -> Iterator[Finding]:
             yield Finding("unwritten_value", read.end_s, read.node, f"{owner} {name} {cell}")
 
 
-def check_version_order(index: RecordIndex) -> Iterator[Finding]:
-    """Sessions are in the order in which their owner reported them, whatever their epochs."""
-    session_times_s = get_session_times_s(index)
-    for read, owner, name, cell, previous_read, previous_cell in _iterate_transitions(index):
-        version, previous = cell.version, previous_cell.version
-        if version.session_id == previous.session_id:
-            is_older = (version.epoch, version.sequence) < (previous.epoch, previous.sequence)
-        else:
-            are_epochs_ordered = previous_read.connection == read.connection or (
-                not index.has_lost_disk(owner, 0, read.end_s)
-            )
-            is_older = (are_epochs_ordered and version.epoch < previous.epoch) or (
-                session_times_s.get((owner, version.session_id), math.inf)
-                < session_times_s.get((owner, previous.session_id), -math.inf)
-            )
-        if is_older:
-            detail = f"{owner} {name}: {version} after {previous}"
-            yield Finding("older_version_shown", read.end_s, read.node, detail)
-
-
-def check_write_order(index: RecordIndex) -> Iterator[Finding]:
-    """A text that is republished in a new session does not displace one written after it."""
-    write_times_s = {
-        (write.node, write.value): write.start_s
-        for (_, name), writes in index.writes.items()
-        if name in ("status", "display_name")
-        for write in writes
-    }
-    for read, owner, name, cell, _, previous in _iterate_transitions(index):
-        time_s = write_times_s.get((owner, cell.value), math.inf)
-        if time_s < write_times_s.get((owner, previous.value), -math.inf):
-            detail = f"{owner} {name}: {cell.value!r} after {previous.value!r}"
-            yield _create_order_finding(read, owner, detail)
-
-
-def check_row_order(index: RecordIndex) -> Iterator[Finding]:
-    """The same for positions and telemetry, whose values repeat.
-
-    A value is earlier if all its writes so far precede every write of the value that it replaces.
-    """
-    for read, owner, name, cell, _, previous in _iterate_transitions(index):
-        if isinstance(cell.value, str) or cell.version.session_id == previous.version.session_id:
-            continue
-        writes = [write for write in index.writes[owner, name] if write.start_s <= read.end_s]
-        times_s, previous_times_s = (
-            [write.start_s for write in writes if is_value_of(write, value)]
-            for value in msgspec.to_builtins((cell.value, previous.value))
-        )
-        if max(times_s, default=math.inf) < min(previous_times_s, default=-math.inf):
-            detail = f"{owner} {name}: {cell.value} after {previous.value}"
-            yield _create_order_finding(read, owner, detail)
-
-
 def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
     """Within one boot of a reader, a cell stays readable until its owner is gone."""
     gone_times_s = defaultdict[tuple[str, int, str], list[float]](list)
@@ -158,62 +105,9 @@ def check_ages(index: RecordIndex) -> Iterator[Finding]:
             yield Finding("age_understated", read.start_s, read.node, detail)
 
 
-def get_session_times_s(index: RecordIndex) -> dict[tuple[str, int], float]:
-    """Return when each owner first reported each of its sessions."""
-    reports = [(time_s, node, write.version) for node, time_s, write in index.cell_updates]
-    for node, connects in index.connects.items():
-        reports += [
-            (connect.start_s, node, cell.version)
-            for connect in connects
-            for _, cell in list_cells(connect.own_view)
-        ]
-    times_s: dict[tuple[str, int], float] = {}
-    for time_s, node, version in sorted(reports, key=lambda report: report[0]):
-        times_s.setdefault((node, version.session_id), time_s)
-    return times_s
-
-
-def _create_order_finding(read: Read, owner: str, detail: str) -> Finding:
-    kind = "own_earlier_write_shown" if read.node == owner else "earlier_write_shown"
-    return Finding(kind, read.end_s, read.node, detail)
-
-
 def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellName, Cell[Any]]]:
     for reads in index.reads.values():
         for read in reads:
             for view in read.views:
                 for name, cell in list_cells(view):
                     yield read, view.name, name, cell
-
-
-def _iterate_transitions(
-    index: RecordIndex,
-) -> Iterator[tuple[Read, str, CellName, Cell[Any], Read, Cell[Any]]]:
-    """Yield each shown cell with each one that its reader showed just before it.
-
-    Polls and subscriptions are separate connections. A restart orders one after the other, and a
-    poll that ended before a subscription started precedes its events.
-    """
-    for reader in index.node_names:
-        newest = defaultdict[tuple[str, CellName], dict[Source, tuple[Read, Cell[Any]]]](dict)
-        first_polls: dict[tuple[int, str, CellName], tuple[Read, Cell[Any]]] = {}
-        reads = [
-            read for source in get_args(Source) for read in index.reads.get((reader, source), ())
-        ]
-        for read in sorted(reads, key=lambda read: read.connection):
-            for view in read.views:
-                for name, cell in list_cells(view):
-                    key = read.connection, view.name, name
-                    if read.source == "poll":
-                        first_polls.setdefault(key, (read, cell))
-                    elif (poll := first_polls.pop(key, None)) and poll[0].end_s <= read.start_s:
-                        yield read, view.name, name, cell, *poll
-                    by_source = newest[view.name, name]
-                    own = by_source.get(read.source)
-                    if own and own[0].connection == read.connection:
-                        yield read, view.name, name, cell, *own
-                    else:
-                        for previous in by_source.values():
-                            if previous[0].connection < read.connection:
-                                yield read, view.name, name, cell, *previous
-                    by_source[read.source] = read, cell

@@ -17,13 +17,10 @@ def list_cells(view: NodeView) -> list[tuple[CellName, Cell[Any]]]:
     return [(name, cell) for name in CELL_NAMES if (cell := getattr(view, name))]
 
 
-def is_in_gap(gap: InboxGap, send: record.Send) -> bool:
-    if send.result is None or gap.sender != send.node:
-        return False
-    _, session_id, number = send.result.message_id.split("-")
-    return (
-        gap.session_id == int(session_id, 16) and gap.first_number <= int(number) <= gap.last_number
-    )
+def parse_message_id(message: SentMessage) -> tuple[int, int]:
+    """Return (session id, number)."""
+    _, session_id, number = message.message_id.split("-")
+    return int(session_id, 16), int(number)
 
 
 def _add_request(requests: list[RequestT], request: RequestT) -> None:
@@ -123,6 +120,23 @@ class RecordIndex:
         return reader != send.node and (
             send.recipient == reader or send.recipient in self.header.channels_by_node[reader]
         )
+
+    def is_in_gap(self, gap: InboxGap, send: record.Send) -> bool:
+        """A range from 0 includes what the sender's disk had sent before that session."""
+        if send.result is None or gap.sender != send.node:
+            return False
+        session_id, number = parse_message_id(send.result)
+        if session_id == gap.session_id:
+            return gap.first_number <= number <= gap.last_number
+        if gap.first_number != 0 or gap.is_reset:
+            return False
+        session_times_s = (
+            each.start_s
+            for each in self.sends[send.node]
+            if each.result and parse_message_id(each.result)[0] == gap.session_id
+        )
+        first_s = next(session_times_s, -math.inf)
+        return send.start_s < first_s and not self.has_lost_disk(send.node, send.start_s, first_s)
 
     def get_acknowledgement_time_s(self, send: record.Send) -> float:
         updates = self.message_updates.get(send.text, ())

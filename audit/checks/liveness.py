@@ -14,11 +14,13 @@ _MIN_PRESENCE_S = 480  # An owner present for so long had many chances to be hea
 
 
 def check_stopped_owners(index: RecordIndex) -> Iterator[Finding]:
+    """A reader may be catching up only until it has itself counted the silence or got a notice."""
     outages = {
         node: index.list_outages(node, ["kill", "stop"], ["start"]) for node in index.node_names
     }
     for reader in index.node_names:
         absences = index.list_absences(reader)
+        connect_times_s = {each.connection: each.start_s for each in index.connects[reader]}
         findings: dict[tuple[str, str, float], Finding] = {}
         for read, views in index.iterate_polls(reader):
             recorded_owners = {view.name for view in read.views}
@@ -28,10 +30,16 @@ def check_stopped_owners(index: RecordIndex) -> Iterator[Finding]:
                     if silence_s < 0 or (last and last.start_s < read.end_s):
                         continue
                     kinds = []
-                    if view.state == "alive" and silence_s > GONE_TIMEOUT_S + _GONE_TOLERANCE_S:
+                    connect_s = connect_times_s[read.connection]
+                    since_s = first.end_s if view.state == "alive" else max(first.end_s, connect_s)
+                    if (
+                        view.state != "gone"
+                        and read.start_s - since_s > GONE_TIMEOUT_S + _GONE_TOLERANCE_S
+                    ):
                         kinds.append("late_gone")
                     if (
-                        view.state == "alive"
+                        view.state != "gone"
+                        and since_s == first.end_s
                         and first.action == "stop"
                         and silence_s > SHUTDOWN_NOTICE_S
                         and is_present(absences, first.start_s - 120, first.end_s + 120)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
-from audit.checks.index import RecordIndex, is_in_gap
+from audit.checks.index import RecordIndex, parse_message_id
 from audit.record import ATTACHED_TEXT_SUFFIX, Send
 from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
@@ -123,7 +123,7 @@ class _InboxChecker:
             yield "acknowledged_message_lost", detail
 
     def _is_in_any_gap(self, send: Send) -> bool:
-        return any(is_in_gap(gap, send) for gap in self._gaps)
+        return any(self._index.is_in_gap(gap, send) for gap in self._gaps)
 
     def _is_reset_noticed(self, send: Send, end_s: float) -> bool:
         """Return whether the sender lost its disk between `send` and `end_s`, with a notice."""
@@ -143,7 +143,12 @@ class _InboxChecker:
             yield "gap_within_ring", str(gap)
             return
         for send in self._list_expected_sends(gap.sender):
-            if is_in_gap(gap, send) and _count_later_sends(self._index, send, time_s) < RING_SIZE:
+            if not (send.result and self._index.is_in_gap(gap, send)):
+                continue
+            # Of the earlier sessions, a notice covers only what the inbox lacks.
+            is_named = parse_message_id(send.result)[0] == gap.session_id
+            is_missed = is_named or send.text not in self.texts
+            if is_missed and _count_later_sends(self._index, send, time_s) < RING_SIZE:
                 yield "gap_within_ring", f"{send.text!r} is in {gap}"
 
     def _list_expected_sends(self, sender: str) -> list[Send]:

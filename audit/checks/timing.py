@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks import Finding
-from audit.checks.index import CELL_NAMES, RecordIndex, is_in_gap, is_present
+from audit.checks.index import CELL_NAMES, RecordIndex, is_present
 from cellmesh.client.model import CellName, InboxGap, NodeView, Version
 
 MAX_STALENESS_S = 60
@@ -89,7 +89,7 @@ def _measure_messages(index: RecordIndex, timing: Timing) -> None:
                     timing.samples_s[f"message delay, {phase}"].append(time_s - send.start_s)
                 if index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send)):
                     continue
-                time_s = min([time_s, *(t for gap, t in gaps if is_in_gap(gap, send))])
+                time_s = min([time_s, *(t for gap, t in gaps if index.is_in_gap(gap, send))])
                 timing.samples_s["message convergence"].append(max(0, time_s - quiet_s))
                 last = max(last, (time_s - quiet_s, repr(send.text)))
         _add_convergence_finding(timing, reader, quiet_s, *last)

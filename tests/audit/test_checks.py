@@ -94,9 +94,10 @@ class RecordBuilder:
             record.Read("reader", connection, "subscription", subscribed_s, time_s, views)
         )
 
-    def send_message(self, time_s, state="acknowledged", recipient="reader"):
+    def send_message(self, time_s, state="acknowledged", recipient="reader", session_id=0xA):
         number = len(self.sends) + 1
-        message = SentMessage(f"0-a-{number}", time_s, recipient, f"text {number}", state)
+        message_id = f"0-{session_id:x}-{number}"
+        message = SentMessage(message_id, time_s, recipient, f"text {number}", state)
         send = record.Send("owner", recipient, message.text, time_s, time_s, "confirmed", message)
         self.sends.append(send)
         self.events += [send, record.WriteUpdate("owner", time_s + 0.5, message)]
@@ -151,8 +152,8 @@ def test_correct_record_has_no_finding(builder):
 @pytest.mark.parametrize(
     ("cell", "expected"),
     [
-        (OLD, {"older_version_shown", "earlier_write_shown"}),
-        (Cell("forged", Version(1, 0xA, 3), None), {"unwritten_value", "older_version_shown"}),
+        (OLD, {"older_version_shown", "version_number_decreased", "earlier_write_shown"}),
+        (Cell("forged", Version(1, 0xA, 3), None), {"unwritten_value", "version_number_decreased"}),
         (replace(NEW, value="old"), {"version_with_two_values", "earlier_write_shown"}),
         (replace(NEW, age_s=100), {"age_understated"}),
     ],
@@ -174,7 +175,74 @@ def test_old_session_is_reported_across_a_wipe_of_the_reader(builder):
     builder.poll_node(710, REPUBLISHED)
     builder.restart_node("reader", 720, "wipe")
     builder.poll_node(730, NEW)
-    assert builder.get_kinds() == {"older_version_shown"}
+    assert builder.get_kinds() == {"older_version_shown", "version_number_decreased"}
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("disk_action", [None, "wipe"])
+def test_versions_rank_by_write_time_whatever_their_numbers(builder, disk_action, is_reversed):
+    """The later version has lower numbers, and a wiped owner may restart them."""
+    later = Cell("later", Version(0, 0xC, 0), None)
+    builder.restart_node("owner", 700, disk_action)
+    builder.write_status(710, later)
+    builder.poll_node(715, later if is_reversed else NEW)
+    builder.restart_node("reader", 720, "wipe")
+    builder.poll_node(730, NEW if is_reversed else later)
+    expected = {"older_version_shown", "earlier_write_shown"} if is_reversed else set()
+    assert builder.get_kinds() - {"version_number_decreased"} == expected
+    if not is_reversed:
+        assert ("version_number_decreased" in builder.get_kinds()) == (disk_action is None)
+
+
+def test_later_write_may_follow_a_version_that_a_restored_owner_stored_again(builder):
+    builder.status = Cell("old", Version(1, 0xB, 0), None)
+    builder.restart_node("owner", 700, "restore")
+    builder.poll_node(710, builder.status)
+    builder.poll_node(720, NEW)
+    builder.status = NEW
+    assert builder.get_kinds() == set()
+
+
+def test_equal_version_may_be_written_again_after_a_wipe(builder):
+    builder.poll_node(690, NEW)
+    builder.restart_node("owner", 700, "wipe")
+    builder.write_status(710, OLD)
+    assert builder.get_kinds() == {"version_number_decreased"}
+
+
+@pytest.mark.parametrize(
+    ("action", "restart_s", "poll_s", "expected"),
+    [
+        ("kill", 100, 1630, set()),
+        ("kill", 100, 1631, {"late_gone"}),
+        ("kill", 797, 1730, set()),
+        ("kill", 797, 1731, {"late_gone"}),
+        ("stop", 100, 821, {"late_shutdown_notice"}),
+        ("stop", 900, 1000, set()),
+    ],
+)
+def test_reader_that_is_catching_up_must_report_a_stopped_owner(
+    builder, action, restart_s, poll_s, expected
+):
+    builder.restart_node("reader", restart_s)
+    builder.add_fault(action, 700, "owner")
+    builder.poll_node(poll_s, None, state="catching_up")
+    builder.add_fault("start", 2000, "owner")
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("first_number", "later_count", "expected"),
+    [(0, 128, set()), (0, 127, {"gap_within_ring"}), (1, 128, {"silent_loss", "not_converged"})],
+)
+def test_gap_from_number_0_covers_earlier_sessions(builder, first_number, later_count, expected):
+    builder.send_message(690)
+    builder.restart_node("owner", 695)
+    sends = [builder.send_message(700 + index, session_id=0xB) for index in range(later_count)]
+    builder.add_inbox_item(InboxGap(1, 900, "owner", 0, 0xB, first_number, 1))
+    for send in sends:
+        builder.deliver_message(900, send)
+    assert builder.get_kinds() == expected
 
 
 def test_restored_value_that_displaces_a_later_write_is_reported(builder):

@@ -28,7 +28,7 @@ def _describe_broken_promises(summary: Summary) -> list[str]:
     ]
     for count, failure in (
         (summary.false_gone_count, "radios that had been in contact were reported gone"),
-        (summary.late_gone_count, "radios that were gone were still shown as present"),
+        (summary.late_gone_count, "radios that were gone were not reported gone"),
     ):
         if count:
             failures.append(f"{failure} ({format_count(count, 'time')})")
