@@ -79,6 +79,19 @@ PLANTED_BUGS = (
         "GONE_TIMEOUT_US = 960 *",
     ),
     PlantedBug(
+        "never report an owner gone that is catching up",
+        "cells/replica.py",
+        "        self._expire_values(address)\n        self._alive_addresses.discard(address)\n",
+        "        self._expire_values(address)\n"
+        "        was_alive = address in self._alive_addresses\n"
+        "        self._alive_addresses.discard(address)\n",
+        (
+            "cells/replica.py",
+            "self._context.emit_event(OwnerGone(address))",
+            "was_alive and self._context.emit_event(OwnerGone(address))",
+        ),
+    ),
+    PlantedBug(
         "never raise the epoch after a wipe",
         "cells/owner.py",
         "if other != self.session and other.epoch >= self.session.epoch:",
