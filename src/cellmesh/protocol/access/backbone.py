@@ -7,9 +7,9 @@ hears. A repeater always relays, and a radio relays while a neighbour names it a
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbour, Neighbours
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
-from cellmesh.protocol.core.rows import TICK_US
-from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import Route
 

@@ -5,8 +5,8 @@ after the heal, a report slot is the one place where their frames need not colli
 """
 
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
-from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
 MAX_PROBE_INTERVAL_LAPS = 2  # Probes then take at most 2% of the air.

@@ -167,7 +167,9 @@ class TurnScheduler:
         probability = MOVE_RATE / (2 + len(relays))
         open_colours = [each for each in range(len(costs)) if rng.random() < probability]
         self._lap_count += 1
-        sites = tuple(filter(None, (self._store.cells[SITE][each] for each in self._grid.repeaters)))
+        sites = tuple(
+            filter(None, (self._store.cells[SITE][each] for each in self._grid.repeaters))
+        )
         heard_count = sum(each.delivery_ratio for key, each in relays.items() if key in repeaters)
         is_dense = heard_count > MAX_SPARSE_COUNT
         has_site_colour = self._context.address in repeaters and (

@@ -45,7 +45,9 @@ class GapPolicy:
     def resolve_message(self, message: Message, now_us: int) -> None:
         """Deliver `message`, which is about to be evicted, or give a gap notice for it."""
         inbox = self._inbox
-        while inbox.is_addressed(message) and message in inbox.blocked_messages.get(message.owner, ()):
+        while inbox.is_addressed(message) and message in inbox.blocked_messages.get(
+            message.owner, ()
+        ):
             inbox.skip_hole(inbox.list_holes([message])[0], now_us)
 
     def review_holes(self, heard_us: int, now_us: int) -> None:
@@ -76,7 +78,9 @@ class GapPolicy:
     def _is_below_ring(self, hole: Hole) -> bool:
         """The missing message's own stamp is at most that of the one which links to it."""
         session_id, number = hole.link
-        return self._store.is_below_ring(hole.message._replace(session_id=session_id, number=number))
+        return self._store.is_below_ring(
+            hole.message._replace(session_id=session_id, number=number)
+        )
 
     def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:
         presence, sender = self._presence, hole.message.owner

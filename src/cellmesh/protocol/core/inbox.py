@@ -74,7 +74,8 @@ class Inbox:
         self._publish_record = publish_record
         self.recipient_names = map_recipient_names(context.network, context.member)
         self._cursors: dict[int, Cursor] = {
-            int(sender): cursor for sender, cursor in context.load_records(CURSOR_KEY_PREFIX, Cursor)
+            int(sender): cursor
+            for sender, cursor in context.load_records(CURSOR_KEY_PREFIX, Cursor)
         }
         self._delivered_us: dict[int, int] = {}  # By sender: the last delivery of this boot.
         # By sender, lowest first: the messages that have not passed.
@@ -142,7 +143,10 @@ class Inbox:
         """Give a gap notice for `hole`, and for whatever is missing below it."""
         message, (session_id, number) = hole
         sender, cursor = message.owner, self._cursors[message.owner]
-        first_number, passed_number = self.find_hole_start(hole), cursor.passed_numbers.get(session_id)
+        first_number, passed_number = (
+            self.find_hole_start(hole),
+            cursor.passed_numbers.get(session_id),
+        )
         tip = cursor.tip
         if passed_number is None and tip is not None:
             is_fork = (
@@ -156,7 +160,11 @@ class Inbox:
         self._flush_resets(sender, cursor)
         self._context.emit_event(
             GapNoticed(
-                sender, self._directory.get_name(sender), session_id, first_number * is_exact, number
+                sender,
+                self._directory.get_name(sender),
+                session_id,
+                first_number * is_exact,
+                number,
             )
         )
         _append_bounded(cursor.gaps, Gap(message.chain_id, first_number - 1, number, message.stamp))
@@ -191,7 +199,9 @@ class Inbox:
         ]
 
     def _follows_tip(self, cursor: Cursor, message: Message) -> bool:
-        return cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
+        return (
+            cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
+        )
 
     def _pass_message(
         self, cursor: Cursor, message: Message, blocked: list[Message], now_us: int
@@ -205,7 +215,10 @@ class Inbox:
         # In one chain, nothing below a message that passes is still blocked, unless it is skipped.
         if not self._follows_tip(cursor, message) or any(
             each.session_id != message.session_id
-            and (each.stamp < message.stamp or (not message.links and each.chain_id != message.chain_id))
+            and (
+                each.stamp < message.stamp
+                or (not message.links and each.chain_id != message.chain_id)
+            )
             for each in blocked
         ):
             self._cross_fork(cursor, message)

@@ -76,7 +76,9 @@ class NodeState:
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
         self._contact_us = DISTANT_PAST_US
-        self.unacknowledged: dict[Key, Record] = {}  # Made here, and not known to be held elsewhere.
+        self.unacknowledged: dict[
+            Key, Record
+        ] = {}  # Made here, and not known to be held elsewhere.
         if context.address not in context.network.roster and not self._owner.get_cell(MEMBER):
             member = context.member
             identity = (member.name, member.kind.value, member.channels, member.public_key)
@@ -131,7 +133,9 @@ class NodeState:
         if message_id.sender != self._context.address:
             return None
         has_receipt = self.store.get_record((*message_id, 0)) is not None
-        return self._outbox.get_state(message_id[1:]) or (WriteState.DELIVERED if has_receipt else None)
+        return self._outbox.get_state(message_id[1:]) or (
+            WriteState.DELIVERED if has_receipt else None
+        )
 
     def view_owner(self, member: Member, now_us: int) -> OwnerView:
         context = self._context
@@ -198,7 +202,11 @@ class NodeState:
         is_new = self.store.get_record(record.key) != old
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
-        if is_new and created_us < now_us - self.presence.catch_up_us and isinstance(record, Message):
+        if (
+            is_new
+            and created_us < now_us - self.presence.catch_up_us
+            and isinstance(record, Message)
+        ):
             self._gaps.prospect_us = now_us
         return is_new
 

@@ -83,7 +83,14 @@ class Outbox:
         is_sealed = public_key is not None or not is_direct(recipient)
         body = self._seal_text(link, name, text, public_key) if is_sealed else None
         message = Message(
-            context.address, *link, self._compute_next_stamp(now_us), chain.chain_id, recipient, 0, (), body
+            context.address,
+            *link,
+            self._compute_next_stamp(now_us),
+            chain.chain_id,
+            recipient,
+            0,
+            (),
+            body,
         )
         for oldest in self._store.list_excess_messages(message):
             if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:

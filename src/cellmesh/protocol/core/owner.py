@@ -141,7 +141,11 @@ class Owner:
                 self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def get_row(self, form: Form, now_us: int) -> Row:
-        address, offset_us, written_us = self._address, self._clock.offset_us, self._store.written_us
+        address, offset_us, written_us = (
+            self._address,
+            self._clock.offset_us,
+            self._store.written_us,
+        )
         return build_row(
             address,
             form,

@@ -243,7 +243,12 @@ class Presence:
         effects.changed_owners.append(address)
 
     def _prove_full_row(
-        self, address: int, position: Cell | None, telemetry: Cell | None, text_hash: int, time_us: int
+        self,
+        address: int,
+        position: Cell | None,
+        telemetry: Cell | None,
+        text_hash: int,
+        time_us: int,
     ) -> bool:
         """Return whether the proof is later than the held one."""
         cells, proofs_us = self._store.cells, self._proofs_us

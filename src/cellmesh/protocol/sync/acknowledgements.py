@@ -27,7 +27,9 @@ def list_acknowledged_records(
     store: RecordStore, item: Acknowledgement, awaited: Iterable[Record]
 ) -> list[Record]:
     """Return what `item` covers, if it names one of `awaited`."""
-    named = next((each for each in awaited if get_short_fingerprint(each) == item.fingerprint), None)
+    named = next(
+        (each for each in awaited if get_short_fingerprint(each) == item.fingerprint), None
+    )
     return list(islice(_iterate_run(store, named), 1 + item.predecessor_count))
 
 

@@ -70,7 +70,9 @@ class Gossip:
         self._fragmenter = Fragmenter(context.network)
         self._liveness = Liveness(context, state)
         self._discovery = GroupDiscovery(context, grid, state.presence)
-        self._repair = Repair(context, grid, state, lambda *offer: self._records.offer_record(*offer))
+        self._repair = Repair(
+            context, grid, state, lambda *offer: self._records.offer_record(*offer)
+        )
         self._borrower = TurnBorrower(context, grid)
         self._offers = Offers(context, grid)
         self._window = Window(context, grid, state, self._fragmenter, self._offers)
@@ -105,7 +107,11 @@ class Gossip:
             slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
-        if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items(now_us):
+        if (
+            self.relay
+            and Activity.WINDOW not in slots
+            and self.relay.queue.list_window_items(now_us)
+        ):
             slots[Activity.WINDOW] = grid.find_slot(SlotKind.WINDOW, first_slot)
         if self.relay is not None and Activity.TURN not in slots:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)

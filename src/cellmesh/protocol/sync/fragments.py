@@ -37,7 +37,9 @@ class Fragmenter:
         data = encode_record(self._network, record)
         offset *= offset < len(data)
         rest = Fragment(get_short_fingerprint(record), len(data), offset, data[offset:])
-        excess_bits = body.count_bits(update._replace(content=rest)) + reserved_bits - body.free_bits
+        excess_bits = (
+            body.count_bits(update._replace(content=rest)) + reserved_bits - body.free_bits
+        )
         size_bytes = len(rest.data) - max(0, (excess_bits + 7) // 8)
         if size_bytes < min(MIN_FRAGMENT_SIZE_BYTES, len(rest.data)):
             return None

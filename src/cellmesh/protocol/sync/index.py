@@ -89,7 +89,9 @@ def choose_bound(low: int, high: int) -> int:
     return high >> level << level
 
 
-def split_range(entries: Sequence[IndexEntry], start: int, end: int, sizes: Iterable[int]) -> list[int]:
+def split_range(
+    entries: Sequence[IndexEntry], start: int, end: int, sizes: Iterable[int]
+) -> list[int]:
     """Return descending bounds, from `end`, of ranges with at most `sizes` of `entries` each.
 
     They end at `start`, or where `sizes` does. Equal keys stay together.

@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import get_slot_grid
-from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.sync.expiry_risks import ExpiryRisks
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.sync.expiry_risks import ExpiryRisks
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 

@@ -113,7 +113,9 @@ class Relay:
         """A node that has booted, or returned, may lack anything of its topics."""
         last_session_id, heard_us = self._readers.get(sender, (None, 0))
         self._readers[sender] = (session_id, now_us)
-        is_returned = session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
+        is_returned = (
+            session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
+        )
         if is_returned:
             self.rows.note_returned_reader(now_us)
         if (member := self._state.directory.get_member(sender)) is None:
@@ -170,7 +172,11 @@ class Relay:
         queue.push_record(record, limit, created_us, now_us)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
-        if isinstance(record, Cell) and record.kind in ROW_KINDS and self.rows.offer_cell(record, now_us):
+        if (
+            isinstance(record, Cell)
+            and record.kind in ROW_KINDS
+            and self.rows.offer_cell(record, now_us)
+        ):
             return
         self.queue.request_record(record, demand, now_us)
 
@@ -205,7 +211,13 @@ class Relay:
             self._add_items(body, fresh_items, reserved_bits)
             self.acknowledgements.flush_items(body)
         is_idle = has_spare_airtime and not answers and 2 * due_bits < body.free_bits
-        self._add_repair(body, answers, body.free_bits if is_repair_first and fresh_items else due_bits, is_idle, now_us)
+        self._add_repair(
+            body,
+            answers,
+            body.free_bits if is_repair_first and fresh_items else due_bits,
+            is_idle,
+            now_us,
+        )
         if is_repair_first:
             self._add_items(body, fresh_items, reserved_bits)
             self.acknowledgements.flush_items(body)
@@ -242,10 +254,14 @@ class Relay:
             classes.reverse()
         for items, share in classes if are_answers_first else ():
             self._add_items(body, items, reserve_bits(share), Purpose.REPAIR)
-        repair.add_requests(body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us)
+        repair.add_requests(
+            body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
+        )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
-        repair.summarizer.add_summaries(body, self._list_topics(now_us), summary_count, min_score, now_us)
+        repair.summarizer.add_summaries(
+            body, self._list_topics(now_us), summary_count, min_score, now_us
+        )
         if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, reserve_bits(REQUEST_SHARE))
         for items, share in () if are_answers_first else classes:
@@ -277,7 +293,9 @@ class Relay:
         is_transit = heard_us < now_us - self._get_reader_timeout_us()
         if is_direct(record.recipient) and self._state.store.has_receipt(record):
             return OLD_EXPOSURE
-        return TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
+        return (
+            TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
+        )
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store
@@ -288,7 +306,9 @@ class Relay:
             elif now_us >= due_us:
                 self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
                 texts = filter(None, (store.cells[kind][end.owner] for kind in TEXT_KINDS))
-                recent = [each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000]
+                recent = [
+                    each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000
+                ]
                 for cell in (*recent, end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
 

@@ -172,12 +172,16 @@ class Repair:
             needs_body = member is None or message.recipient in map_recipient_names(
                 self._context.network, member
             )
-            self._offer_record(message if needs_body else message._replace(body=None), demand, now_us)
+            self._offer_record(
+                message if needs_body else message._replace(body=None), demand, now_us
+            )
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
             newest = ring[-1]
-            self.offer_ring_proof(newest._replace(number=max(lacked_numbers), body=None), demand, now_us)
+            self.offer_ring_proof(
+                newest._replace(number=max(lacked_numbers), body=None), demand, now_us
+            )
         # After a lost disk, another branch can have the same numbers, so a radio may still lack one.
         if not origin.is_turn and (lacked_numbers or state.list_missing_numbers(item.sender, True)):
             self._forwarded_requests[item.sender] = item
@@ -227,7 +231,9 @@ class Repair:
             return 0
         network = self._context.network
         reader_count = len(network.roster if topic < 0 else list_recipients(network, topic))
-        return round(self._context.rng.random() * reader_count / READERS_PER_ROUND * self._grid.round_us)
+        return round(
+            self._context.rng.random() * reader_count / READERS_PER_ROUND * self._grid.round_us
+        )
 
     def _plan_request(self, message: Message, now_us: int) -> None:
         """Each new message of a sender is progress, after which the others may be on their way."""
@@ -238,13 +244,21 @@ class Repair:
             return
         due_us = now_us + round_us + self._draw_delay_us(message.recipient) // PUSH_ROUNDS
         if (planned := self._requests_due_us.get(sender)) is not None:
-            due_us = max(min(planned[0], due_us + round_us), now_us) if planned[0] > now_us else planned[0]
+            due_us = (
+                max(min(planned[0], due_us + round_us), now_us)
+                if planned[0] > now_us
+                else planned[0]
+            )
         self._requests_due_us[sender] = (due_us, 2 * round_us)
 
-    def _add_message_request(self, body: FrameBody, sender: int, reserved_bits: int, now_us: int) -> None:
+    def _add_message_request(
+        self, body: FrameBody, sender: int, reserved_bits: int, now_us: int
+    ) -> None:
         state, grid = self._state, self._grid
         own_numbers = state.list_missing_numbers(sender, False)
-        numbers = tuple(own_numbers or state.list_missing_numbers(sender, self.is_relay))[:RING_SIZE]
+        numbers = tuple(own_numbers or state.list_missing_numbers(sender, self.is_relay))[
+            :RING_SIZE
+        ]
         if not numbers:
             del self._requests_due_us[sender]
             return
@@ -279,13 +293,18 @@ class Repair:
         """A range that has changed is being repaired, at this node's request or at another's."""
         index, differences = self.index, self._differences[topic]
         differences[:] = [
-            each for each in differences if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
+            each
+            for each in differences
+            if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
         ]
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
                 start, end = differences[count - 1].start, differences[0].end
-                item, entries = Filter(topic, start, end, 0, 0), index.list_entries(topic, start, end)
+                item, entries = (
+                    Filter(topic, start, end, 0, 0),
+                    index.list_entries(topic, start, end),
+                )
                 if self._add_filter(body, item, entries, reserved_bits):
                     break
             else:
@@ -308,7 +327,9 @@ class Repair:
         """Add `item`, which is empty, with as many bits for `entries` as help and fit."""
         size_bits = min(MAX_FILTER_BITS_PER_RECORD * len(entries), MAX_FILTER_SIZE_BITS)
         size_bits = max(1, size_bits // FILTER_SIZE_UNIT_BITS) * FILTER_SIZE_UNIT_BITS
-        excess_bits = body.count_bits(item._replace(size_bits=size_bits)) + reserved_bits - body.free_bits
+        excess_bits = (
+            body.count_bits(item._replace(size_bits=size_bits)) + reserved_bits - body.free_bits
+        )
         size_bits -= max(0, excess_bits) + -max(0, excess_bits) % FILTER_SIZE_UNIT_BITS
         if size_bits < max(1, MIN_FILTER_BITS_PER_RECORD * len(entries)):
             return False

@@ -6,7 +6,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Cell, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT
+from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US

@@ -79,7 +79,9 @@ class RowSelector:
             self._add_skipped_lags(new_rows)
         else:
             self._add_overdue_lags(new_rows, now_us)
-        is_still_weighted = not self.is_single_path or now_us < self._returned_us + RETURN_TIMEOUT_US
+        is_still_weighted = (
+            not self.is_single_path or now_us < self._returned_us + RETURN_TIMEOUT_US
+        )
         for address, form, _, position, telemetry, _, _ in new_rows:
             self._reported_us[address] = now_us
             if position != self._positions[address]:
@@ -150,9 +152,7 @@ class RowSelector:
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
         ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
-        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(
-            ages, 1
-        )
+        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(ages, 1)
         lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], self._min_heartbeat_lags)
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):

@@ -65,7 +65,9 @@ class Summarizer:
         """Summarize the first requested range in as many parts as fit."""
         for topic, start, end in list(self._split_ranges)[:1]:
             entries = self._index.list_entries(topic, start, end)
-            max_count = min((body.free_bits - reserved_bits) // RANGE_SIZE_BITS - 2, MAX_RANGE_COUNT - 1)
+            max_count = min(
+                (body.free_bits - reserved_bits) // RANGE_SIZE_BITS - 2, MAX_RANGE_COUNT - 1
+            )
             if max_count >= 2:
                 size = max(RANGE_SIZE, 3 * len(entries) // (2 * max_count) + 1)
                 bounds = split_range(entries, start, end, repeat(size, max_count))
@@ -97,13 +99,20 @@ class Summarizer:
             range_count = max(2, min(body.free_bits // RANGE_SIZE_BITS // 3, MAX_RANGE_COUNT))
             first = self._rng.randrange(len(entries) + range_count * RANGE_SIZE // 2 + 1)
             if len(entries) > range_count * RANGE_SIZE and first + 1 < len(entries):
-                end, entries = choose_bound(entries[first].key, entries[first + 1].key), entries[: first + 1]
+                end, entries = (
+                    choose_bound(entries[first].key, entries[first + 1].key),
+                    entries[: first + 1],
+                )
             sizes: Iterable[int] = repeat(RANGE_SIZE, 3 * range_count // 2)
             return split_range(entries, 0, end, sizes)[:MAX_RANGE_COUNT]
         size = RANGE_SIZE * (RANGE_GROWTH if topic == ALL_TOPIC else 1)
-        return split_range(entries, 0, end, chain([size], (size * RANGE_GROWTH**n for n in count())))
+        return split_range(
+            entries, 0, end, chain([size], (size * RANGE_GROWTH**n for n in count()))
+        )
 
-    def _add_summary(self, body: FrameBody, topic: int, bounds: list[int], reserved_bits: int) -> bool:
+    def _add_summary(
+        self, body: FrameBody, topic: int, bounds: list[int], reserved_bits: int
+    ) -> bool:
         hashes = tuple(
             compute_range_hash(
                 compute_digest(self._index.list_entries(topic, start, end)), body.origin.salt

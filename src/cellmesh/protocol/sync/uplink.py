@@ -90,7 +90,9 @@ class Uplink:
     def find_window(self, first_slot: int, now_us: int) -> int | None:
         if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
             self._window_retry_us = NEVER_US
-            if self.reporter.needs_window(now_us) and not self.window.backoff.is_congested(first_slot):
+            if self.reporter.needs_window(now_us) and not self.window.backoff.is_congested(
+                first_slot
+            ):
                 self._needs_window = True
                 self.add_token()
         if self.window.has_due_records(self._backbone.is_relay, now_us) or (
@@ -219,7 +221,8 @@ class Uplink:
             )
         self._extra_share *= 1 - EXTRA_SHARE_SMOOTHING
         is_overdue = unheard_cycle_count > OVERDUE_CYCLES or (
-            self._repair.unanswered_count > MAX_UNANSWERED_COUNT and self._has_admitted_requests(now_us)
+            self._repair.unanswered_count > MAX_UNANSWERED_COUNT
+            and self._has_admitted_requests(now_us)
         )
         reporter.start_cycle(slot)
         self.admission.start_cycle()

@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
-from cellmesh.protocol.core.clock import MeshClock
-from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 

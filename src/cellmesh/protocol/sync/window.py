@@ -87,7 +87,9 @@ class Window:
             return  # The next window has the same order of records.
         contents = (item.content for item in body.items if isinstance(item, Update))
         size_bytes = (body.free_bits + body.writer.size_bits) // 8
-        counts = (each.size_bytes // size_bytes + 2 for each in contents if isinstance(each, Fragment))
+        counts = (
+            each.size_bytes // size_bytes + 2 for each in contents if isinstance(each, Fragment)
+        )
         self.backoff.note_attempt(max(counts, default=1), slot)
 
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:

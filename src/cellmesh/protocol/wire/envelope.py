@@ -51,6 +51,8 @@ def open_frame(key: bytes, payload: bytes, min_slot: int) -> tuple[Header, bytes
         high_slot = payload[SHORT_HEADER_SIZE_BYTES:CLOCK_HEADER_SIZE_BYTES]
         min_slot = int.from_bytes(high_slot) * LOW_SLOT_COUNT
     slot = min_slot + (fields - min_slot) % LOW_SLOT_COUNT
-    nonce += (slot // LOW_SLOT_COUNT % (1 << 8 * HIGH_SLOT_SIZE_BYTES)).to_bytes(HIGH_SLOT_SIZE_BYTES)
+    nonce += (slot // LOW_SLOT_COUNT % (1 << 8 * HIGH_SLOT_SIZE_BYTES)).to_bytes(
+        HIGH_SLOT_SIZE_BYTES
+    )
     body = decrypt_with_nonce(key, nonce, payload[header_size_bytes:], ASSOCIATED_DATA)
     return None if body is None else (Header(bool(has_clock), sender, session_id, slot), body)

@@ -53,7 +53,11 @@ def _write_range(writer: BitWriter, topic: int, bounds: Sequence[int], origin: F
 
 
 def _read_range(reader: BitReader, count: int, origin: FrameOrigin) -> tuple[int, tuple[int, ...]]:
-    topic = ~reader.read_bits((~ROWS_TOPIC).bit_length()) if reader.read_flag() else read_recipient(reader)
+    topic = (
+        ~reader.read_bits((~ROWS_TOPIC).bit_length())
+        if reader.read_flag()
+        else read_recipient(reader)
+    )
     bounds, level = [get_key_limit(topic, origin) + 1], _get_typical_level(topic)
     for _ in range(count):
         bound = 0

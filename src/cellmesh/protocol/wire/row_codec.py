@@ -158,7 +158,9 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
             raise MalformedFrameError(f"{tick=} is outside 0 to {frame_tick}")
         if is_short:
             point = _read_point(reader, point, gap, widths)
-            rows.append(Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point)))
+            rows.append(
+                Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point))
+            )
             continue
         if reader.read_flag():
             rows.append(Row(address, Form.HEARTBEAT, tick))
