@@ -21,7 +21,7 @@ from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
-RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197"}
+RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b"}
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {
