@@ -28,7 +28,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "acknowledge entries on a digest that differs",
         "gossip/repair.py",
-        "if value == store.compute_digest(scope):",
+        "if value == compute_salted_digest(store, scope, salt):",
         "if True:",
     ),
     PlantedBug(
@@ -141,7 +141,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "ignore a difference between digests",
         "gossip/repair.py",
-        "missing_entries = find_missing_entries(store, scope, value)",
+        "missing_entries = find_missing_entries(store, scope, value, salt)",
         "return",
         only_delays=True,
     ),

@@ -4,10 +4,12 @@ A digest is the XOR of a scope's fingerprints. A node that holds more than its s
 the difference over GF(2) for the entries that the sender lacks. A node that cannot solve it lacks
 something itself, and sends its own digest as a request. If neither can, each holds something that
 the other lacks: a relay then lists the scope in an inventory, or splits it if it is too large.
+
+Each frame salts the fingerprints, so a false solution does not recur with the next digest.
 """
 
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from cellmesh.protocol.entries import FINGERPRINT_BITS, Entry, Message
 from cellmesh.protocol.store import INDEX_BITS, UNDELIVERED_TOPIC, EntryStore, HeldEntry, Scope
@@ -16,6 +18,23 @@ from cellmesh.protocol.wire.frames import INVENTORY_HASH_BITS
 # A difference that is not a sum of these many candidates seems to be one with probability 2^-7.
 MAX_CANDIDATE_COUNT = FINGERPRINT_BITS - 7
 MAX_PART_ENTRY_COUNT = 16  # With the former entries, a part's difference is then always solvable.
+GOLDEN_RATIO_64 = 0x9E3779B97F4A7C15  # 2^64 / phi, which spreads close salts over 64 bits.
+
+
+def sum_fingerprints(entries: Iterable[HeldEntry], salt: int) -> int:
+    """Return the XOR of the fingerprints' multiply-shift hashes. `salt` 0 leaves them unchanged.
+
+    The carries make the hash non-linear over GF(2). A linear one would preserve false solutions.
+    """
+    multiplier = (salt * GOLDEN_RATIO_64 + (1 << FINGERPRINT_BITS)) % (1 << 2 * FINGERPRINT_BITS)
+    total = 0
+    for held in entries:
+        total ^= held.entry.fingerprint * multiplier
+    return (total >> FINGERPRINT_BITS) % (1 << FINGERPRINT_BITS)
+
+
+def compute_salted_digest(store: EntryStore, scope: Scope, salt: int) -> int:
+    return sum_fingerprints(store.list_entries(scope), salt)
 
 
 def solve_difference(values: Sequence[int], difference: int) -> list[int] | None:
@@ -35,29 +54,29 @@ def solve_difference(values: Sequence[int], difference: int) -> list[int] | None
     return None if remainder else [index for index in range(len(values)) if mask >> index & 1]
 
 
-def find_missing_entries(store: EntryStore, scope: Scope, digest: int) -> list[HeldEntry] | None:
+def find_missing_entries(
+    store: EntryStore, scope: Scope, digest: int, salt: int = 0
+) -> list[HeldEntry] | None:
     """Return what a node with `digest` lacks, or None if that does not explain the difference."""
     entries = store.list_entries(scope)
+    difference = sum_fingerprints(entries, salt) ^ digest
     former_entries = store.get_bucket(scope.get_bucket_scope()).former_entries or ()
     groups = [[held] for held in former_entries if scope.contains_index(held.scope_index)]
     # The oldest entries count as one candidate, which a node with an empty disk lacks as a whole.
     old_count = max(0, len(entries) + len(groups) + 1 - MAX_CANDIDATE_COUNT)
     groups += [entries[:old_count], *([held] for held in entries[old_count:])]
     if old_count and len(entries) < MAX_CANDIDATE_COUNT:  # This solves for any subset.
-        missing_entries = _solve_groups(store, scope, [[held] for held in entries], digest)
+        single_entries = [[held] for held in entries]
+        missing_entries = _solve_groups(store, scope, single_entries, difference, salt)
         if missing_entries:
             return missing_entries
-    return _solve_groups(store, scope, groups, digest)
+    return _solve_groups(store, scope, groups, difference, salt)
 
 
 def _solve_groups(
-    store: EntryStore, scope: Scope, groups: list[list[HeldEntry]], digest: int
+    store: EntryStore, scope: Scope, groups: list[list[HeldEntry]], difference: int, salt: int
 ) -> list[HeldEntry] | None:
-    values = [0] * len(groups)
-    for index, group in enumerate(groups):
-        for held in group:
-            values[index] ^= held.entry.fingerprint
-    indexes = solve_difference(values, store.compute_digest(scope) ^ digest)
+    indexes = solve_difference([sum_fingerprints(group, salt) for group in groups], difference)
     if indexes is None:
         return None
     keys = dict.fromkeys(

@@ -190,7 +190,7 @@ class Gossip:
             elif isinstance(item, Digest):
                 self.uplink.note_request(frame.slot, now_us)
                 if exposure or demand:
-                    self._repair.receive_digest(item, sender, exposure, demand, now_us)
+                    self._repair.receive_digest(item, sender, exposure, demand, now_us, origin.salt)
                 if origin.is_turn:
                     self._entries.compare_confirmed_messages(item, now_us)
             elif isinstance(item, Inventory):
@@ -218,7 +218,7 @@ class Gossip:
             self._answer_hidden_relay(frame, now_us)
         state.replica.note_evidence((sender,), request_us, now_us)
         if origin.is_turn and state.inbox.blocked_messages:
-            self._entries.review_gaps(frame.items, now_us)
+            self._entries.review_gaps(frame.items, origin.salt, now_us)
         return True
 
     def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:

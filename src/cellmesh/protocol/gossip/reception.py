@@ -16,7 +16,7 @@ from cellmesh.protocol.entries import (
     Site,
 )
 from cellmesh.protocol.gossip.acknowledgements import list_acknowledged_entries
-from cellmesh.protocol.gossip.differences import MAX_PART_ENTRY_COUNT
+from cellmesh.protocol.gossip.differences import MAX_PART_ENTRY_COUNT, compute_salted_digest
 from cellmesh.protocol.gossip.fragments import Fragmenter
 from cellmesh.protocol.gossip.message_requests import MessageRequester
 from cellmesh.protocol.gossip.relay import Relay
@@ -168,13 +168,14 @@ class EntryReceiver:
                 del self._overheard_ends[key]
                 self._state.take_custody(end)
 
-    def review_gaps(self, items: tuple[Item, ...], now_us: int) -> None:
+    def review_gaps(self, items: tuple[Item, ...], salt: int, now_us: int) -> None:
         """A gap notice that only waited for a relay's matching digest need not wait for a lap."""
         state = self._state
         if any(
             isinstance(item, Digest)
             and item.scope.topic in state.inbox.recipient_names
-            and item == (Scope(item.scope.topic), state.store.compute_digest(item.scope), False)
+            and not (item.scope.depth or item.is_request)
+            and item.value == compute_salted_digest(state.store, item.scope, salt)
             for item in items
         ) and any(
             now_us >= self._repair.gap_timer.get_deadline_us(message, since_us)

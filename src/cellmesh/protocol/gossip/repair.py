@@ -13,9 +13,11 @@ from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.entries import Message
 from cellmesh.protocol.gossip.differences import (
     MAX_CANDIDATE_COUNT,
+    compute_salted_digest,
     find_missing_entries,
     hash_entry,
     split_scope,
+    sum_fingerprints,
 )
 from cellmesh.protocol.gossip.gaps import GapTimer
 from cellmesh.protocol.mail.recipients import (
@@ -71,16 +73,17 @@ class Repair:
         self._sent_requests: dict[Scope, int] = {}
         self._retries: dict[Scope, tuple[int, int]] = {}  # (since_us, retry count)
         self._retry_timeout_us = max(self.settle_us, 2 * grid.lap_us)
-        # By (scope, relay): the (digest, time) that showed mail which this node still lacks.
-        self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int]] = {}
+        # By (scope, relay): the (digest, salt, time) that showed mail which this node still lacks.
+        self._unsolved_digests: dict[tuple[Scope, int], tuple[int, int, int]] = {}
         self._skipped_count = 0
-        self._heard_requests: dict[Scope, tuple[int, int, int]] = {}  # Last (sender, digest, time).
+        # By scope: the last (sender, unsalted digest that the solution implies, time).
+        self._heard_requests: dict[Scope, tuple[int, int, int]] = {}
         self._reader_requests_us: dict[int, int] = {}  # By reader: when it last asked for its mail.
         self._replies: dict[Scope, float] = {}  # The demand for this relay's digests.
         self._inventories: dict[Scope, float] = {}  # The same for its inventories.
         self._listed_us: dict[Scope, int] = {}  # When another relay last sent an inventory.
-        # The XOR of the entries that the last inventory lacked. The next request leaves them out.
-        self._surpluses: dict[Scope, int] = {}
+        # The entries that the last inventory lacked. The next request leaves them out.
+        self._surpluses: dict[Scope, list[HeldEntry]] = {}
         self._advertised_us: dict[Scope, float] = {}
         self._matched_us: dict[int, int] = {}  # By topic: when a relay last had the same entries.
         self._unconfirmed_topics: set[int] = set()  # Requested, and not matched by a relay since.
@@ -174,7 +177,13 @@ class Repair:
         return bool(self._requests)
 
     def receive_digest(
-        self, digest: Digest, sender: int, exposure: float, demand: float, now_us: int
+        self,
+        digest: Digest,
+        sender: int,
+        exposure: float,
+        demand: float,
+        now_us: int,
+        salt: int = 0,
     ) -> None:
         """`demand` is the exposure that an answer needs, or 0 if this node should not answer."""
         store, (scope, value, is_request) = self._store, digest
@@ -183,7 +192,7 @@ class Repair:
             self._reader_requests_us[sender] = now_us
         if scope in self._replies and not is_request:
             self._replies[scope] -= exposure
-        if value == store.compute_digest(scope):
+        if value == compute_salted_digest(store, scope, salt):
             for part, relay in list(self._unsolved_digests):
                 if relay == sender and scope in part.list_ancestors():
                     del self._unsolved_digests[part, relay]
@@ -194,16 +203,17 @@ class Repair:
             demand = self._get_answer_demand(scope)
         if not (is_subscribed or (demand and (is_request or not self.is_relay))):
             return
-        missing_entries = find_missing_entries(store, scope, value)
+        missing_entries = find_missing_entries(store, scope, value, salt)
         if missing_entries is None and is_subscribed and exposure and scope.topic >= 0:
-            self._unsolved_digests[scope, sender] = (value, now_us)
+            self._unsolved_digests[scope, sender] = (value, salt, now_us)
         for held in missing_entries or () if demand else ():
             if is_request or held.received_us + self.settle_us <= now_us:
                 self._offer_entry(held, demand, now_us)
         if is_request and self.is_relay:
-            # The same request again shows that the solution may have been a false one.
-            is_repeated = self._heard_requests.get(scope, ())[:2] == (sender, value)
-            self._heard_requests[scope] = (sender, value, now_us)
+            # The same solution again shows that the offered entries have not arrived.
+            implied = store.compute_digest(scope) ^ sum_fingerprints(missing_entries or (), 0)
+            is_repeated = self._heard_requests.get(scope, ())[:2] == (sender, implied)
+            self._heard_requests[scope] = (sender, implied, now_us)
             if not missing_entries or (
                 is_repeated and len(missing_entries) > MAX_UNLISTED_ENTRY_COUNT
             ):
@@ -237,11 +247,11 @@ class Repair:
         if scope in self._inventories:
             self._inventories[scope] -= exposure
         demand = demand or self._get_answer_demand(scope)
-        surplus, own_hashes = 0, set()
+        surplus, own_hashes = [], set()
         for held in self._store.list_entries(scope):
             own_hashes.add(value := hash_entry(held.entry, salt))
             if value not in hashes:
-                surplus ^= held.entry.fingerprint
+                surplus.append(held)
                 if (demand or scope in self._sent_requests) and self._is_worth_offering(
                     held, now_us
                 ):
@@ -273,14 +283,17 @@ class Repair:
             scopes.sort(key=lambda each: each != cell_scope)  # Mail may wait for an identity in it.
         item_count = len(body.items)
         for scope in scopes:
-            request = Digest(scope, self._requests[scope] ^ self._surpluses.get(scope, 0), True)
+            surplus, salt = self._surpluses.get(scope, ()), body.origin.salt
+            value = compute_salted_digest(self._store, scope, salt)
+            request = Digest(scope, value ^ sum_fingerprints(surplus, salt), True)
             if body.count_bits(request) > body.free_bits + body.writer.size_bits:
                 self.has_oversized_request = True
                 self.unanswered_count += 1
                 continue
             if not body.add_item(request, Purpose.REPAIR, reserved_bits):
                 break
-            self.unanswered_count += self._sent_requests.get(scope) == request.value
+            is_repeated = self._sent_requests.get(scope) == self._requests[scope]
+            self.unanswered_count += is_repeated and not surplus
             self._sent_requests[scope] = self._requests.pop(scope)
             self._surpluses.pop(scope, None)
             self._unconfirmed_topics.add(scope.topic)
@@ -297,7 +310,7 @@ class Repair:
             if is_obsolete or body.add_item(Inventory(scope, hashes)):
                 del self._inventories[scope]
         for scope, demand in list(self._replies.items()):
-            reply = Digest(scope, self._store.compute_digest(scope), False)
+            reply = self._create_digest(scope, body)
             if demand <= 0 or body.add_item(reply, Purpose.REPAIR, reserved_bits):
                 del self._replies[scope]
 
@@ -330,8 +343,7 @@ class Repair:
                 priorities.append((weight * elapsed_us / max(age_us, self.settle_us), scope))
         self._context.rng.shuffle(priorities)
         for _, scope in sorted(priorities, key=lambda pair: -pair[0])[:max_count]:
-            digest = Digest(scope, self._store.compute_digest(scope), False)
-            if body.add_item(digest):
+            if body.add_item(self._create_digest(scope, body)):
                 self._advertised_us[scope] = now_us
 
     def request_audit(self, now_us: int) -> None:
@@ -398,13 +410,16 @@ class Repair:
             ):
                 self._state.skip_gap(sender, now_us)
 
+    def _create_digest(self, scope: Scope, body: FrameBody) -> Digest:
+        return Digest(scope, compute_salted_digest(self._store, scope, body.origin.salt), False)
+
     def _list_unsolved_scopes(self, now_us: int) -> set[Scope]:
         """A request lapses with any new entry, so it does not show that a difference has ended."""
         since_us = now_us - (self._retry_timeout_us << MAX_RETRY_COUNT)
         self._unsolved_digests = {
-            (scope, relay): (value, heard_us)
-            for (scope, relay), (value, heard_us) in self._unsolved_digests.items()
-            if heard_us > since_us and find_missing_entries(self._store, scope, value) is None
+            (scope, relay): (value, salt, heard_us)
+            for (scope, relay), (value, salt, heard_us) in self._unsolved_digests.items()
+            if heard_us > since_us and find_missing_entries(self._store, scope, value, salt) is None
         }
         return {scope for scope, _ in self._unsolved_digests}
 
@@ -415,7 +430,7 @@ class Repair:
             and not (
                 (record := self._state.replica.records[relay]) and record.learned_us > heard_us
             )
-            for (scope, relay), (_, heard_us) in self._unsolved_digests.items()
+            for (scope, relay), (_, _, heard_us) in self._unsolved_digests.items()
         )
 
     def _review_gap(self, sender: int, progress_us: int, now_us: int) -> bool:
