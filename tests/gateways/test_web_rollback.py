@@ -59,6 +59,7 @@ def test_retry_after_a_restore_that_keeps_the_inbox_id_needs_the_warning(browser
         page.route(POLL_PATTERN, hide_entries)  # As if the gateway had restarted too.
         expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
         page.get_by_role("button", name="Retry to ben").click()
+        expect(page.get_by_label("Message", exact=True)).to_have_value("")
         expect(page.locator("#send-error")).to_be_hidden()
         assert "pull back" in list_sent_texts(mesh)
         page.unroute_all(behavior="ignoreErrors")
@@ -76,5 +77,6 @@ def test_retry_after_a_restart_has_no_warning(browser, tmp_path):
         expect(page.locator("#message-list")).to_contain_text("after the restart")
         expect(page.locator("#send-error")).to_contain_text("A retry never sends it twice")
         page.get_by_role("button", name="Retry to ben").click()
+        expect(page.get_by_label("Message", exact=True)).to_have_value("")
         expect(page.locator("#send-error")).to_be_hidden()
         assert list_sent_texts(mesh) == ["after the restart", "pull back"]
