@@ -9,7 +9,7 @@ from cellmesh.client.model import Cell, LateCells, Position, Version
 from cellmesh.gateways.web.export import encode_geojson, encode_gpx
 from cellmesh.gateways.web.sightings import Sighting, merge_view
 from cellmesh.live.views import convert_owner
-from cellmesh.protocol.interface import OwnerState, OwnerView
+from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.values import CellCopy, CellKind, pack_position
 from tests.support.gateways import get_json, open_node_page, read_page_radios, run_gateway
@@ -40,7 +40,8 @@ def test_node_row_labels_the_unverified_cells():
         CellCopy(1, CellKind.STATUS, 1, 1, 1, "MAYDAY"),
     ]
     member = Member(1, "ana", NodeKind.HANDHELD, (), b"")
-    view = convert_owner(OwnerView(member, OwnerState.GONE, None, {}, copies))
+    last_known = {copy.kind: CellView(copy, 5_000_000) for copy in copies}
+    view = convert_owner(OwnerView(member, OwnerState.GONE, None, {}, last_known))
     assert (view.status, view.position) == (None, None)
     assert format_node_row(view)[-1] == f"(unverified: {DESCRIPTION})"
 

@@ -88,10 +88,9 @@ class FaultRun:
         return all(stamp < stamps[number] for other, stamp in stamps.items() if other < number)
 
     def get_last_number(self, reader, kind):
-        """Return the number of the unverified cell, or else that of the last shown one."""
-        for copy in self.mesh.get_owner(reader, OWNER).unverified_copies:
-            if copy.kind == kind:
-                return self.write_numbers.get(copy.value, 0)
+        """Return the number of the last known cell, or else that of the last shown one."""
+        if cell := self.mesh.get_owner(reader, OWNER).last_known.get(kind):
+            return self.write_numbers.get(cell.copy.value, 0)
         return self.shown_numbers[reader][kind]
 
 

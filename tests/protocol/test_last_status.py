@@ -9,7 +9,8 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.effects import CellAcknowledged, OwnerGone
 from cellmesh.protocol.entries import CellWrite, Session
 from cellmesh.protocol.gossip.repair import Repair
-from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.interface import CellView, OwnerState
+from cellmesh.protocol.values import CellKind
 from cellmesh.protocol.wire.frames import Update
 from tests.support.frame_loss import drop_frames
 
@@ -179,18 +180,34 @@ def test_reader_that_boots_after_the_stop_lists_the_last_status_as_unverified(st
     mesh.advance(400)
     view = mesh.get_owner("ben", "ana")
     assert (view.state, view.cells) == (OwnerState.GONE, {})
-    assert LAST_STATUS in [copy.value for copy in view.unverified_copies]
+    assert view.last_known[CellKind.STATUS].copy.value == LAST_STATUS
 
 
-def test_cells_that_a_gone_report_removed_do_not_return_as_unverified(start_mesh):
+def test_cells_that_a_gone_report_removed_are_last_known(start_mesh):
     mesh = start_mesh()
     stop_after_status(mesh)
     wait_until_gone(mesh, 120)
-    assert not mesh.get_owner("ben", "ana").unverified_copies
+    view = mesh.get_owner("ben", "ana")
+    assert (view.cells, view.has_shut_down, view.is_last_write_missing) == ({}, True, False)
+    status = view.last_known[CellKind.STATUS]
+    assert (status.copy.value, status.value_age_us > 0) == (LAST_STATUS, True)
     for action in ("crash", "start"):
         mesh.apply_action(action, ["ben"])
     mesh.advance(300)
-    assert not mesh.get_owner("ben", "ana").unverified_copies
+    view = mesh.get_owner("ben", "ana")
+    assert (view.cells, view.has_shut_down, view.is_reader_isolated) == ({}, True, False)
+    assert view.last_known[CellKind.STATUS] == CellView(status.copy, None)
+
+
+def test_gone_report_tells_silence_and_isolation_from_a_shutdown(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("crash", ["ana"])
+    wait_until_gone(mesh, 1000)
+    view = mesh.get_owner("ben", "ana")
+    assert (view.has_shut_down, view.is_reader_isolated) == (False, False)
+    mesh.apply_action("crash", ["ridge", "cho"])
+    mesh.advance(400)
+    assert mesh.get_owner("ben", "ana").is_reader_isolated
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

@@ -41,7 +41,10 @@ def start_reader_after_crew_dies(start_mesh, holder, delay_s=960):
     mesh.advance(delay_s)
     mesh.apply_action("start", ["ben"])
     return mesh, lambda: [
-        name for name in owners if copies[name] not in mesh.get_owner("ben", name).unverified_copies
+        name
+        for name in owners
+        if copies[name]
+        not in [cell.copy for cell in mesh.get_owner("ben", name).last_known.values()]
     ]
 
 

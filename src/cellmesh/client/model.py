@@ -43,7 +43,7 @@ class Cell(Struct, Generic[T], frozen=True):
 
 
 class LateCells(Struct, frozen=True):
-    """Cells of a silent owner that are not readable as its current ones. They have no ages."""
+    """Cells that are not readable as their owner's current ones."""
 
     display_name: Cell[str] | None = None
     position: Cell[Position] | None = None
@@ -65,7 +65,11 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     telemetry: Cell[Telemetry] | None
     status: Cell[str] | None
     late_cells: LateCells | None = None  # Only in a subscription, and only for a gone owner.
-    unverified_cells: LateCells | None = None  # A silent owner's newest held ones; may be outdated.
+    unverified_cells: LateCells | None = None  # `last_known` of a silent owner, without ages.
+    last_known: LateCells | None = None  # The newest stored cells that are not readable.
+    has_shut_down: bool = False  # The owner is gone by a clean shutdown, not by silence.
+    is_last_write_missing: bool = False  # Its shutdown notice names a write that has not arrived.
+    is_reader_isolated: bool = False  # The node hears nobody, so its gone report says little.
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""

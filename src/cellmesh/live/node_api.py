@@ -106,10 +106,10 @@ class NodeApi:
             case requests.GetInfo():
                 return self._get_info(node, now_us)
             case requests.ListNodes():
-                return [views.convert_owner(owner) for owner in node.list_owners(now_us)]
+                return [views.convert_owner(owner, now_us) for owner in node.list_owners(now_us)]
             case requests.GetNode(name):
                 if owner := node.get_owner(now_us, self._manifest.get_address(name)):
-                    return views.convert_owner(owner)
+                    return views.convert_owner(owner, now_us)
                 raise InputError(f"node {self._member.name!r} has not heard of {name!r}")
             case requests.SetPosition(latitude, longitude):
                 return await self._write(writes.PositionWrite(latitude, longitude))
@@ -268,7 +268,7 @@ class NodeApi:
                 if changed_writes:
                     self._store.sync()  # As for `GetCellState`.
                 owners = (node.get_owner(now_us, address) for address in addresses)
-                changed_views = [views.convert_owner(owner) for owner in owners if owner]
+                changed_views = [views.convert_owner(owner, now_us) for owner in owners if owner]
                 items: list[InboxItem] = []
                 if "inbox" in subscriber.topics:
                     items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)

@@ -30,6 +30,7 @@ from cellmesh.protocol.values import (
 )
 from cellmesh.storage.store import InboxEntry
 
+MIN_UNVERIFIED_SILENCE_US = 120_000_000  # Clients take `unverified_cells` as a sign of silence.
 CELL_NAMES: dict[int, CellName] = {
     CellKind.IDENTITY: "display_name",
     CellKind.POSITION: "position",
@@ -51,8 +52,14 @@ def get_version(copy: CellCopy) -> Version:
     return Version(copy.epoch, copy.session_id, copy.sequence)
 
 
-def convert_owner(owner: OwnerView) -> NodeView:
-    member, unverified_cells = owner.member, _convert_copies(owner.unverified_copies)
+def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
+    member = owner.member
+    last_known: dict[str, Any] = {
+        CELL_NAMES[kind]: _convert_cell(cell) for kind, cell in owner.last_known.items()
+    }
+    silence_us = uptime_us if owner.last_heard_age_us is None else owner.last_heard_age_us
+    is_silent = owner.state == OwnerState.GONE or silence_us >= MIN_UNVERIFIED_SILENCE_US
+    unverified_cells = _convert_copies(cell.copy for cell in owner.last_known.values() if is_silent)
     return NodeView(
         member.address,
         member.name,
@@ -65,6 +72,10 @@ def convert_owner(owner: OwnerView) -> NodeView:
         _convert_cell(owner.cells.get(CellKind.TELEMETRY)),
         _convert_cell(owner.cells.get(CellKind.STATUS)),
         unverified_cells=LateCells(**unverified_cells) if unverified_cells else None,
+        last_known=LateCells(**last_known) if last_known else None,
+        has_shut_down=owner.has_shut_down,
+        is_last_write_missing=owner.is_last_write_missing,
+        is_reader_isolated=owner.is_reader_isolated,
     )
 
 
@@ -74,7 +85,15 @@ def _convert_copies(copies: Iterable[CellCopy]) -> dict[str, Any]:
 
 def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
     """Return `view` as it was just before its owner was gone. The cells' ages are unknown."""
-    return msgspec.structs.replace(view, state=OwnerState.ALIVE, **_convert_copies(copies))
+    return msgspec.structs.replace(
+        view,
+        state=OwnerState.ALIVE,
+        unverified_cells=None,
+        last_known=None,
+        has_shut_down=False,
+        is_last_write_missing=False,
+        **_convert_copies(copies),
+    )
 
 
 def add_late_cells(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:

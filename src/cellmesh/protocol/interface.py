@@ -1,8 +1,8 @@
 """The contract between a node and its host. All times are the node's monotonic microseconds."""
 
 import random
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import Protocol
 
@@ -36,8 +36,13 @@ class OwnerView:
     state: OwnerState
     last_heard_age_us: int | None
     cells: Mapping[CellKind, CellView]  # The readable cells.
-    # A silent owner's newest held cells that were never readable. They may be outdated.
-    unverified_copies: Sequence[CellCopy] = ()
+    # Every stored value that is not readable: a gone owner's, and one that a restarted reader
+    # cannot yet vouch for. Each is the newest version that the node holds.
+    last_known: Mapping[CellKind, CellView] = field(default_factory=dict)
+    has_shut_down: bool = False  # The owner is gone by a clean shutdown, not by silence.
+    # Its shutdown notice names a status or position that this node does not have yet.
+    is_last_write_missing: bool = False
+    is_reader_isolated: bool = False  # This node hears nobody, so its gone report says little.
 
 
 @dataclass(frozen=True, slots=True)

@@ -243,9 +243,16 @@ class ReplicatedState:
         if address != self._context.address:
             heard_us = replica.heard_us[address]
             age_us = None if heard_us == DISTANT_PAST_US else now_us - heard_us
-            cells = replica.get_cells(address, now_us)
-            copies = replica.list_unverified_copies(address, now_us)
-            return OwnerView(member, replica.get_state(address), age_us, cells, copies)
+            return OwnerView(
+                member,
+                replica.get_state(address),
+                age_us,
+                cells := replica.get_cells(address, now_us),
+                replica.get_last_known(address, cells, now_us),
+                replica.has_shut_down(address),
+                replica.is_last_write_missing(address),
+                replica.is_isolated(now_us),
+            )
         cells = {
             CellKind(kind): CellView(
                 create_copy(self._context.network, owner.session, kind, cell),

@@ -22,6 +22,7 @@ from cellmesh.protocol.cells.rows import (
     CELL_KINDS,
     POSITION,
     ROW_KINDS,
+    STATUS,
     SUBTICK_BITS,
     TELEMETRY,
     TEXT_KINDS,
@@ -50,6 +51,7 @@ MIN_EXPIRY_SCAN_INTERVAL_US = 10 * SECOND_US  # A third of the 30 s by which a r
 LAST_WRITES_TIMEOUT_US = 80 * SECOND_US
 MAX_SHUTDOWN_US = 35 * SECOND_US  # An owner stops 30 s after its notice, whose time is rounded.
 MIN_CATCH_UP_US = 120 * SECOND_US  # The time in which a mesh must converge.
+MIN_ISOLATION_US = 180 * SECOND_US  # Every owner writes each 120 s, and a copy may be 60 s stale.
 GONE_KEY_PREFIX = "gone/"
 ROW_FLOORS_KEY = "row-floors"  # Record format 2 has the ticks of the shown row cells here.
 ROW_FLOOR_FORMAT = struct.Struct("<I")  # A tick, for each owner and each of `ROW_KINDS`.
@@ -100,6 +102,7 @@ class Replica:
         self._clock = clock
         self.records: list[OwnerRecord | None] = [None] * MAX_NODE_COUNT
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT  # The evidence of any session.
+        self._newest_heard_us = DISTANT_PAST_US  # Of any other owner.
         self.catch_up_us = MIN_CATCH_UP_US  # The time that evidence needs to reach this node.
         self.lost_writes: list[CellWrite] = []  # Row cells to be published as entries.
         self.incomplete_owners: set[int] = set()  # Their rows name entries that are not held.
@@ -317,6 +320,46 @@ class Replica:
             if kind not in record.hidden_kinds
         }
 
+    def get_last_known(
+        self, address: int, readable_cells: dict[CellKind, CellView], now_us: int
+    ) -> dict[CellKind, CellView]:
+        """Return the newest held cells that are not readable. Only a shown one has an age."""
+        if (record := self.records[address]) is None:
+            return {}
+        network, held = self._context.network, SessionCells(record.session, record.cells)
+        copies = {copy.kind: copy for copy in self.list_unverified_copies(address, now_us)}
+        for kind in set(CELL_KINDS).difference(readable_cells, copies):
+            if write := self._last_cells.get_newest_write(held, kind):
+                cell = Cell(write.sequence, write.value)
+                copies[kind] = create_copy(network, write.session, kind, cell)
+        views = {}
+        for kind, copy in sorted(copies.items()):
+            shown, age_us = record.shown_cells.get(kind), None
+            is_shown = shown and create_copy(network, shown.session, kind, shown.cell) == copy
+            if shown and is_shown and shown.written_us != DISTANT_PAST_US:
+                age_us = now_us - shown.written_us
+            views[CellKind(kind)] = CellView(copy, age_us)
+        return views
+
+    def has_shut_down(self, address: int) -> bool:
+        """Return whether the owner is gone, with no evidence from after its shutdown notice."""
+        record = self.records[address]
+        if address not in self._gone_addresses or record is None or record.ended_us is None:
+            return False
+        is_dated = record.ended_us != DISTANT_PAST_US
+        ended_us = record.ended_us if is_dated else record.end_learned_us
+        return self.heard_us[address] <= ended_us + MAX_SHUTDOWN_US
+
+    def is_last_write_missing(self, address: int) -> bool:
+        """A shutdown notice contains the last position, so only the status can be missing."""
+        record = self.records[address]
+        if record is None or not self.has_shut_down(address):
+            return False
+        return not self._has_text_cells(record, (STATUS,))
+
+    def is_isolated(self, now_us: int) -> bool:
+        return self._newest_heard_us + max(MIN_ISOLATION_US, self.catch_up_us) < now_us
+
     def list_unverified_copies(self, address: int, now_us: int) -> list[CellCopy]:
         """Return a silent owner's newest cells, except for readable values and expired writes."""
         record = self.records[address]
@@ -415,6 +458,8 @@ class Replica:
 
     def _renew_evidence(self, address: int, evidence_us: int, now_us: int) -> None:
         self.heard_us[address] = evidence_us
+        if evidence_us > self._newest_heard_us and address != self._context.address:
+            self._newest_heard_us = evidence_us
         if address in self._silences.stored_us:
             self._silences.shorten_silence(address, now_us - evidence_us, self.catch_up_us)
         if address in self._gone_addresses:
