@@ -11,10 +11,8 @@
   And that any boot may count as a restore; that hid a wiped radio's later status.
 - **A session that the log never saw:** A node whose cell mirror shows that it was restored drops the backup's last boot from
   `boot_ids`: `test_boot_ids_omit_the_boot_whose_later_writes_a_restore_lost` in `tests/live/test_restored_cells.py`.
-- **Open:** If the node wrote no own cell after that backup, or lost its mirror, the gateway gets the same answers as for a
-  wiped radio's later status, and takes the older one. Listing both values was not tried.
-  `test_unnoticed_restore_with_an_unseen_session_keeps_the_unverified_status` is an expected failure.
+- **Later:** [page-drafts-and-last-values.md](page-drafts-and-last-values.md) replaced this fix, and closed the case of an unnoticed restore.
 - **Rejected:** Comparing epochs always. A wiped radio's last status can have a lower epoch than its earlier one.
 - **Unchanged:** For the same reason, a restored node's cell of an earlier session is still listed as unverified beside a later
   verified one. The label says that it may be outdated. Within one session, an earlier position is now omitted, as a status was.
-- **Test:** `test_only_a_later_cell_replaces_a_logged_unverified_one` in `tests/gateways/test_unverified_cells.py`.
+- **Test:** `test_only_a_higher_version_replaces_a_logged_last_known_cell` in `tests/gateways/test_unverified_cells.py`.

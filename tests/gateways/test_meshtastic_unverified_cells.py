@@ -5,13 +5,15 @@ import time
 import msgspec
 from meshtastic.protobuf.portnums_pb2 import PortNum
 
-from cellmesh.client.model import Version
+from cellmesh.client.model import Cell, LateCells, Version
+from cellmesh.gateways.meshtastic.notices import MAX_INITIAL_NOTICE_COUNT
 from cellmesh.gateways.meshtastic.read_tracker import MIN_READER_DURATION_S
 from tests.gateways.test_meshtastic_backlog import open_reader, read_all_texts, start_gateway
 from tests.gateways.test_unverified_cells import DESCRIPTION, create_gone_view
 from tests.support.gateways import read_line_containing, run_gateway, start_meshtastic_cli
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
 from tests.support.meshtastic_client import ANA, BASE
+from tests.support.stub_node import StubNode, create_view, remove_cells
 
 NOTICE_START = "[cellmesh] ana is silent. Unverified, and possibly outdated: "
 NOTICE = NOTICE_START + DESCRIPTION
@@ -62,6 +64,29 @@ def test_position_alone_gives_a_notice_only_for_a_gone_radio(stub_node):
         assert read_all_texts(gateway, stub_node)[0] == (
             f"{NOTICE_START}position 39.50000, -121.50000"
         )
+
+
+def test_cut_off_node_gives_notices_only_of_the_newest_statuses(tmp_path):
+    views = [create_view(0, "base")]
+    for address in range(1, 50):
+        cells = LateCells(status=Cell("working", Version(1, 7, 1), 2000 - address))
+        view = remove_cells(create_view(address, f"radio-{address}"), "gone", 960)
+        views.append(msgspec.structs.replace(view, last_known=cells, unverified_cells=cells))
+    with StubNode(tmp_path, views) as node, start_gateway(node) as gateway:
+        names = [text.split()[1] for text in read_all_texts(gateway, node)]
+    assert names == [view.name for view in views[-MAX_INITIAL_NOTICE_COUNT:]]
+
+
+def test_cells_that_were_readable_during_the_connection_give_no_notice(stub_node):
+    view = stub_node.views[2]
+    cells = LateCells(status=view.status, position=view.position)
+    with start_gateway(stub_node) as gateway, open_reader(gateway) as client:
+        stub_node.deliver_message(1, "#all", "first marker")
+        assert client.read_text() == "first marker"
+        gone_view = remove_cells(view, "gone", 960)
+        stub_node.set_view(msgspec.structs.replace(gone_view, unverified_cells=cells))
+        stub_node.deliver_message(1, "#all", "second marker")
+        assert client.read_text() == "second marker"
 
 
 def test_official_cli_prints_the_last_status_at_a_reader_that_booted_after_the_death(tmp_path):

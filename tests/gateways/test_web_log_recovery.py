@@ -96,7 +96,7 @@ def test_gone_report_from_a_backup_does_not_apply_to_a_radio_heard_since(tmp_pat
     log.record_views([RUNNING_VIEW], speed=1)
     for _ in range(2):
         log.record_views([STORED_GONE_VIEW], speed=1)
-        log.record_view(STORED_GONE_VIEW, time.monotonic())
+        log.record_streamed_view(STORED_GONE_VIEW)
         assert log.sightings[1].state == "catching_up"
         log = SightingLog(tmp_path / "page.sqlite")
     later_s = time.time() + 900

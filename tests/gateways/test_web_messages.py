@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 from cellmesh.client import NodeClient
 from tests.support.browser import open_page
 from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
-from tests.support.live_mesh import LiveMesh, wait_until
+from tests.support.live_mesh import LiveMesh
 from tests.support.stub_node import StubNode, create_view
 
 
@@ -33,6 +33,10 @@ def expect_texts(page, expected_texts):
 def expect_draft(page, recipient, text):
     expect(page.locator("#recipient")).to_have_value(recipient)
     expect(page.locator("#text")).to_have_value(text)
+
+
+def expect_empty_outbox(page):
+    expect(page.locator("#unconfirmed-list li")).to_have_count(0)
 
 
 def test_direct_message_stays_unread_until_opened(page, stub_node):
@@ -65,27 +69,6 @@ def test_direct_message_stays_unread_until_opened(page, stub_node):
     expect(page).to_have_title("base · cellmesh")
 
 
-def test_reply_goes_to_sender_and_drafts_keep_their_recipients(page, stub_node):
-    stub_node.deliver_message(1, "base", "where to?")
-    expect_draft(page, "", "")
-    page.locator("#recipient").fill("#all")
-    page.locator("#text").fill("weather update")
-    page.get_by_role("button", name="Reply").click()
-    page.keyboard.type("to the ridge")
-    page.reload()
-    expect_draft(page, "ana", "to the ridge")
-    page.get_by_role("button", name="Send to ana").click()
-    expect_texts(page, ["where to?", "to the ridge"])
-    assert [(m.recipient, m.text) for m in stub_node.sent_messages] == [("ana", "to the ridge")]
-    open_conversation(page, "#all")
-    expect_draft(page, "#all", "weather update")
-    open_conversation(page, "direct")
-    expect_draft(page, "ana", "")
-    open_conversation(page, "all")
-    send_page_message(page, "#all", "radio check")
-    expect_draft(page, "", "")
-
-
 def test_other_crew_has_warning_and_shows_its_members_answers(page, stub_node):
     open_conversation(page, "#crew-07")
     expect(page.locator("#recipient-warning")).to_contain_text("you will not get the answers")
@@ -95,7 +78,7 @@ def test_other_crew_has_warning_and_shows_its_members_answers(page, stub_node):
     stub_node.deliver_message(1, "base", "all accounted for")
     expect_texts(page, ["report in", "all accounted for"])
     page.locator("#recipient").fill("#command")
-    expect(page.locator("#recipient-warning")).to_be_hidden()
+    expect(page.locator("#recipient-warning")).not_to_contain_text("the answers")
     page.locator("#recipient").fill("#CREW-07")
     expect(page.locator("#recipient-warning")).to_be_visible()
 
@@ -146,17 +129,17 @@ def test_retry_after_lost_response_and_reload_sends_once(browser, tmp_path):
         page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
         page.route("**/api/messages", drop_response, times=1)
         send_page_message(page, "ben", "pull back")
-        expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+        expect(page.locator("#unconfirmed-list")).to_contain_text("Not confirmed")
         mesh.run_drill("kill", "ana")
         mesh.run_drill("start", "ana")
         page.reload()
-        page.get_by_role("button", name="Retry to ben").click()
-        expect_draft(page, "ben", "")
+        page.get_by_role("button", name="Retry").click()
+        expect_empty_outbox(page)
         with mesh.connect("ana") as node:
             assert [message.text for message in node.list_sent_messages()] == ["pull back"]
             send_page_message(page, "ben", "pull back")  # A deliberate repetition.
             # Playwright holds intercepted requests until the test is in one of its calls.
-            expect_draft(page, "ben", "")
+            expect_empty_outbox(page)
             assert len(node.list_sent_messages()) == 2
 
         # With polling, the page learns of the stored message without a retry.
@@ -165,8 +148,7 @@ def test_retry_after_lost_response_and_reload_sends_once(browser, tmp_path):
         with page.expect_event("requestfailed", lambda request: request.method == "POST"):
             send_page_message(page, "ben", "hold")
         expect_texts(page, ["pull back", "pull back", "hold"])
-        expect_draft(page, "ben", "")
-        expect(page.locator("#send-error")).to_be_hidden()
+        expect_empty_outbox(page)
 
 
 def list_sent_messages(node):
@@ -176,7 +158,7 @@ def list_sent_messages(node):
 def send_unconfirmed_message(page, stub_node, recipient, text):
     stub_node.stop()
     send_page_message(page, recipient, text)
-    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("Not confirmed")
 
 
 def open_second_tab(page):
@@ -190,13 +172,14 @@ def test_unconfirmed_message_stays_listed_until_it_is_sent_or_discarded(page, st
     send_unconfirmed_message(page, stub_node, "ben", "pull back")
     open_conversation(page, "#command")
     send_page_message(page, "ana", "hold")
-    expect(page.get_by_role("button", name="Retry to ana")).to_be_visible()
+    expect(page.get_by_text("Not confirmed, to ana")).to_be_visible()
     open_conversation(page, "#all")
     page.reload()
     rows = page.locator("#unconfirmed-list li")
     expect(rows).to_contain_text(["Not confirmed, to benpull back", "Not confirmed, to anahold"])
-    rows.first.get_by_role("button", name="Retry").click()
-    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
+    with page.expect_response(lambda response: response.status == 503):
+        rows.first.get_by_role("button", name="Retry").click()
+    expect(rows.first).to_contain_text("Not confirmed")
     stub_node.start()
     rows.last.get_by_role("button", name="Discard").click()
     rows.get_by_role("button", name="Retry").click()
@@ -204,85 +187,19 @@ def test_unconfirmed_message_stays_listed_until_it_is_sent_or_discarded(page, st
     assert list_sent_messages(stub_node) == [("ben", "pull back")]
 
 
-def test_draft_for_a_new_recipient_is_in_the_menu(page):
-    page.locator("#recipient").fill("BEN")
-    page.locator("#text").fill("pull back")
-    open_conversation(page, "#command")
-    open_conversation(page, "@ben")
-    expect_draft(page, "ben", "pull back")
-
-
-def test_draft_for_an_unknown_recipient_moves_to_the_opened_conversation(page):
-    open_conversation(page, "#all")
-    page.locator("#recipient").fill("#comand")
-    page.locator("#text").fill("pull back")
-    open_conversation(page, "notices")
-    expect_draft(page, "#comand", "pull back")
-    open_conversation(page, "#command")
-    expect_draft(page, "#command", "pull back")
-
-
-def test_direct_message_keeps_a_recipient_that_was_just_typed(page, stub_node):
-    page.locator("#recipient").fill("#all")
-    page.locator("#text").focus()
-    stub_node.deliver_message(1, "base", "where to?")
-    expect_texts(page, ["where to?"])
-    assert page.locator("#recipient").input_value() == "#all"
-
-
-def test_question_clears_a_recipient_that_has_the_focus_since_the_last_send(page, stub_node):
-    page.locator("#text").fill("hold")
-    page.locator("#recipient").fill("ben")
-    page.keyboard.press("Enter")
-    expect_draft(page, "ben", "")
-    stub_node.deliver_message(1, "base", "where to?")
-    expect_draft(page, "", "")
-
-
-def test_new_tab_takes_its_conversation_and_draft_from_one_tab(page):
-    open_conversation(page, "#command")
-    open_conversation(open_second_tab(page), "#all")
-    page.locator("#text").fill("first tab")
-    new_tab = open_second_tab(page)
-    expect_draft(new_tab, "#command", "first tab")
-    expect(new_tab.get_by_label("Show messages")).to_have_value("#command")
-
-
-def test_edit_after_a_lost_response_keeps_the_warning_and_the_key(page, stub_node):
+def test_unconfirmed_message_that_is_typed_again_keeps_its_key(page, stub_node):
     page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
     page.route("**/api/messages", lambda route: route.abort(), times=1)
     with page.expect_request("**/api/messages") as first_request:
         send_page_message(page, "ben", "pull back")
-    expect(page.locator("#send-error")).to_contain_text("Not confirmed")
-    page.locator("#text").fill("pull back now")
-    expect(page.locator("#unconfirmed-list")).to_contain_text("pull back")
-    page.locator("#text").fill("pull back ")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("Not confirmed, to benpull back")
     with page.expect_request("**/api/messages") as second_request:
-        page.get_by_role("button", name="Retry to ben").click()
+        send_page_message(page, "BEN", "pull back ")
     for field in ("recipient", "text", "idempotency_key"):
         assert (
             second_request.value.post_data_json[field] == first_request.value.post_data_json[field]
         )
-    expect_draft(page, "ben", "")
-
-
-@pytest.mark.parametrize("conversation_id", ["direct", "all"])
-def test_question_of_another_radio_clears_the_recipient(page, stub_node, conversation_id):
-    stub_node.deliver_message(1, "base", "where to?")
-    expect_texts(page, ["where to?"])
-    open_conversation(page, conversation_id)
-    send_page_message(page, "ana", "to the ridge")
-    expect_texts(page, ["where to?", "to the ridge"])
-    expect_draft(page, "ana", "")
-    stub_node.deliver_message(2, "base", "may we leave?")
-    expect_draft(page, "", "")
-
-    page.locator("#recipient").fill("ben")
-    page.locator("#text").fill("yes")
-    stub_node.deliver_message(1, "base", "and then?")
-    expect(page.get_by_text("and then?")).to_be_visible()
-    page.get_by_role("button", name="Send to ben").click()
-    expect_draft(page, "", "")
+    expect_empty_outbox(page)
 
 
 def test_tabs_keep_their_own_drafts_and_share_unconfirmed_messages(page, stub_node):
@@ -301,9 +218,8 @@ def test_tabs_keep_their_own_drafts_and_share_unconfirmed_messages(page, stub_no
     tab.locator("#unconfirmed-list").get_by_role("button", name="Retry").click()
     expect(tab.locator("#unconfirmed-list li")).to_have_count(0)
     page.reload()
-    expect(page.get_by_role("button", name="Retry to ben")).to_be_visible()
-    page.unroute_all()
-    expect_draft(page, "ben", "")
+    expect_draft(page, "#command", "")
+    expect_empty_outbox(page)
     assert list_sent_messages(stub_node) == [("ben", "pull back")]
 
 
@@ -380,7 +296,7 @@ def test_open_page_neither_shows_nor_uses_another_radio_on_its_port(browser, stu
         with run_gateway("web", other_node.data_directory, "cho", "--port", str(gateway.port)):
             expect(page.locator("#connection-banner")).to_contain_text("now serves 'cho'")
             send_page_message(page, "ana", "pull back")
-            expect(page.locator("#send-error")).to_contain_text("Not sent")
+            expect(page.locator("#unconfirmed-list")).to_contain_text("Not sent")
             expect_texts(page, ["for base"])
             assert other_node.sent_messages == []
             page.reload()
@@ -406,17 +322,6 @@ def test_order_survives_a_clock_step_and_a_replaced_disk(page, stub_node):
         page.reload()
 
 
-def test_message_that_is_refused_after_a_change_of_conversation_remains_a_draft(page):
-    routes = []
-    page.route("**/api/messages", lambda route: routes.append(route))
-    send_page_message(page, "ben", "pull back")
-    open_conversation(page, "#command")
-    wait_until(lambda: page.title() and routes)[0].fulfill(status=400, body="the ring is full")
-    expect(page.locator("#send-error")).to_have_text("Not sent: the ring is full")
-    open_conversation(page, "@ben")
-    expect_draft(page, "ben", "pull back")
-
-
 def test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat(page, stub_node):
     expect(page.locator("#message-list-empty")).to_have_text("No messages yet.")
     send_unconfirmed_message(page, stub_node, "ben", "pull back")
@@ -424,15 +329,15 @@ def test_retry_after_a_wipe_needs_the_warning_that_it_may_repeat(page, stub_node
         page.route(re.compile(r"/api/messages\?"), lambda route: route.abort())
     stub_node.inbox_id = "second-disk"
     stub_node.start()
-    page.get_by_role("button", name="Retry to ben").click()
-    expect(page.locator("#send-error")).to_contain_text("disk was replaced")
+    page.get_by_role("button", name="Retry").click()
+    expect(page.locator("#unconfirmed-list")).to_contain_text("disk was replaced")
     assert stub_node.sent_messages == []
     page.unroute_all()
-    expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("a retry may send it twice")
     open_conversation(page, "#all")
     expect(page.locator("#unconfirmed-list")).to_contain_text("a retry may send it twice")
     page.get_by_role("button", name="Retry").click()
-    expect(page.locator("#unconfirmed-list li")).to_have_count(0)
+    expect_empty_outbox(page)
     assert list_sent_messages(stub_node) == [("ben", "pull back")]
 
 
@@ -452,12 +357,12 @@ def test_wipe_is_noticed_for_a_message_from_before_the_node_was_reached(browser,
         with page.expect_event("requestfailed"):
             page.route(re.compile("/api/messages"), drop_response)
         stub_node.start()
-        page.get_by_role("button", name="Retry to ben").click()
-        expect(page.locator("#send-error")).to_contain_text("the gateway does not respond")
+        page.get_by_role("button", name="Retry").click()
+        expect(page.locator("#unconfirmed-list")).to_contain_text("the gateway does not respond")
         assert list_sent_messages(stub_node) == [("ben", "pull back")]
         wiped = get_json(gateway, "/api/messages") | {"inbox_id": "second-disk", "entries": []}
         page.route(re.compile("/api/messages"), lambda route: route.fulfill(json=wiped))
-        expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
+        expect(page.locator("#unconfirmed-list")).to_contain_text("a retry may send it twice")
 
 
 def test_restored_messages_precede_those_of_the_replaced_disk(page, stub_node):

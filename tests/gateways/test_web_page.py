@@ -32,7 +32,10 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
         page.get_by_label("Overdue when not heard for").select_option("5 min")
         expect(page.locator("#radio-list li")).to_have_text(
             [
-                re.compile(r"anaGoneHeard 17 min ago · fix .*Last seen at 39\.41000, -121\.02000"),
+                re.compile(
+                    r"anaGone silentHeard 17 min ago · fix .*"
+                    r"Last seen at 39\.41000, -121\.02000"
+                ),
                 re.compile(r"benOverdueHeard 7 min ago"),
             ]
         )
@@ -42,8 +45,8 @@ def test_roll_call_shows_where_radios_were_last_seen(browser, stub_node):
         stub_node.stop()
         expect(page.get_by_role("alert")).to_contain_text("node 'base' is not running")
         send_page_message(page, "#all", "draft")
-        expect(page.locator("#send-error")).to_contain_text("Not confirmed")
-        expect(page.locator("#text")).to_have_value("draft")
+        expect(page.locator("#unconfirmed-list")).to_contain_text("Not confirmed")
+        expect(page.locator("#unconfirmed-list p")).to_have_text("draft")
         stub_node.set_view(remove_cells(stub_node.views[1], "catching_up", None))
         stub_node.start()
         expect(page.locator("#connection-banner")).to_be_hidden()
@@ -201,7 +204,7 @@ def test_phone_shows_card_marker_and_banner_together(browser, tmp_path):
 
         page.get_by_label("Show messages").select_option("All messages")
         send_page_message(page, "#all", "draft")
-        for locator in (page.locator("#send-error"), page.get_by_text("message 19"), banner):
+        for locator in (page.locator("#unconfirmed-list"), page.get_by_text("message 19"), banner):
             expect(locator).to_be_in_viewport(ratio=1)
         assert page.evaluate("document.documentElement.scrollWidth") == 390
 
@@ -237,7 +240,9 @@ def test_page_follows_live_node_across_kill(browser, tmp_path):
     with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
         rows = page.locator("#message-list li")
         send_page_message(page, "nobody", "refused")
-        expect(page.locator("#send-error")).to_contain_text(re.compile("Not sent: .*nobody"))
+        expect(page.locator("#unconfirmed-list")).to_contain_text(
+            re.compile("Not sent, .*unknown node 'nobody'")
+        )
         send_page_message(page, "ben", "before the kill")
         expect(rows).to_have_text([re.compile("before the kill✓ Delivered")])
 
@@ -259,7 +264,7 @@ def download_export(page, format_name):
 
 def expect_states(page, expected_states):
     """Compare the page and both of its exports with `expected_states`, by address."""
-    labels = {"alive": "in contact", "catching_up": "catching up"}
+    labels = {"alive": "in contact", "catching_up": "catching up", "gone": "gone silent"}
     for state in set(expected_states):
         text = f"{expected_states.count(state)} {labels.get(state, state)}"
         expect(

@@ -30,7 +30,7 @@ def send_without_response(page, text):
         page.route(POLL_PATTERN, lambda route: route.abort())
     page.route("**/api/messages", drop_response, times=1)
     send_page_message(page, "ben", text)
-    expect(page.locator("#send-error")).to_contain_text("A retry never sends it twice")
+    expect(page.locator("#unconfirmed-list")).to_contain_text("A retry never sends it twice")
 
 
 def list_sent_texts(mesh):
@@ -53,13 +53,13 @@ def test_retry_after_a_restore_that_keeps_the_inbox_id_needs_the_warning(browser
         shutil.rmtree(mesh.data_directory)
         extract_release(tmp_path)
         mesh.start()
-        page.get_by_role("button", name="Retry to ben").click()
-        expect(page.locator("#send-error")).to_contain_text("disk was replaced")
+        page.get_by_role("button", name="Retry").click()
+        expect(page.locator("#unconfirmed-list")).to_contain_text("disk was replaced")
         assert "pull back" not in list_sent_texts(mesh)
         page.route(POLL_PATTERN, hide_entries)  # As if the gateway had restarted too.
-        expect(page.locator("#send-error")).to_contain_text("a retry may send it twice")
-        page.get_by_role("button", name="Retry to ben").click()
-        expect(page.locator("#send-error")).to_be_hidden()
+        expect(page.locator("#unconfirmed-list")).to_contain_text("a retry may send it twice")
+        page.get_by_role("button", name="Retry").click()
+        expect(page.locator("#unconfirmed-list li")).to_have_count(0)
         assert "pull back" in list_sent_texts(mesh)
         page.unroute_all(behavior="ignoreErrors")
 
@@ -69,12 +69,12 @@ def test_retry_after_a_restart_has_no_warning(browser, tmp_path):
         expect(page.locator("#message-list-empty")).to_have_text("No messages yet.")
         mesh.run_drill("kill", "ana")
         send_page_message(page, "ben", "pull back")
-        expect(page.locator("#send-error")).to_contain_text("A retry never sends it twice")
+        expect(page.locator("#unconfirmed-list")).to_contain_text("A retry never sends it twice")
         mesh.run_drill("start", "ana")
         with mesh.connect("ana") as ana:
             ana.send_message("ben", "after the restart")
         expect(page.locator("#message-list")).to_contain_text("after the restart")
-        expect(page.locator("#send-error")).to_contain_text("A retry never sends it twice")
-        page.get_by_role("button", name="Retry to ben").click()
-        expect(page.locator("#send-error")).to_be_hidden()
+        expect(page.locator("#unconfirmed-list")).to_contain_text("A retry never sends it twice")
+        page.get_by_role("button", name="Retry").click()
+        expect(page.locator("#unconfirmed-list li")).to_have_count(0)
         assert list_sent_texts(mesh) == ["after the restart", "pull back"]

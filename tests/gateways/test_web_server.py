@@ -178,7 +178,7 @@ def test_node_restart_moves_no_time_back_and_revives_no_radio(tmp_path):
         remove_cells(gone_views[0], "catching_up", None),
     ]
     log.record_views(views, speed=1)
-    assert log.sightings == expected
+    assert log.sightings == expected | {1: replace(expected[1], is_position_readable=False)}
     log.record_views([create_view(1, "radio-1", last_heard_s=1)], speed=1)
     assert log.sightings[1].state == "alive"
     assert log.sightings[1].heard_at > expected[1].heard_at + 900
@@ -200,7 +200,7 @@ def test_log_keeps_last_position_and_converts_ages(tmp_path):
     log.record_views([create_view(0, "ana", fix_age_s=None)], speed=10)
     assert (log.sightings[0].fix_at, log.sightings[0].status) == (sighting.fix_at, "resting")
     log.record_views([create_view(0, "ana", position=(1, 2), fix_age_s=None)], speed=10)
-    assert log.sightings[0].fix_at is None
+    assert log.sightings[0].fix_at == sighting.fix_at  # The earliest that it can be.
     log.record_views([], speed=10)
     assert (log.sightings[0].state, log.sightings[0].latitude) == ("catching_up", 1)
 
@@ -265,13 +265,14 @@ def test_log_keeps_a_late_status_when_the_node_dies(gateway, stub_node):
 
 def test_position_that_no_poll_has_shown_keeps_its_fix_time(stub_node):
     view = create_view(1, "ana")
-    stub_node.views[1] = remove_cells(view, "gone", 1000)
+    stub_node.views[1] = gone_view = remove_cells(view, "gone", 1000)
     started_at = time.time()
     with run_gateway("web", stub_node.data_directory, "base") as gateway:
         stub_node.publish_change("nodes", view)
-        published_at = time.time()
+        stub_node.set_view(replace(gone_view, last_known=LateCells(position=view.position)))
         wait_until(lambda: read_page_radios(gateway)["ana"]["latitude"])
-        assert started_at - 20 <= read_page_radios(gateway)["ana"]["fix_at"] <= published_at - 20
+        wait_until(lambda: not read_page_radios(gateway)["ana"]["is_fix_age_minimum"])
+        assert started_at - 20 <= read_page_radios(gateway)["ana"]["fix_at"] <= time.time() - 20
 
 
 def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_node):
@@ -357,7 +358,7 @@ def test_gpx_names_the_radios_that_it_omits(stub_node):
     stub_node.set_view(create_view(1, "ana", position=None, state="gone"))
     with run_gateway("web", stub_node.data_directory, "base") as gateway:
         document = gpxpy.parse(send_request(gateway, "/export.gpx")[1])
-    assert document.description == "No known position, and so no waypoint: ana (gone)"
+    assert document.description == "No known position, and so no waypoint: ana (gone; fell silent)"
 
 
 def test_messages_that_the_node_has_lost_are_marked(gateway, stub_node):

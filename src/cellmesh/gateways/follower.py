@@ -113,11 +113,10 @@ class NodeFollower(ABC):
     @abstractmethod
     def handle_change(self, node: NodeClient, change: Change) -> None: ...
 
-    @abstractmethod
-    def handle_final_view(self, view: NodeView) -> None:
+    def handle_final_view(self, view: NodeView) -> None:  # noqa: B027
         """Called before `handle_change` gets a gone report.
 
-        `view` is gone, but has the owner's last cells, which a read of the node no longer returns.
+        `view` is gone, but has the cells that were last readable.
         """
 
     def handle_streamed_view(self, view: NodeView) -> None:  # noqa: B027

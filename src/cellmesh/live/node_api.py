@@ -175,12 +175,22 @@ class NodeApi:
     def _resolve_recipient(self, recipient: str) -> str:
         """Return the provisioned spelling of a node's or a channel's name."""
         if not recipient.startswith("#"):
-            return _resolve_numbered_name("node", recipient, self._manifest.node_names)
+            try:
+                return _resolve_numbered_name("node", recipient, self._manifest.node_names)
+            except InputError:
+                for channel in self._list_channels():
+                    if _get_name_parts(channel) == _get_name_parts(recipient):
+                        message = f"unknown node {recipient!r}; did you mean {channel!r}?"
+                        raise InputError(message) from None
+                raise
         if recipient in self._member.channels:
             return recipient
+        return _resolve_numbered_name("channel", recipient, self._list_channels())
+
+    def _list_channels(self) -> list[str]:
         node, now_us = self._get_node()
-        channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
-        return _resolve_numbered_name("channel", recipient, sorted(channels))
+        owners = node.list_owners(now_us)
+        return sorted({name for owner in owners for name in owner.member.channels})
 
     def _resolve_cursor(self, request: requests.ReadInbox | requests.Subscribe) -> int:
         after_cursor, after_received_at = request.after_cursor, request.after_received_at
@@ -362,6 +372,11 @@ def _resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> 
     numbers = _list_numbers(name)
     candidates = [each for each in known_names if _list_numbers(each)[: len(numbers)] == numbers]
     return resolve_name(noun, name, candidates)
+
+
+def _get_name_parts(name: str) -> tuple[str, list[int]]:
+    """Return the letters and the numbers, which "crew 1" shares with "#crew-01"."""
+    return "".join(filter(str.isalpha, name.casefold())), _list_numbers(name)
 
 
 def _list_numbers(name: str) -> list[int]:

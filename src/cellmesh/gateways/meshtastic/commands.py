@@ -8,8 +8,10 @@ from google.protobuf.message import DecodeError
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import CellWrite, SentMessage
+from cellmesh.gateways.meshtastic.replies import add_label, create_idempotency_key
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
+    TEXT_PORT_NUMBERS,
     PortNumber,
     RoutingError,
     decode_message,
@@ -42,7 +44,7 @@ def convert_errors_to_refusals() -> Iterator[None]:
 def execute_packet(node: NodeClient, packet: Any) -> Write | None:
     """Return the write that the `MeshPacket` caused, if any."""
     port_number = packet.decoded.portnum
-    if port_number == PortNumber.TEXT_MESSAGE_APP:
+    if port_number in TEXT_PORT_NUMBERS:
         return _send_text(node, packet)
     if port_number == PortNumber.ADMIN_APP:
         return _execute_admin_message(node, packet)
@@ -56,7 +58,13 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
             RoutingError.TOO_LARGE,
             f"the text has {len(payload)} bytes; the limit is {MAX_MESSAGE_SIZE_BYTES}",
         )
-    return node.send_message(_get_recipient(node, packet), payload.decode())
+    if (text := add_label(node, packet.decoded)) is None:
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            f"the reaction has reply_id={packet.decoded.reply_id}, which is no message that this "
+            "node has; send the answer as a text",
+        )
+    return node.send_message(_get_recipient(node, packet), text, create_idempotency_key(packet.id))
 
 
 def _get_recipient(node: NodeClient, packet: Any) -> str:

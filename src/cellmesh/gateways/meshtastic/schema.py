@@ -54,6 +54,8 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "payload": (2, "bytes"),
         "want_response": (3, "bool"),
         "request_id": (6, "fixed32"),
+        "reply_id": (7, "fixed32"),
+        "emoji": (8, "fixed32"),
     },
     "MyNodeInfo": {"my_node_num": (1, "uint32"), "nodedb_count": (15, "uint32")},
     "NodeInfo": {
@@ -115,7 +117,11 @@ class PortNumber(IntEnum):
     NODEINFO_APP = 4
     ROUTING_APP = 5
     ADMIN_APP = 6
+    ALERT_APP = 11
     TELEMETRY_APP = 67
+
+
+TEXT_PORT_NUMBERS = (PortNumber.TEXT_MESSAGE_APP, PortNumber.ALERT_APP)
 
 
 class RoutingError(IntEnum):

@@ -31,11 +31,12 @@ from cellmesh.gateways.meshtastic.commands import (
     execute_packet,
 )
 from cellmesh.gateways.meshtastic.connection import ClientConnection
+from cellmesh.gateways.meshtastic.notices import NoticeFilter
 from cellmesh.gateways.meshtastic.queries import answer_query
 from cellmesh.gateways.meshtastic.read_tracker import ReadTracker
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
-    PortNumber,
+    TEXT_PORT_NUMBERS,
     RoutingError,
     decode_message,
 )
@@ -43,7 +44,6 @@ from cellmesh.gateways.meshtastic.short_names import assign_short_names
 from cellmesh.gateways.meshtastic.translation import (
     Translator,
     encode_queue_status,
-    get_unverified_notice_key,
 )
 from cellmesh.gateways.meshtastic.waiting_clients import (
     UnacknowledgedPacket,
@@ -83,6 +83,7 @@ class Session(NodeFollower):
         self._read_tracker = ReadTracker(connection)
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
+        self._notice_filter = NoticeFilter()
         inherited_state = waiting_clients.get_inherited_state()
         # Mostly those of commands that have exited. They keep their first deadline.
         self._retained_packets = [
@@ -122,6 +123,7 @@ class Session(NodeFollower):
             views = node.list_nodes()
             for view in views:
                 self._report_view(view)
+            self._notice_filter.record_initial_views(views)
             for view in views:
                 self._report_unverified_cells(node, view)
             self._send_acknowledgements(node)
@@ -248,7 +250,7 @@ class Session(NodeFollower):
             self.start()
 
     def _handle_packet(self, packet: Any) -> None:
-        if packet.decoded.portnum != PortNumber.TEXT_MESSAGE_APP:
+        if packet.decoded.portnum not in TEXT_PORT_NUMBERS:
             self._read_tracker.has_sent_command = True
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
@@ -274,6 +276,8 @@ class Session(NodeFollower):
                 self._unacknowledged_packets.append(unacknowledged_packet)
 
     def _report_view(self, view: NodeView) -> None:
+        if view.state == "alive":
+            self._notice_filter.record_view(view)
         previous = self._reported_views.get(view.address)
         if previous is None or _get_revision(previous) != _get_revision(view):
             self._connection.send_payloads(self._translator.encode_node_update(previous, view))
@@ -289,7 +293,7 @@ class Session(NodeFollower):
         self._expired_message_ids |= {message.message_id}
 
     def _report_unverified_cells(self, node: NodeClient, view: NodeView) -> None:
-        key = get_unverified_notice_key(view)
+        key = self._notice_filter.get_key(view)
         if key is None or key in self._expired_message_ids:
             return
         is_earlier = key in self._initial_read_state.expired_message_ids

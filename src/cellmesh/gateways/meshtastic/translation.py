@@ -175,15 +175,9 @@ class Translator:
             PortNumber.TEXT_MESSAGE_APP,
             _encode_text(text, is_earlier),
             channel_index=channel_index,
-            # Equal each time that the entry is forwarded, so a client can detect the repetition.
-            packet_id=zlib.crc32(self._get_packet_key(item).encode()),
+            packet_id=get_inbox_packet_id(self._info, item),
             timestamp=item.received_at,
         )
-
-    def _get_packet_key(self, item: InboxItem) -> str:
-        """An entry that dd29bf4 stored keeps the packet ID that its gateway gave it."""
-        inbox_id, last_cursor = self._info.migrated_inbox or ("", 0)
-        return f"{inbox_id}/{item.cursor}" if item.cursor <= last_cursor else get_inbox_key(item)
 
     def encode_expiry_notice(
         self, message: SentMessage, recipient_address: int, is_earlier: bool = False
@@ -264,6 +258,16 @@ class Translator:
         return int(convert_age_to_timestamp(age_s, self._info.speed, self._request_time_s))
 
 
+def get_inbox_packet_id(info: NodeInfo, item: InboxItem) -> int:
+    """Equal each time that the entry is forwarded, so a client can detect the repetition.
+
+    An entry that dd29bf4 stored keeps the packet ID that its gateway gave it.
+    """
+    inbox_id, last_cursor = info.migrated_inbox or ("", 0)
+    key = f"{inbox_id}/{item.cursor}" if item.cursor <= last_cursor else get_inbox_key(item)
+    return zlib.crc32(key.encode())
+
+
 def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
     """Return the fields of each kind of metrics, by its name in `Telemetry`."""
     if view.telemetry is None:
@@ -273,19 +277,6 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
         "device_metrics": {"battery_level": max(1, view.telemetry.value.battery_percent)},
         "environment_metrics": {"temperature": view.telemetry.value.temperature_c},
     }
-
-
-def get_unverified_notice_key(view: NodeView) -> str | None:
-    """Return an identifier of the unverified status and position, or None if no notice is due.
-
-    A position alone waits for the gone report, since running radios of a large mesh can be overdue.
-    """
-    cells = view.unverified_cells
-    if cells is None or not (cells.status or (cells.position and view.state == "gone")):
-        return None
-    versions = [cell.version for cell in (cells.status, cells.position) if cell]
-    parts = [f"{version.session_id}-{version.sequence}" for version in versions]
-    return "/".join(["unverified", str(view.address), *parts])
 
 
 def _prepend_warning(text: str, warning: str, is_earlier: bool) -> str:

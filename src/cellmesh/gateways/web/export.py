@@ -8,7 +8,7 @@ import msgspec
 
 from cellmesh.gateways.presentation import describe_unverified_values, replace_control_characters
 from cellmesh.gateways.web.mirror import RadioSnapshot
-from cellmesh.gateways.web.sightings import Sighting
+from cellmesh.gateways.web.radio_record import Sighting
 
 GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
 DEFAULT_OVERDUE_THRESHOLD_S = 600
@@ -44,6 +44,9 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
                 "kind": sighting.kind,
                 "channels": " ".join(sighting.channels),
                 "state": sighting.state,
+                "has_shut_down": sighting.has_shut_down,
+                "is_last_write_missing": sighting.is_last_write_missing,
+                "is_reader_isolated": sighting.is_reader_isolated,
                 "fix_time": _format_timestamp(sighting.fix_at),
                 "last_heard_time": _format_timestamp(sighting.heard_at),
                 "is_fix_age_minimum": sighting.is_fix_age_minimum,
@@ -51,7 +54,7 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
                 "battery_percent": sighting.battery_percent,
                 "temperature_c": sighting.temperature_c,
                 "status": sighting.status,
-                "unverified": _describe_unverified_values(sighting) or None,
+                "unverified": _describe_conflict(sighting) or None,
             },
         }
         for sighting in sightings
@@ -76,13 +79,13 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
         display_name = sighting.display_name or sighting.name
         heard_time = _format_timestamp(sighting.heard_at) or "unknown"
         fix_time = _format_timestamp(sighting.fix_at)
-        summary = f"{display_name}: {sighting.state}; last heard {heard_time}"
+        summary = f"{display_name}: {_describe_state(sighting)}; last heard {heard_time}"
         if sighting.heard_at and sighting.is_heard_age_minimum:
             summary += " or earlier"
         if fix_time and sighting.is_fix_age_minimum:
             summary += f"; fix {fix_time} or earlier"
-        if unverified_text := _describe_unverified_values(sighting):
-            summary += f"; unverified: {unverified_text}"
+        if conflict_text := _describe_conflict(sighting):
+            summary += f"; conflicting, probably older: {conflict_text}"
         for tag, text in (  # In the order that the GPX schema requires.
             ("time", fix_time),
             ("name", sighting.name),
@@ -97,17 +100,28 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
     return document
 
 
-def _describe_omitted_radio(sighting: Sighting) -> str:
+def _describe_state(sighting: Sighting) -> str:
     texts = [sighting.state]
+    if sighting.state == "gone":
+        texts.append("shut down" if sighting.has_shut_down else "fell silent")
+    if sighting.is_last_write_missing:
+        texts.append("its last status or position has not arrived")
+    if sighting.is_reader_isolated:
+        texts.append("the exporting radio hears no other")
+    return "; ".join(texts)
+
+
+def _describe_omitted_radio(sighting: Sighting) -> str:
+    texts = [_describe_state(sighting)]
     if sighting.status:
         texts.append(f'status "{sighting.status}"')
-    if unverified_text := _describe_unverified_values(sighting):
-        texts.append(f"unverified: {unverified_text}")
+    if conflict_text := _describe_conflict(sighting):
+        texts.append(f"conflicting, probably older: {conflict_text}")
     return f"{sighting.name} ({'; '.join(texts)})"
 
 
-def _describe_unverified_values(sighting: Sighting) -> str:
-    return describe_unverified_values(sighting.unverified_status, sighting.unverified_position)
+def _describe_conflict(sighting: Sighting) -> str:
+    return describe_unverified_values(sighting.conflicting_status, sighting.conflicting_position)
 
 
 def _format_timestamp(timestamp: float | None) -> str | None:

@@ -23,8 +23,8 @@ from cellmesh.client.model import (
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
-from cellmesh.gateways.web.polled_versions import PolledVersions
-from cellmesh.gateways.web.sightings import Sighting, SightingLog
+from cellmesh.gateways.web.radio_record import Sighting
+from cellmesh.gateways.web.sightings import SightingLog
 
 # In mesh time. Every radio writes telemetry each 120 s, and a copy may be 60 s stale.
 MAX_SILENCE_S = 180
@@ -92,7 +92,6 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self._polled_versions = PolledVersions(time.monotonic())
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
@@ -163,23 +162,13 @@ class NodeMirror(NodeFollower):
         self._poll_views(node, self._sighting_log.speed)
 
     def handle_streamed_view(self, view: NodeView) -> None:
-        if view.state == "gone" and view.last_heard_s is not None:
-            self._sighting_log.record_gone_report(view.address)
-        # The node may restart before the next poll, and never show these cells again.
-        now_s, speed = time.monotonic(), self._sighting_log.speed
-        if newer_view := self._polled_versions.select_newer_cells(view, speed, now_s):
-            self._sighting_log.record_view(newer_view, now_s)
-
-    def handle_final_view(self, view: NodeView) -> None:
-        self._sighting_log.record_view(view, time.monotonic())
+        self._sighting_log.record_streamed_view(view)  # The node may die before the next poll.
 
     def handle_idle_stream(self) -> None:
-        self._polled_versions.record_idle_stream()
         self._sighting_log.store_changes()
 
     def handle_disconnection(self, error: Exception) -> None:
         self._sighting_log.store_changes()
-        self._polled_versions = PolledVersions(time.monotonic())
         self._connection_error = str(error)
         self.first_attempt_event.set()
 
@@ -189,6 +178,10 @@ class NodeMirror(NodeFollower):
             entry = self._create_sent_entry(change, newest_sort_key)
             self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it is shown.
             self._add_entry(entry)
+        elif isinstance(change, NodeView) and change.state == "gone":
+            sighting = self._sighting_log.sightings.get(change.address)
+            if sighting and sighting.state == "alive":  # The node may die before the next poll.
+                self._poll_views(node, self._sighting_log.speed)
         elif isinstance(change, InboxMessage | InboxGap):
             if change.cursor == 1:  # A restored inbox may start before the entries that are shown.
                 self._inbox_sort_key = 0
@@ -203,7 +196,6 @@ class NodeMirror(NodeFollower):
     def _poll_views(self, node: NodeClient, speed: float) -> None:
         request_time_s = time.monotonic()
         views = node.list_nodes()
-        self._polled_versions.record_poll(views, request_time_s)
         uptime_s = (request_time_s - self._boot_monotonic_s) * speed
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
 

@@ -1,184 +1,30 @@
-"""The page's own log: the last known values of each radio, kept after its cells are gone."""
+"""The page's own log: each radio's record, kept across restarts and steps of the clock."""
 
 import contextlib
-import itertools
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct
 
-from cellmesh.client.model import Cell, LateCells, NodeInfo, NodeView, Position, Version
+from cellmesh.client.model import NodeInfo, NodeView
 from cellmesh.errors import InputError
-from cellmesh.gateways.presentation import convert_age_to_timestamp
-from cellmesh.protocol.cells.replica import GONE_TIMEOUT_US
+from cellmesh.gateways.web.radio_record import (
+    GONE_TIMEOUT_S,
+    Sighting,
+    decode_sighting,
+    merge_streamed_view,
+    merge_view,
+)
 
 FORMAT_VERSION = 1
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-MAX_REQUEST_LATENCY_S = 0.25  # A timestamp that advances less is not worth a disk write.
 MIN_CLOCK_STEP_S = 1
-MAX_SESSION_COUNT = 16
 
 logger = logging.getLogger(__name__)
-
-
-class CellOrigin(Struct, frozen=True):
-    version: Version
-    boot_id: str | None  # Of the node, when it last listed the cell.
-
-
-class Sighting(Struct):
-    """Timestamps are real Unix times. None means unknown."""
-
-    address: int
-    name: str
-    kind: str = "handheld"
-    channels: tuple[str, ...] = ()
-    state: str = "catching_up"
-    heard_at: float | None = None
-    display_name: str | None = None
-    latitude: float | None = None
-    longitude: float | None = None
-    fix_at: float | None = None
-    battery_percent: int | None = None
-    temperature_c: int | None = None
-    status: str | None = None
-    # Mesh seconds to add to an age, for the time that passed at a higher speed than the present.
-    heard_offset_s: float = 0
-    fix_offset_s: float = 0
-    # The timestamp precedes a reboot, in which the clock may have gone back by an unknown step.
-    is_heard_age_minimum: bool = False
-    is_fix_age_minimum: bool = False
-    # Real seconds that reboots subtracted from a timestamp. A forward step of the clock adds them.
-    heard_shift_s: float = 0
-    fix_shift_s: float = 0
-    status_version: Version | None = None
-    position_version: Version | None = None
-    # The node's `unverified_cells`, where they differ from the values above.
-    unverified_status: str | None = None
-    unverified_position: Position | None = None
-    unverified_status_origin: CellOrigin | None = None
-    unverified_position_origin: CellOrigin | None = None
-    session_ids: tuple[int, ...] = ()  # Of the last statuses and positions, by first appearance.
-    is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
-
-    def compute_heard_age_s(self, now: float, speed: float) -> float:
-        """Return mesh seconds, or 0 if `heard_at` is unknown."""
-        return (now - self.heard_at) * speed + self.heard_offset_s if self.heard_at else 0
-
-
-def merge_view(
-    previous: Sighting,
-    view: NodeView,
-    speed: float,
-    request_time_s: float,
-    boot_ids: Sequence[str] = (),
-) -> Sighting:
-    """Return `previous` with every value that is readable in `view` replaced."""
-    sighting = msgspec.structs.replace(
-        previous, kind=view.kind, channels=view.channels, state=view.state
-    )
-    has_new_evidence = False
-    if view.last_heard_s is not None:
-        heard_at = convert_age_to_timestamp(view.last_heard_s, speed, request_time_s)
-        is_later = _is_later(heard_at, previous.heard_at)
-        has_new_evidence = is_later and view.last_heard_s * 1e6 < GONE_TIMEOUT_US
-        if is_later or previous.is_heard_age_minimum:
-            sighting.heard_at, sighting.heard_shift_s = heard_at, 0
-            sighting.heard_offset_s, sighting.is_heard_age_minimum = 0, False
-    if (previous.state, view.state) == ("gone", "catching_up") and not has_new_evidence:
-        sighting.state = "gone"  # The node has restarted, and knows nothing newer than the log.
-    if view.state == "gone" and previous.is_gone_report_outdated:
-        sighting.state = "catching_up"
-    # After its boot, a node shows an owner as alive before it can vouch for every cell.
-    if view.display_name:
-        sighting.display_name = view.display_name.value
-    if view.status:
-        sighting.status, sighting.status_version = view.status.value, view.status.version
-    if view.position:
-        sighting.position_version = view.position.version
-        sighting.latitude, sighting.longitude = msgspec.structs.astuple(view.position.value)
-        if (sighting.latitude, sighting.longitude) != (previous.latitude, previous.longitude):
-            sighting.fix_at = None
-        if view.position.age_s is not None:
-            fix_at = convert_age_to_timestamp(view.position.age_s, speed, request_time_s)
-            if _is_later(fix_at, sighting.fix_at) or previous.is_fix_age_minimum:
-                sighting.fix_at, sighting.fix_shift_s = fix_at, 0
-                sighting.fix_offset_s, sighting.is_fix_age_minimum = 0, False
-    if view.telemetry:
-        sighting.battery_percent = view.telemetry.value.battery_percent
-        sighting.temperature_c = view.telemetry.value.temperature_c
-    _merge_unverified_cells(sighting, view, boot_ids)
-    return sighting
-
-
-def _merge_unverified_cells(sighting: Sighting, view: NodeView, boot_ids: Sequence[str]) -> None:
-    """Keep each value until `view` has a later cell of its kind, since the node may lose it."""
-    cells, boot_id = view.unverified_cells or LateCells(), boot_ids[-1] if boot_ids else None
-    for each in view.status, view.position, cells.status, cells.position:
-        if each and each.version.session_id not in sighting.session_ids:
-            session_ids = (*sighting.session_ids, each.version.session_id)
-            sighting.session_ids = session_ids[-MAX_SESSION_COUNT:]
-
-    def is_outdated(cell: Cell[Any], origin: CellOrigin | None, logged: Version | None) -> bool:
-        if origin is None:  # Earlier releases stored none.
-            return view.state != "alive" and cell.version == logged
-        # A wiped owner's later cell can have a lower epoch, so this needs evidence of a restore.
-        # A backup of the running node has the boot, but lists a session that this log saw earlier.
-        earlier_ids = itertools.takewhile(origin.version.session_id.__ne__, sighting.session_ids)
-        is_restored = origin.boot_id not in boot_ids or (
-            origin.boot_id != boot_id and cell.version.session_id in earlier_ids
-        )
-        is_other_session = cell.version.session_id != origin.version.session_id
-        if is_restored and is_other_session and view.state != "alive":
-            return cell.version.epoch <= origin.version.epoch
-        return _is_earlier_in_session(cell.version, origin.version)
-
-    status, version = cells.status or view.status, sighting.status_version
-    if status and not is_outdated(status, sighting.unverified_status_origin, version):
-        if status.value == sighting.status or _is_earlier_in_session(status.version, version):
-            sighting.unverified_status = sighting.unverified_status_origin = None
-        else:
-            sighting.unverified_status = status.value
-            sighting.unverified_status_origin = CellOrigin(status.version, boot_id)
-    position, version = cells.position or view.position, sighting.position_version
-    if position and not is_outdated(position, sighting.unverified_position_origin, version):
-        coordinates = (sighting.latitude, sighting.longitude)
-        is_logged = msgspec.structs.astuple(position.value) == coordinates
-        if is_logged or _is_earlier_in_session(position.version, version):
-            sighting.unverified_position = sighting.unverified_position_origin = None
-        else:
-            sighting.unverified_position = position.value
-            sighting.unverified_position_origin = CellOrigin(position.version, boot_id)
-
-
-def _is_earlier_in_session(version: Version, other: Version | None) -> bool:
-    return (
-        other is not None
-        and version.session_id == other.session_id
-        and version.sequence < other.sequence
-    )
-
-
-def _has_restored_status(previous: Sighting, own_view: NodeView) -> bool:
-    """Return whether the node's status is from a backup that precedes the logged status.
-
-    A boot raises the epoch unless the disk was replaced. A status written since has an age.
-    """
-    status, logged_version = own_view.status, previous.status_version
-    if status is None or logged_version is None or status.age_s is not None:
-        return False
-    is_other_session = status.version.session_id != logged_version.session_id
-    return is_other_session and status.version.epoch <= logged_version.epoch
-
-
-def _is_later(timestamp: float, previous: float | None) -> bool:
-    """The later timestamp is kept: an age is an upper bound, and is looser after a restart."""
-    return previous is None or timestamp > previous + MAX_REQUEST_LATENCY_S
 
 
 def _shift_timestamps(sighting: Sighting, step_s: float) -> Sighting:
@@ -251,10 +97,7 @@ class SightingLog:
         try:
             with self._open_database() as database:
                 records, settings = _read_tables(database)
-            sightings = {
-                address: msgspec.json.decode(record, type=Sighting)
-                for address, record in records.items()
-            }
+            sightings = {address: decode_sighting(record) for address, record in records.items()}
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(
                 f"cannot read the page's log {path}: {error}; move it to start an empty one"
@@ -285,14 +128,6 @@ class SightingLog:
         self.node_boot_ids = info.boot_ids
         self._is_status_recovered = "status" in info.recovered_cells
 
-    def record_gone_report(self, address: int) -> None:
-        """Call for a new report in the stream. The node may restart before the next poll."""
-        self._alive_addresses.discard(address)
-        sightings = self.sightings
-        if address in sightings and sightings[address].is_gone_report_outdated:
-            sighting = msgspec.structs.replace(sightings[address], is_gone_report_outdated=False)
-            self._state = sightings | {address: sighting}, _read_clock_offset_s()
-
     def record_views(
         self,
         views: list[NodeView],
@@ -321,24 +156,35 @@ class SightingLog:
         for address in sightings.keys() - {view.address for view in views}:
             # Before its boot, the node may have heard the radio later than the log says.
             age_s = sightings[address].compute_heard_age_s(time.time(), speed) or uptime_s
-            if min(age_s, uptime_s) * 1e6 >= GONE_TIMEOUT_US:
+            if min(age_s, uptime_s) >= GONE_TIMEOUT_S:
                 sightings[address] = msgspec.structs.replace(sightings[address], state="gone")
         self._alive_addresses.update(view.address for view in views if view.state == "alive")
         self._unreported_addresses.update(
             view.address for view in views if view.state == "catching_up"
         )
+        is_up_to_date = self._is_status_recovered or any(
+            view.state == "alive" and view.address != self._own_address for view in views
+        )
         for view in views:
-            if previous := sightings.get(view.address):
-                is_outdated = self._is_gone_report_outdated(previous, view)
-                sightings[view.address] = msgspec.structs.replace(
-                    previous, is_gone_report_outdated=is_outdated
-                )
-        self._merge_views(sightings, views, request_time_s or time.monotonic())
+            previous = sightings.get(view.address) or Sighting(view.address, view.name)
+            is_outdated = self._is_gone_report_outdated(previous, view)
+            previous = msgspec.structs.replace(previous, is_gone_report_outdated=is_outdated)
+            sightings[view.address] = merge_view(
+                previous, view, speed, request_time_s or time.monotonic(), is_up_to_date
+            )
+        self._set_sightings(sightings)
         self.store_changes()
 
-    def record_view(self, view: NodeView, request_time_s: float) -> None:
+    def record_streamed_view(self, view: NodeView) -> None:
         """The change stays in memory until `store_changes` or `record_views`."""
-        self._merge_views(dict(self.sightings), [view], request_time_s)
+        sightings = self.sightings
+        previous = sightings.get(view.address) or Sighting(view.address, view.name)
+        sighting = merge_streamed_view(previous, view)
+        if view.state == "gone" and view.last_heard_s is not None:  # A new report.
+            self._alive_addresses.discard(view.address)
+            sighting.is_gone_report_outdated = False
+        if sighting != previous:
+            self._set_sightings(sightings | {view.address: sighting})
 
     def store_changes(self) -> None:
         if not self._has_unstored_changes:
@@ -357,26 +203,9 @@ class SightingLog:
             return False
         is_followed = previous.is_gone_report_outdated or view.address in self._alive_addresses
         age_s = previous.compute_heard_age_s(time.time(), self.speed)
-        return is_followed and 0 < age_s * 1e6 < GONE_TIMEOUT_US
+        return is_followed and 0 < age_s < GONE_TIMEOUT_S
 
-    def _merge_views(
-        self, sightings: dict[int, Sighting], views: list[NodeView], request_time_s: float
-    ) -> None:
-        states = {address: sighting.state for address, sighting in sightings.items()}
-        states |= {view.address: view.state for view in views}
-        # In contact, the node's status is what others read, so the log must not hide it.
-        is_isolated = all(states[each] != "alive" for each in states if each != self._own_address)
-        for view in views:
-            previous = sightings.get(view.address) or Sighting(view.address, view.name)
-            is_restored = view.address == self._own_address and _has_restored_status(previous, view)
-            newer_view = (
-                msgspec.structs.replace(view, status=None)
-                if is_restored and is_isolated and not self._is_status_recovered
-                else view
-            )
-            sightings[view.address] = merge_view(
-                previous, newer_view, self.speed, request_time_s, self.node_boot_ids
-            )
+    def _set_sightings(self, sightings: dict[int, Sighting]) -> None:
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
 

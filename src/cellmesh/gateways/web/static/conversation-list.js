@@ -11,8 +11,11 @@ import {
 } from "./conversations.js";
 import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
 
-const createOption = ({ key, count }) =>
-  new Option(getConversationLabel(key) + (count ? ` (${count})` : ""), key);
+const createOption = ({ key, count, hasDraft }) =>
+  new Option(
+    getConversationLabel(key) + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""),
+    key,
+  );
 
 function createUnreadButton({ key, count }) {
   const isDirect = isRadioConversation(key);
@@ -33,7 +36,7 @@ export function renderConversations(entries, unreadEntries, radios, selectedId, 
   const renderIds = (containerId, ids, createRow) =>
     renderList(
       getElement(containerId),
-      ids.map((key) => ({ key, count: unreadCounts.get(key) })),
+      ids.map((key) => ({ key, count: unreadCounts.get(key), hasDraft: draftIds.includes(key) })),
       createRow,
     );
   const activeIds = new Set([...entries.map(getPrimaryConversationId), selectedId, ...draftIds]);

@@ -1,13 +1,13 @@
 // Draws the graticule, the scale bar, the markers and their labels on a 2D canvas.
 
 import { formatDuration } from "./format.js";
-import { getAgeColour } from "./radios.js";
+import { CONDITIONS, getAgeColour } from "./radios.js";
 import { wrapLongitude } from "./viewport.js";
 
 const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
 const REPEATER_COLOUR = "#33505f";
-const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309" };
+const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6b75" };
 const LABEL_HEIGHT_PX = 14;
 const LABEL_OFFSET_PX = 12;
 const MAX_LABEL_CANDIDATE_COUNT = 250;
@@ -104,9 +104,12 @@ export function drawMarkers(context, markers, { colourField, selectedName, metre
 
 function getLabelText(radio, colourField) {
   if (radio.isLocal) return `${radio.label} (you)`;
-  if (radio.condition in CONDITION_COLOURS) return `${radio.label} · ${radio.condition}`;
+  if (radio.condition in CONDITION_COLOURS) {
+    return `${radio.label} · ${CONDITIONS[radio.condition].label.toLowerCase()}`;
+  }
   if (radio.kind === "repeater" || radio[colourField] === null) return radio.label;
-  return `${radio.label} · ${formatDuration(radio[colourField])}`;
+  const isMinimum = colourField === "fixAgeS" ? radio.is_fix_age_minimum : radio.is_heard_age_minimum;
+  return `${radio.label} · ${isMinimum ? "age unknown" : formatDuration(radio[colourField])}`;
 }
 
 /**

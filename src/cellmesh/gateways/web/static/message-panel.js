@@ -3,14 +3,7 @@
 import { requestJson } from "./api.js";
 import { Composer } from "./composer.js";
 import { renderConversations, renderUnreadTotal } from "./conversation-list.js";
-import {
-  createEntryFilter,
-  getConversationId,
-  getRecipient,
-  isChannel,
-  isIncomingDirect,
-  isUnfinished,
-} from "./conversations.js";
+import { createEntryFilter, getConversationId, isUnfinished } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
 import { createMessageRow } from "./message-row.js";
 import { ReadMarks } from "./read-marks.js";
@@ -45,7 +38,14 @@ export class MessagePanel {
     this.#nodeName = nodeName;
     this.#conversationId = new StoredValue(`${storagePrefix}/conversation`, "all");
     this.#readMarks = new ReadMarks(`${storagePrefix}/read`, () => this.#renderMessages());
-    this.#composer = new Composer(storagePrefix, (message) => this.#showSentMessage(message));
+    this.#composer = new Composer(storagePrefix, this.#conversationId.value, {
+      handleChange: () => this.#renderMessages(),
+      handleSend: () => {
+        getElement("message-search").value = "";
+        this.#showNewest();
+      },
+      openConversation: (id) => this.#openConversation(id),
+    });
 
     this.#list.addEventListener("click", ({ target }) => {
       const entry = this.#entries.get(target.closest("li")?.dataset.key);
@@ -55,7 +55,11 @@ export class MessagePanel {
       if (buttonName === "sender") showRadio(entry.sender);
       if (buttonName === "reply") this.composeMessage(entry.sender);
     });
-    addButtonListener("unread-conversations", (button) => this.#openConversation(button.value));
+    addButtonListener("unread-conversations", (button) => {
+      this.#openConversation(button.value);
+      this.#markVisibleRead();
+    });
+    // An arrow key selects each option on its way, so a selection marks nothing as read.
     getElement("conversation").addEventListener("change", ({ target }) =>
       this.#openConversation(target.value),
     );
@@ -92,8 +96,7 @@ export class MessagePanel {
   }
 
   #mergePage(page) {
-    this.#composer.setInboxId(page.inbox_id);
-    this.#composer.setBootIds(page.boot_ids);
+    this.#composer.outbox.setDisk(page.inbox_id, page.boot_ids);
     if (page.mirror_id !== this.#mirrorId) this.#unverifiedKeys = new Set(this.#entries.keys());
     else if (!page.entries.length && page.is_complete === this.#isComplete) return;
     this.#mirrorId = page.mirror_id;
@@ -104,10 +107,9 @@ export class MessagePanel {
       const { sort_key } = this.#entries.get(entry.key) ?? entry; // A row never moves.
       this.#entries.set(entry.key, { ...entry, sort_key });
       this.#unverifiedKeys.delete(entry.key);
-      this.#composer.confirmRequest(entry.idempotency_key);
+      this.#composer.outbox.removeRequest(entry.idempotency_key);
     }
     if (page.is_complete) this.#markLostEntries();
-    if (addedEntries.some(isIncomingDirect)) this.#clearStaleRecipient();
     const addedCount = addedEntries.filter(this.#createListFilter()).length;
     if (addedCount && !this.#isFollowingEnd) {
       this.#rowCount += addedCount;
@@ -126,6 +128,7 @@ export class MessagePanel {
 
   composeMessage(recipient) {
     this.#openConversation(getConversationId(recipient));
+    this.#markVisibleRead();
     getElement("text").focus();
   }
 
@@ -142,22 +145,13 @@ export class MessagePanel {
     this.#unverifiedKeys.clear();
   }
 
-  /** In a list of several senders, the next text may answer the newest direct message. */
-  #clearStaleRecipient() {
-    if (!["all", "direct"].includes(this.#conversationId.value)) return;
-    const sender = this.#listEntries().findLast(isIncomingDirect)?.sender;
-    if (sender) this.#composer.clearOtherRecipient(sender);
-  }
-
-  /** Address the composer to the conversation, and show it from its first unread entry. */
+  /** Show the conversation's draft, and its list from the first unread entry. */
   #openConversation(id) {
     this.#conversationId.value = id;
+    this.#composer.showDraft(id);
     getElement("message-search").value = "";
     this.#showNewest();
     const entries = this.#listedEntries;
-    const lastSender = id === "direct" ? entries.findLast(isIncomingDirect)?.sender : null;
-    this.#composer.selectRecipient(getRecipient(id) ?? lastSender ?? "");
-    this.#renderMessages(); // The menu lists the replaced draft's recipient.
     if (id === "all") return;
     const [firstUnread] = this.#readMarks.filterUnread(entries);
     if (!firstUnread) return;
@@ -165,17 +159,6 @@ export class MessagePanel {
     this.#renderMessages();
     [...this.#list.children].find((row) => row.dataset.key === firstUnread.key).scrollIntoView();
     this.#isFollowingEnd = this.#isScrolledToEnd();
-    this.#markVisibleRead();
-  }
-
-  #showSentMessage(message) {
-    // The next text may answer a direct message in this list.
-    if (this.#conversationId.value === "all" && isChannel(message.recipient)) {
-      this.#composer.selectRecipient("");
-    }
-    this.#clearStaleRecipient();
-    if (this.#createListFilter()(message)) this.#showNewest();
-    else this.#openConversation(getConversationId(message.recipient));
   }
 
   #showNewest() {
@@ -257,9 +240,7 @@ export class MessagePanel {
   #renderMessages() {
     const entries = this.#listEntries();
     const unreadEntries = this.#readMarks.filterUnread(entries);
-    const draftIds = this.#radios
-      .filter(({ name }) => this.#composer.hasOtherDraft(name))
-      .map(({ name }) => getConversationId(name));
+    const draftIds = this.#composer.listDraftIds();
     renderConversations(entries, unreadEntries, this.#radios, this.#conversationId.value, draftIds);
     renderUnreadTotal(unreadEntries, this.#nodeName);
 

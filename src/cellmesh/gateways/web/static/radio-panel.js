@@ -4,8 +4,8 @@ import { createBadge, createElement, getElement, renderList } from "./dom.js";
 import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from "./format.js";
 import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
 
-const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown"];
-const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone"]);
+const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown", "shutDown"];
+const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone silent"]);
 const collator = new Intl.Collator(undefined, { numeric: true });
 const compareNames = (a, b) => collator.compare(a.name, b.name);
 const isRepeater = (radio) => radio.kind === "repeater";
@@ -14,7 +14,7 @@ const describeHeard = (radio) =>
 const describeFix = (radio) =>
   radio.latitude === null ? "no position" : `fix ${formatFixAge(radio)}`;
 
-function describeUnverified({ unverified_status: status, unverified_position: position }) {
+function describeConflict({ conflicting_status: status, conflicting_position: position }) {
   const texts = [
     status !== null && `status "${status}"`,
     position && `position ${formatCoordinates(position)}`,
@@ -22,10 +22,24 @@ function describeUnverified({ unverified_status: status, unverified_position: po
   return texts.filter(Boolean).join(", ");
 }
 
+const isStatusCurrent = (radio) => radio.condition === "alive" && radio.is_status_readable;
+
 function describeRadio(radio) {
-  const unverified = describeUnverified(radio);
-  const texts = [describeHeard(radio), describeFix(radio), radio.status];
-  return [...texts, unverified && `Unverified: ${unverified}`].filter(Boolean).join(" · ");
+  const status = radio.status && `${isStatusCurrent(radio) ? "" : "last status: "}${radio.status}`;
+  const conflict = describeConflict(radio);
+  const texts = [describeHeard(radio), describeFix(radio), status];
+  return [...texts, conflict && `Conflicting, probably older: ${conflict}`]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+function describeGoneReport({ is_last_write_missing, is_reader_isolated, has_shut_down }) {
+  const texts = [
+    is_last_write_missing && "Its last status or position has not arrived.",
+    is_reader_isolated &&
+      `Your radio hears no other, so this one may be running${has_shut_down ? " again" : ""}.`,
+  ];
+  return texts.filter(Boolean).join(" ");
 }
 
 const TABS = {
@@ -33,6 +47,7 @@ const TABS = {
     includes: (radio) => radio.condition !== "alive",
     compare: (a, b) =>
       ROLL_CALL_ORDER.indexOf(a.condition) - ROLL_CALL_ORDER.indexOf(b.condition) ||
+      b.is_last_write_missing - a.is_last_write_missing ||
       compareNames(a, b),
     describe: (radio) => [
       describeRadio(radio),
@@ -58,7 +73,7 @@ const TABS = {
   },
 };
 
-function createRadioRow({ key, label, lines, condition, batteryPercent, isSelected }) {
+function createRadioRow({ key, label, lines, warning, condition, batteryPercent, isSelected }) {
   const heading = createElement("span", { className: "row" }, createElement("b", {}, label));
   if (batteryPercent !== null) {
     const limits = { max: 100, low: LOW_BATTERY_PERCENT + 0.5, high: 50, optimum: 100 };
@@ -71,6 +86,7 @@ function createRadioRow({ key, label, lines, condition, batteryPercent, isSelect
     heading.append(createBadge(CONDITIONS[condition].label, CONDITIONS[condition].severity));
   }
   const details = lines.map((line) => createElement("small", {}, line));
+  if (warning) details.push(createElement("small", { className: "warning" }, warning));
   const button = createElement(
     "button",
     { value: key, ariaCurrent: isSelected },
@@ -93,6 +109,7 @@ export function renderRadioList(matches, { tabName, query, selectedName }) {
       key: radio.name,
       label: radio.label,
       lines: tab.describe(radio),
+      warning: describeGoneReport(radio),
       condition: radio.condition,
       batteryPercent: tabName === "repeaters" ? radio.battery_percent : null,
       isSelected: radio.name === selectedName,
@@ -138,8 +155,9 @@ export function renderDetails(radio) {
   const hasPosition = radio.latitude !== null;
   const fields = {
     State: CONDITIONS[radio.condition].label,
-    Status: radio.status,
-    Unverified: describeUnverified(radio),
+    Warning: describeGoneReport(radio),
+    [isStatusCurrent(radio) ? "Status" : "Last status"]: radio.status,
+    "Probably older": describeConflict(radio),
     "Last heard": describeTime(formatHeardAge(radio), radio.heard_at),
     [radio.isCurrent ? "Position" : "Last seen at"]: hasPosition
       ? formatCoordinates(radio)

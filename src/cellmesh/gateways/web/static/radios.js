@@ -7,7 +7,8 @@ export const LOW_BATTERY_PERCENT = 25;
 export const CONDITIONS = {
   alive: { label: "In contact", severity: "success" },
   overdue: { label: "Overdue", severity: "warning" },
-  gone: { label: "Gone", severity: "danger" },
+  gone: { label: "Gone silent", severity: "danger" },
+  shutDown: { label: "Shut down", severity: "" },
   catchingUp: { label: "Catching up", severity: "" },
   unknown: { label: "Unknown", severity: "warning" },
 };
@@ -30,11 +31,11 @@ export function getAgeColour(radio, field) {
 const isLive = (snapshot) => snapshot.connection_error === null && snapshot.silence_s === null;
 
 /** export.py gives the exports the same states. */
-function getCondition(state, isCurrent, heardAgeS, overdueThresholdS) {
-  if (state === "gone") return "gone";
+function getCondition({ state, has_shut_down }, isReachable, heardAgeS, overdueThresholdS) {
+  if (state === "gone") return has_shut_down ? "shutDown" : "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
   if (state !== "alive") return "catchingUp";
-  return isCurrent ? "alive" : "unknown";
+  return isReachable ? "alive" : "unknown";
 }
 
 export function deriveRadios(snapshot, overdueThresholdS) {
@@ -43,7 +44,10 @@ export function deriveRadios(snapshot, overdueThresholdS) {
   return snapshot.radios.map((radio) => {
     const heardAgeS = getAge(radio.heard_at, radio.heard_offset_s);
     const isBeyondOutage = heardAgeS > (snapshot.partial_outage?.max_silence_s ?? Infinity);
-    const isCurrent = radio.state === "alive" && isLive(snapshot) && !isBeyondOutage;
+    const isReachable = isLive(snapshot) && !isBeyondOutage;
+    const condition = getCondition(radio, isReachable, heardAgeS, overdueThresholdS);
+    // A repeater does not move, so its position needs no age.
+    const isDated = radio.kind === "repeater" || !radio.is_fix_age_minimum;
     const isRenamed = radio.display_name && radio.display_name !== radio.name;
     return {
       ...radio,
@@ -51,9 +55,9 @@ export function deriveRadios(snapshot, overdueThresholdS) {
       label: isRenamed ? `${radio.name} · ${radio.display_name}` : radio.name,
       heardAgeS,
       fixAgeS: getAge(radio.fix_at, radio.fix_offset_s),
-      condition: getCondition(radio.state, isCurrent, heardAgeS, overdueThresholdS),
+      condition,
       isLocal: radio.name === snapshot.node_name,
-      isCurrent,
+      isCurrent: condition === "alive" && radio.is_position_readable && isDated,
     };
   });
 }
@@ -61,10 +65,11 @@ export function deriveRadios(snapshot, overdueThresholdS) {
 export function filterRadios(radios, query) {
   const isMatch = createMatcher(query);
   return radios.filter((radio) => {
-    const { name, display_name, status, unverified_status, kind, condition, channels } = radio;
+    const { name, display_name, status, conflicting_status, kind, condition, channels } = radio;
     const numberedKind = `${kind} ${name.match(/\d+/) ?? ""}`; // "repeater 3" finds rpt-03.
-    const state = CONDITIONS[condition].label;
-    return isMatch([name, display_name, status, unverified_status, numberedKind, state, ...channels]);
+    const states = [CONDITIONS[condition].label, radio.state === "gone" && "gone"];
+    const texts = [name, display_name, status, conflicting_status, numberedKind];
+    return isMatch([...texts, ...states, ...channels]);
   });
 }
 

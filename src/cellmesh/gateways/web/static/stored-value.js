@@ -16,22 +16,32 @@ function storeValue(storageName, key, value) {
   }
 }
 
-const tabValues = new Map(); // This tab's own values, by key.
+/** Remove `key` from both storages, and return the values that it had. */
+export function takeStoredValues(key) {
+  return ["sessionStorage", "localStorage"].flatMap((storageName) => {
+    const value = loadValue(storageName, key);
+    if (value === null) return [];
+    window[storageName].removeItem(key);
+    return [value];
+  });
+}
 
 export class StoredValue {
   #key;
   #value;
+  #isShared;
 
   /**
    * With `handleChange`, all tabs share the value. Without it each tab has its own, and a new tab
-   * starts with all the values of the tab that wrote last, since they depend on one another.
+   * starts with the value of the tab that wrote last.
    */
   constructor(key, defaultValue, handleChange = null) {
     this.#key = key;
+    this.#isShared = Boolean(handleChange);
     const storageNames = handleChange ? ["localStorage"] : ["sessionStorage", "localStorage"];
     const values = storageNames.map((name) => loadValue(name, key));
     this.#value = values.find((value) => value !== null) ?? defaultValue;
-    if (!handleChange) this.#storeTabValue();
+    if (!handleChange) storeValue("sessionStorage", key, this.#value);
     addEventListener("storage", (event) => {
       if (!handleChange || event.key !== key) return;
       this.#value = loadValue("localStorage", key) ?? defaultValue;
@@ -45,16 +55,7 @@ export class StoredValue {
 
   set value(value) {
     this.#value = value;
-    if (tabValues.has(this.#key)) {
-      this.#storeTabValue();
-      for (const entry of tabValues) storeValue("localStorage", ...entry);
-    } else {
-      storeValue("localStorage", this.#key, value);
-    }
-  }
-
-  #storeTabValue() {
-    tabValues.set(this.#key, this.#value);
-    storeValue("sessionStorage", this.#key, this.#value);
+    if (!this.#isShared) storeValue("sessionStorage", this.#key, value);
+    storeValue("localStorage", this.#key, value);
   }
 }
