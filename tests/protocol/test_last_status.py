@@ -70,6 +70,22 @@ def test_reader_requests_the_last_status_until_it_arrives(start_mesh, monkeypatc
     assert LAST_STATUS in values
 
 
+def test_gone_report_says_that_the_last_status_is_missing_until_it_arrives(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    loss_end_us = mesh.now_us + 300 * SECOND_US
+    drop_frames(
+        monkeypatch,
+        lambda frame, _: mesh.now_us < loss_end_us and CellWrite in list_entry_types(frame),
+        mesh.get_index("ben"),
+    )
+    stop_after_status(mesh)
+    wait_until_gone(mesh, 200)
+    view = mesh.get_owner("ben", "ana")
+    assert (view.has_shut_down, view.is_last_write_missing) == (True, True)
+    mesh.wait_until(lambda: not mesh.get_owner("ben", "ana").is_last_write_missing, 600)
+    assert mesh.get_owner("ben", "ana").last_known[CellKind.STATUS].copy.value == LAST_STATUS
+
+
 def test_returning_reader_shows_the_last_status(start_mesh):
     mesh = start_mesh()
     values = record_shown_values(mesh, "ben")
