@@ -183,6 +183,37 @@ def test_scenario_matches_a_copy_with_the_default_sensitivity_of_an_earlier_rele
         load_mesh(directory, request)
 
 
+def resume_edited_mesh(tmp_path, file_name, old_text, new_text):
+    nodes = "name,kind,latitude,longitude\nridge,repeater,39.4,-121\nana,handheld,39.39,-121\n"
+    source = write_test_scenario(tmp_path / "source", nodes=nodes)
+    directory = DataDirectory(tmp_path / "mesh")
+    write_mesh(directory, create_mesh(MeshRequest(str(source), None, {}, None)))
+    path = directory.path / "scenario" / file_name
+    path.write_text(path.read_text().replace(old_text, new_text))
+    return load_mesh(directory, MeshRequest(None, None, {}, None))
+
+
+@pytest.mark.parametrize(
+    ("file_name", "old_text", "new_text", "expected"),
+    [
+        ("nodes.csv", "#all", "#all #crew", "channels of 'ana' was edited from '#all' to '#all #c"),
+        ("nodes.csv", "handheld", "vehicle", "kind of 'ana' was edited from 'handheld' to 'vehi"),
+        ("nodes.csv", "#all,yes", "#all,no", "on_roster of 'ana' was edited from 'yes' to 'no'"),
+        ("nodes.csv", ",27,", ",30,", "tx_power_dbm of 'ridge' was edited from 27 to 30"),
+        ("nodes.csv", "ana", "anna", "restore the names"),
+        ("scenario.toml", "tolerance_m = 20", "tolerance_m = 5", "was edited from 20 to 5"),
+    ],
+)
+def test_edit_of_a_provisioned_value_is_refused(tmp_path, file_name, old_text, new_text, expected):
+    with pytest.raises(InputError, match=expected):
+        resume_edited_mesh(tmp_path, file_name, old_text, new_text)
+
+
+def test_edit_of_a_value_that_only_the_channel_uses_applies(tmp_path):
+    mesh = resume_edited_mesh(tmp_path, "nodes.csv", ",15,", ",30,")
+    assert mesh.scenario.nodes[0].antenna_height_m == 30
+
+
 def test_stored_scenario_opens_although_later_input_rules_refuse_it(tmp_path):
     nodes = "name,kind,latitude,longitude\nridge,repeater,{},0\nana,handheld,0.001,0\n"
     source = write_test_scenario(tmp_path / "scenario", nodes=nodes.format(0.002))

@@ -55,8 +55,16 @@ def test_default_sensitivity_with_another_modem_applies_with_a_warning(create_di
     ("keys", "expected"),
     [
         ("", 1),
-        ("frequency_mhz = 863", 0.1),
+        ("frequency_mhz = 433.875", 0.1),
+        ("frequency_mhz = 864", 0.001),
+        ("frequency_mhz = 866", 0.01),
+        ("frequency_mhz = 868.1\nbandwidth_khz = 125", 0.01),
+        ("frequency_mhz = 869", 0.001),
+        ("frequency_mhz = 869.3\nbandwidth_khz = 125", 0.001),
         ("frequency_mhz = 869.525", 0.1),
+        ("frequency_mhz = 869.618\nbandwidth_khz = 62.5", 0.1),
+        ("frequency_mhz = 865", 0.001),
+        ("frequency_mhz = 869.85", 0.01),
         ("frequency_mhz = 871", 1),
         ("frequency_mhz = 868\nmax_duty_cycle = 1", 1),
         ("max_duty_cycle = 0.01", 0.01),
@@ -66,6 +74,21 @@ def test_nodes_are_provisioned_with_the_duty_cycle(keys, expected, create_direct
     write_scenario(load_scenario(create_directory({"scenario.toml": f"[radio]\n{keys}"})), tmp_path)
     provisioning = provision_scenario(load_scenario(tmp_path), random.Random(1))[0]
     assert provisioning.network.radio.max_duty_cycle == expected
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected"),
+    [
+        ("frequency_mhz = 868.1", "sub-band 865 to 868.6 MHz, which allows 1%"),
+        ("frequency_mhz = 869.3", "869.2 to 869.4 MHz, which is between two European sub-bands"),
+        ("frequency_mhz = 869.618", "the signal extends beyond 869.4 to 869.65 MHz"),
+        ("frequency_mhz = 868.1\nmax_duty_cycle = 0.1", None),
+        ("frequency_mhz = 915", None),
+    ],
+)
+def test_source_of_the_default_duty_cycle_is_logged(keys, expected, create_directory, caplog):
+    load_scenario(create_directory({"scenario.toml": f"[radio]\n{keys}"}))
+    assert expected in caplog.text if expected else not caplog.text
 
 
 def test_data_directory_without_a_stored_duty_cycle_gets_the_default(create_directory, tmp_path):

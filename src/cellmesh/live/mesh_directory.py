@@ -16,11 +16,13 @@ from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.host_runs import create_run_list
 from cellmesh.live.keys import MeshKeys
+from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
+from cellmesh.scenario.notices import log_notices
 from cellmesh.scenario.writing import write_scenario
 from cellmesh.simulation.provisioning import create_radio_settings, provision_scenario
 from cellmesh.storage.files import (
@@ -198,9 +200,15 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             "omit the scenario to resume, or choose another --data-directory"
         )
     if tuple(node.name for node in scenario.nodes) != manifest.node_names:
-        raise InputError(f"the nodes in {directory.path / SCENARIO_NAME} were edited")
+        raise InputError(
+            f"the nodes in {directory.path / SCENARIO_NAME} were edited; restore the names and "
+            f"their order as in {directory.manifest_path}, or choose another --data-directory"
+        )
     manifest = msgspec.structs.replace(manifest, options={**manifest.options, **request.options})
     keys = _read_keys(directory.path / KEYS_NAME)
+    refuse_edited_values(directory.path / SCENARIO_NAME, scenario, keys)
+    if source is None:
+        log_notices(scenario)
     # The stored radio settings of an earlier release lack `max_duty_cycle`.
     network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
     return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))

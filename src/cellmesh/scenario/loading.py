@@ -19,6 +19,7 @@ from cellmesh.scenario.message_file import read_messages
 from cellmesh.scenario.model import Scenario, Settings
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.node_file import read_nodes
+from cellmesh.scenario.notices import log_notices
 from cellmesh.scenario.settings_file import read_settings
 from cellmesh.scenario.track_file import read_tracks
 
@@ -115,6 +116,7 @@ def load_directory(directory: Path, duration_s: float | None) -> Scenario:
             *(directory, ", ".join(moving_names)),
         )
     truncated = truncate_scenario(scenario, settings.duration_s)
+    log_notices(truncated)
     if is_shortened:  # The caller asked to omit the rest.
         return truncated
     message_count = len(scenario.messages) - len(truncated.messages)

@@ -5,15 +5,15 @@ from pathlib import Path
 
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
-from cellmesh.scenario.header import Schema
-from cellmesh.scenario.model import Message
+from cellmesh.scenario.header import Schema, normalize_keyword
+from cellmesh.scenario.model import Message, MessageFlag
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import format_suggestion, quote_value
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
 MESSAGE_SCHEMA = Schema(
-    columns=("time_s", "sender", "recipient", "text"),
+    columns=("time_s", "sender", "recipient", "text", "flags"),
     required_column_count=4,
     numeric_columns=("time_s",),
     max_row_count=limits.MAX_MESSAGE_COUNT,
@@ -36,6 +36,19 @@ def parse_recipient(row: Row, sender: int, lookup: NodeLookup, channels: set[str
     return lookup.nodes[index].name
 
 
+def parse_flags(row: Row) -> tuple[MessageFlag, ...]:
+    text = row.get_text("flags")
+    if not text:
+        return ()
+    words = set(normalize_keyword(text).split("_"))
+    if unknown_words := sorted(words.difference(MessageFlag)):
+        raise row.create_error(
+            f"flags={quote_value(text)} is not urgent, confirm or both"
+            + format_suggestion(unknown_words[0], (flag.value for flag in MessageFlag))
+        )
+    return tuple(flag for flag in MessageFlag if flag in words)
+
+
 def read_messages(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tuple[Message, ...]:
     channels = {channel for node in lookup.nodes for channel in node.channels}
     messages = []
@@ -47,6 +60,6 @@ def read_messages(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tu
         sender = try_call(-1, lookup.resolve_column, row, "sender")
         recipient = try_call("", parse_recipient, row, sender, lookup, channels)
         text = try_call("", row.get_required_text, "text", limits.MAX_MESSAGE_SIZE_BYTES)
-        messages.append(Message(time_s, sender, recipient, text))
+        messages.append(Message(time_s, sender, recipient, text, try_call((), parse_flags, row)))
     table.errors.raise_errors()
     return tuple(sorted(messages, key=lambda message: message.time_s))

@@ -10,6 +10,8 @@ from enum import StrEnum
 from functools import cached_property
 from typing import NamedTuple
 
+from cellmesh.scenario.sub_bands import find_sub_band
+
 FINAL_QUIET_S = 300
 BOOT_WINDOW_S = 60
 SHUTDOWN_TIMEOUT_S = 30
@@ -22,8 +24,6 @@ DERIVED = math.nan  # The default of a setting that follows from other settings.
 REFERENCE_SENSITIVITY_DBM = -131.5
 REFERENCE_REQUIRED_SNR_DB = -17.5
 SPREADING_FACTOR_GAIN_DB = 2.5
-EUROPEAN_BAND_MHZ = (863, 870)
-EUROPEAN_MAX_DUTY_CYCLE = 0.1  # That of 869.4 to 869.65 MHz. Other sub-bands allow less.
 
 
 def to_microseconds(time_s: float) -> int:
@@ -97,10 +97,10 @@ class RadioConfig:
             + (self.required_snr_db - REFERENCE_REQUIRED_SNR_DB)
             + 10 * math.log10(self.bandwidth_khz / 250)
         )
-        is_european = EUROPEAN_BAND_MHZ[0] <= self.frequency_mhz <= EUROPEAN_BAND_MHZ[1]
+        sub_band = find_sub_band(self.frequency_mhz)
         return {
             "sensitivity_dbm": round(sensitivity_dbm, 1),
-            "max_duty_cycle": EUROPEAN_MAX_DUTY_CYCLE if is_european else 1,
+            "max_duty_cycle": sub_band.max_duty_cycle if sub_band else 1,
         }
 
 
@@ -179,12 +179,18 @@ def compute_centre(nodes: Sequence[Node]) -> tuple[float, float]:
     return round(latitude, 4), round(math.degrees(longitude), 4)
 
 
+class MessageFlag(StrEnum):
+    URGENT = "urgent"
+    CONFIRM = "confirm"  # The sender asks to learn which recipients have the message.
+
+
 @dataclass(frozen=True, slots=True)
 class Message:
     time_s: float
     sender: int
     recipient: str  # "#channel" or a node name.
     text: str
+    flags: tuple[MessageFlag, ...] = ()  # In the order of `MessageFlag`.
 
 
 @dataclass(frozen=True, slots=True)

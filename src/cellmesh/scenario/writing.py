@@ -94,7 +94,10 @@ def write_files(scenario: Scenario, directory: Path) -> None:
         directory / "messages.csv",
         MESSAGE_SCHEMA,
         (
-            (message.time_s, names[message.sender], message.recipient, message.text)
+            (
+                *(message.time_s, names[message.sender], message.recipient, message.text),
+                " ".join(message.flags),
+            )
             for message in scenario.messages
         ),
     )
