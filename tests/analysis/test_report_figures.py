@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+from dataclasses import replace
 
 import lxml.html
 import pytest
@@ -11,13 +12,17 @@ from click.testing import CliRunner
 
 from cellmesh.analysis import details
 from cellmesh.analysis.checker import check_run
+from cellmesh.analysis.conclusions import describe_flat_ground
 from cellmesh.analysis.replacement import open_replacement
+from cellmesh.analysis.report.formatting import format_mean_count
 from cellmesh.analysis.report.page import render_report
 from cellmesh.analysis.report.results import load_results
 from cellmesh.cli.main import main
 from cellmesh.scenario.generator import populate_scenario
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import Link
 from cellmesh.simulation.forking import fork_process
+from tests.support.channel import create_layout, create_node
 from tests.support.history_builder import HistoryBuilder
 
 # Under seed 1 alone, no repeater's loss cuts off a radio.
@@ -46,6 +51,40 @@ def test_critical_repeater_is_that_of_coverage(tmp_path):
     assert summary["critical_repeater"] == {"name": name, "max_cut_off_count": count}
     cells = render_page(history).xpath(f"//*[@id='repeaters']//tr[td='{name}']/td[last()]/text()")
     assert cells == [str(count)]
+
+
+def test_only_repeater_is_the_most_needed_one(tmp_path):
+    nodes = [create_node("ridge", 0, 100, height_m=15, kind="repeater")]
+    scenario = create_layout([*nodes, create_node("ana", 100), create_node("ben", 200)])
+    history = HistoryBuilder(tmp_path / "run", scenario)
+    assert history.check().summary["critical_repeater"] == {"name": "ridge", "max_cut_off_count": 0}
+    topology = render_page(history).get_element_by_id("topology").text_content()
+    assert "ridge (the only repeater of some radios; losing it cuts off none)" in topology
+
+
+@pytest.mark.parametrize(
+    ("mean_count", "expected"), [(0, "0"), (0.02, "under 1"), (0.5, "1"), (29.5, "30")]
+)
+def test_radios_are_counted_in_whole_numbers(mean_count, expected):
+    assert format_mean_count(mean_count) == expected
+
+
+def test_report_of_a_failing_valley_does_not_praise_it(history):
+    history.add_action(300, "partition", 2)
+    history.deliver(1, 503, history.send(0, 500))
+    history.check()
+    page = render_page(history)
+    [headline] = page.find_class("headline")
+    assert "does not work" in headline.text
+    assert "This assumes flat ground." in headline.getnext().text_content()
+    assert page.find_class("conclusion")[0].text.startswith("Only 50% of the deliveries were made.")
+
+
+def test_flat_ground_caveat_covers_the_pairs_that_are_not_listed():
+    scenario = create_layout([create_node(name, 0) for name in "abc"])
+    links = (Link(0, 1, 100), Link(0, 2, 100), Link(1, 2, 100))
+    assert "links.csv does not list" in describe_flat_ground(replace(scenario, links=links[:2]))
+    assert describe_flat_ground(replace(scenario, links=links)) == ""
 
 
 @pytest.mark.parametrize("has_earlier_columns", [False, True])

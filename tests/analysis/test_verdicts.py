@@ -41,7 +41,10 @@ def create_unconverged_fields(duration_s, *other_convergences_s):
 
 def test_figures_at_their_limits_keep_every_promise():
     outcomes = [verdict.outcome for verdict in judge_promises(SUMMARY_AT_LIMITS).values()]
-    assert (outcomes, describe_outcomes(outcomes)) == (["kept"] * 5, "Every promise was kept.")
+    assert (outcomes, describe_outcomes(outcomes, 1)) == (["kept"] * 5, "Every promise was kept.")
+    assert describe_outcomes(outcomes, 0.5) == (
+        "Only 50% of the deliveries were made. Promises, which cover only nodes in contact: 5 kept."
+    )
 
 
 @pytest.mark.parametrize("kind", sorted(set(ViolationKind) - set(SEPARATELY_COUNTED_KINDS)))
@@ -77,7 +80,7 @@ def test_each_miss_changes_one_verdict(fields, key, expected):
     verdicts = judge_promises(SUMMARY_AT_LIMITS | fields)
     assert verdicts[key].outcome == expected
     assert (
-        describe_outcomes(each.outcome for each in verdicts.values())
+        describe_outcomes((each.outcome for each in verdicts.values()), 1)
         == f"Promises: 1 {expected}, 4 kept."
     )
 

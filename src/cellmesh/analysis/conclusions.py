@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
 from cellmesh.analysis.metrics.percentiles import Figures
-from cellmesh.analysis.report.formatting import format_count, format_duration
+from cellmesh.analysis.report.formatting import format_count, format_duration, format_share
 from cellmesh.analysis.verdicts import Outcome
+from cellmesh.scenario.model import Scenario
 
 MAX_NAMED_NODE_COUNT = 5
 
@@ -29,6 +30,8 @@ def _describe_removal(names: Sequence[str], message_count: int) -> str:
 def _describe_critical_repeater(repeater: Figures | None) -> str:
     if repeater is None:
         return "none (losing one repeater cuts off no radio)"
+    if not repeater["max_cut_off_count"]:
+        return f"{repeater['name']} (the only repeater of some radios; losing it cuts off none)"
     radios = format_count(repeater["max_cut_off_count"], "radio")
     return f"{repeater['name']} (losing it cuts off up to {radios})"
 
@@ -43,9 +46,26 @@ def list_topology_rows(summary: Figures) -> list[tuple[str, str]]:
     return [(label, text) for label, text in rows if text]
 
 
-def describe_outcomes(outcomes: Iterable[str]) -> str:
+def describe_outcomes(outcomes: Iterable[str], intended_delivery_ratio: float) -> str:
+    """The promises bind only nodes in contact, so all may hold in a mesh that does not work."""
     counts = Counter(outcomes)
-    if counts.keys() == {Outcome.KEPT}:
-        return "Every promise was kept."
     order = (Outcome.BROKEN, Outcome.MISSED, Outcome.UNTESTED, Outcome.KEPT)
-    return f"Promises: {', '.join(f'{counts[each]} {each}' for each in order if counts[each])}."
+    tally = ", ".join(f"{counts[each]} {each}" for each in order if counts[each])
+    if intended_delivery_ratio < 1:
+        return (
+            f"Only {format_share(intended_delivery_ratio)} of the deliveries were made. "
+            f"Promises, which cover only nodes in contact: {tally}."
+        )
+    return "Every promise was kept." if counts.keys() == {Outcome.KEPT} else f"Promises: {tally}."
+
+
+def describe_flat_ground(scenario: Scenario) -> str:
+    """Return the caveat that belongs beside every verdict, or "" if no link assumes flat ground."""
+    node_count = len(scenario.nodes)
+    if len(scenario.links) == node_count * (node_count - 1) // 2:
+        return ""
+    scope = " for each pair of nodes that links.csv does not list" if scenario.links else ""
+    return (
+        f"This assumes flat ground{scope}. "
+        "Real hills block links that are counted here, so coverage may be much worse."
+    )

@@ -106,9 +106,8 @@ def format_result(result: CheckResult) -> str:
         printed_counts[violation.kind] += 1
         if printed_counts[violation.kind] <= MAX_PRINTED_COUNT_PER_KIND:
             lines.append(f"  {violation}")
-    conclusion = describe_outcomes(each["outcome"] for each in summary["promises"].values())
-    if (ratio := summary["intended_delivery_ratio"]) < 1:
-        conclusion = f"Only {format_share(ratio)} of the deliveries were made. {conclusion}"
+    outcomes = (each["outcome"] for each in summary["promises"].values())
+    conclusion = describe_outcomes(outcomes, summary["intended_delivery_ratio"])
     if not summary["promises_enforced"]:
         conclusion += " This baseline makes none of the promises."
     lines.append(conclusion + (" See details/violations.csv." if findings else ""))

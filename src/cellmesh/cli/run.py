@@ -122,9 +122,12 @@ def run_command(
                 report_progress=report_progress,
                 started_at=started_at,
             )
+    from cellmesh.analysis.conclusions import describe_flat_ground
     from cellmesh.analysis.summary_table import print_result
 
     print_result(result)
+    if caveat := describe_flat_ground(scenario):
+        click.echo(caveat)
     _warn_of_duty_cycles(**result.summary["duty_cycle_limit"])
     click.echo(f"Summary and history: {directory}")
     context.exit(result.exit_status)

@@ -53,7 +53,8 @@ def list_comparison_conclusions(rows: Sequence[Row]) -> list[str]:
     for label, result in rows:
         if result.summary["promises_enforced"]:
             outcomes = (each["outcome"] for each in result.summary["promises"].values())
-            lines.append(f"{label}: {describe_outcomes(outcomes)}")
+            ratio = result.summary["intended_delivery_ratio"]
+            lines.append(f"{label}: {describe_outcomes(outcomes, ratio)}")
     return lines
 
 

@@ -62,7 +62,7 @@ def list_repeater_coverage(scenario: Scenario) -> list[RepeaterCoverage]:
 
 
 def _find_critical_repeater(repeaters: Sequence[RepeaterCoverage]) -> Figures | None:
-    """Return the repeater whose loss cuts off the most radios on average, if any does."""
-    if not repeaters or not repeaters[0].max_cut_off_count:
+    """Return the repeater that ranks first, if its loss leaves any radio without one or a path."""
+    if not repeaters or not (repeaters[0].max_cut_off_count or repeaters[0].mean_sole_radio_count):
         return None
     return {"name": repeaters[0].name, "max_cut_off_count": repeaters[0].max_cut_off_count}

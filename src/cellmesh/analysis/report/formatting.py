@@ -33,5 +33,10 @@ def format_run_time(time_s: float) -> str:
     return f"{minutes // 60}:{minutes % 60:02}:{seconds:02}"
 
 
+def format_mean_count(mean_count: float) -> str:
+    """Round to a whole number, and return 0 only for exactly that."""
+    return "under 1" if 0 < mean_count < 0.5 else f"{math.floor(mean_count + 0.5):,}"
+
+
 def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"

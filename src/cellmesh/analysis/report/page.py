@@ -6,7 +6,11 @@ from dataclasses import dataclass
 import jinja2
 import msgspec
 
-from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
+from cellmesh.analysis.conclusions import (
+    describe_flat_ground,
+    describe_outcomes,
+    list_topology_rows,
+)
 from cellmesh.analysis.coverage import compute_coverage
 from cellmesh.analysis.metrics.isolation import list_repeater_coverage
 from cellmesh.analysis.report import formatting, node_map, timeline
@@ -96,6 +100,7 @@ def _create_environment() -> jinja2.Environment:
         share=formatting.format_share,
         run_time=formatting.format_run_time,
         count_of=formatting.format_count,
+        mean_count=formatting.format_mean_count,
         staleness_class=node_map.classify_staleness,
     )
     environment.globals.update(
@@ -137,7 +142,11 @@ def render_report(results: RunResults) -> str:
         settings=scenario.settings,
         summary=results.summary,
         opening=compose_opening(results.summary),
-        conclusion=describe_outcomes(each.outcome for each in results.summary.promises.values()),
+        conclusion=describe_outcomes(
+            (each.outcome for each in results.summary.promises.values()),
+            results.summary.intended_delivery_ratio,
+        ),
+        flat_ground_caveat=describe_flat_ground(scenario),
         topology_rows=list_topology_rows(msgspec.structs.asdict(results.summary)),
         violations=[v for v in results.violations if v.kind not in UNAVOIDABLE_KINDS],
         layout=layout,
