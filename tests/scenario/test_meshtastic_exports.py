@@ -76,6 +76,9 @@ def test_node_list_is_read_without_editing(file_name, format_export, tmp_path, c
         ("user", {"role": 17}, LONGEST_NAME),
         ("user", {"longName": "KJ6ABC \u2502 Base", "shortName": "\u2502"}, "KJ6ABC \u2502 Base"),
         ("user", {"shortName": "a\u2502"}, LONGEST_NAME),
+        ("user", {"longName": "Engine 4\nNorth\r\nFlank"}, "Engine 4 North Flank"),
+        ("user", {"longName": "Engine 4\n\nN \u2502 1"}, "Engine 4 N \u2502 1"),
+        ("user", {"shortName": "a\nb"}, LONGEST_NAME),
     ],
 )
 def test_one_radio_does_not_spoil_the_export(
@@ -87,6 +90,20 @@ def test_one_radio_does_not_spoil_the_export(
     nodes = load_nodes(tmp_path / "nodes.txt", getattr(interface, method_name)())
     assert nodes == [*EXPECTED_NODES[:2], *changed_nodes, *EXPECTED_NODES[3:]]
     assert ("skipped 1 node beyond latitude 85" in caplog.text) == (expected_name is None)
+    assert "skipped 1 node without a GPS fix" in caplog.text
+    assert "approximate" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("method_name", "fields"),
+    [("showNodes", {}), ("showInfo", {}), ("showInfo", {"latitude": 39.4, "precisionBits": 13})],
+)
+def test_radio_with_an_approximate_position_is_named(method_name, fields, tmp_path, caplog):
+    interface = create_interface()
+    position = {"latitude": 39.4002432, "longitude": -121.0843136} | fields
+    interface.nodesByNum[1]["position"] = position
+    load_nodes(tmp_path / "nodes.txt", getattr(interface, method_name)())
+    assert "correct it in nodes.csv: '1 Hall' (5.8 km)\n" in caplog.text
 
 
 def test_radio_with_one_angle_is_skipped(tmp_path, caplog):

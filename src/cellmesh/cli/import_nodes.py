@@ -21,8 +21,9 @@ from cellmesh.scenario.model import NodeKind, Scenario, Settings
 def import_command(paths: tuple[Path, ...], output_directory: Path, kind: str | None) -> None:
     """Convert node lists to a scenario directory.
 
-    A FILE is a spreadsheet (.csv, .xlsx), a map (.geojson, .kml, .kmz), the saved output of
-    `meshtastic --nodes` or `meshtastic --info`, or an export of the Meshtastic Android app.
+    A FILE is a spreadsheet (.csv, .xlsx), a map (.geojson, .gpx, .kml, .kmz), the saved output of
+    `meshtastic --nodes` or `meshtastic --info`, an export of the Meshtastic Android app, or
+    MeshCore's contacts (.json).
     A node that is in several files is taken from the first.
     """
     from cellmesh.scenario.node_file import merge_node_lists

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.formats.selection import (
+    GPX_SUFFIX,
     NODE_LIST_SUFFIXES,
     TABLE_SUFFIXES,
     UNSUPPORTED_SHEET_SUFFIXES,
@@ -22,7 +23,7 @@ FILE_SUFFIXES = {
 FILE_NAMES = {stem: stem + suffixes[0] for stem, suffixes in FILE_SUFFIXES.items()}
 INPUT_SUFFIXES = (*NODE_LIST_SUFFIXES, *UNSUPPORTED_SHEET_SUFFIXES, ".tsv", ".toml")
 TRACK_DIRECTORY_NAME = "tracks"
-TRACK_SUFFIXES = (".gpx", *TABLE_SUFFIXES)
+TRACK_SUFFIXES = (GPX_SUFFIX, *TABLE_SUFFIXES)
 # Hidden files, the lock files of office programs, documentation and what Windows adds.
 NON_INPUT_PATTERN = re.compile(r"[.~].*|readme.*|.*\.md|thumbs\.db|desktop\.ini", re.IGNORECASE)
 MISSPELLING_SIMILARITY = 0.8
@@ -80,7 +81,7 @@ def find_files(directory: Path) -> ScenarioFiles:
                 track_paths += list_track_paths(path)
             elif any(child.suffix.lower() in TRACK_SUFFIXES for child in path.glob("*")):
                 logger.warning("warning: %s is ignored; track files belong in tracks/", path)
-        elif path.suffix.lower() == ".gpx":
+        elif path.suffix.lower() == GPX_SUFFIX:
             track_paths.append(path)
         elif not is_scenario_file(path):
             unknown_paths.append(path)
@@ -88,6 +89,13 @@ def find_files(directory: Path) -> ScenarioFiles:
             if selected_path.name.lower() == path.name.lower():
                 raise InputError(f"{path}: the name differs from {selected_path} only in case")
             logger.warning("warning: %s is ignored, because %s is read", path, selected_path.name)
+    # Beside another node list, nodes.gpx holds tracks, like any other GPX file.
+    gpx_lists = (
+        path for path in track_paths if path.parent == directory and is_scenario_file(path)
+    )
+    if "nodes" not in paths and (gpx_list := next(gpx_lists, None)):
+        paths["nodes"] = gpx_list
+        track_paths.remove(gpx_list)
     for path in unknown_paths:
         report_unknown_file(path, [stem for stem in FILE_SUFFIXES if stem not in paths])
     if "nodes" not in paths:

@@ -15,10 +15,10 @@ from cellmesh.scenario.recordings import (
     TrackFile,
     WaypointEntry,
     get_time_s,
-    parse_timestamp,
     skip_unset_clock,
 )
 from cellmesh.scenario.source import Location, quote_value, read_bytes, warn_of_skipped
+from cellmesh.scenario.timestamps import parse_iso_timestamp
 
 
 def parse_angle(location: Location, point: etree._Element, attribute: str, limit: float) -> float:
@@ -50,7 +50,10 @@ def read_gpx_file(path: Path, lookup: NodeLookup) -> TrackFile:
     root = parse_xml(path, read_bytes(path))
     times = root.iterfind("{*}trk/{*}trkseg/{*}trkpt/{*}time")
     if not any((time.text or "").strip() for time in times):
-        raise InputError(f"{path}: no <trkpt> has a <time>; expected a recorded track, not a route")
+        advice = "; `cellmesh import` reads waypoints as nodes" if root.findall("{*}wpt") else ""
+        raise InputError(
+            f"{path}: no <trkpt> has a <time>; expected a recorded track, not a route{advice}"
+        )
     errors = ErrorLog()
     entries, without_time = [], []
     for track in root.iterfind("{*}trk"):
@@ -61,7 +64,7 @@ def read_gpx_file(path: Path, lookup: NodeLookup) -> TrackFile:
             if not time_text:
                 without_time.append(location)
                 continue
-            time_s = errors.try_call(None, parse_timestamp, location, time_text)
+            time_s = errors.try_call(None, parse_iso_timestamp, location, time_text)
             latitude, longitude = (
                 errors.try_call(None, parse_angle, location, point, attribute, limit)
                 for attribute, limit in (("lat", limits.MAX_ABSOLUTE_LATITUDE), ("lon", 180))

@@ -6,6 +6,7 @@ import re
 import unicodedata
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from enum import StrEnum
 from typing import NamedTuple
 
 from cellmesh.scenario.error_log import ErrorLog
@@ -18,6 +19,18 @@ MIN_HEADER_COLUMN_COUNT = 3  # A title or a data row may contain fewer column na
 ABBREVIATIONS = {"lat": "latitude", "lon": "longitude", "lng": "longitude", "long": "longitude"}
 LENGTH_SUFFIX = "_m"
 NUMBER_START_PATTERN = re.compile(r"\s*-?\d")
+# Words after a heading that do not change how its values are read. NAD 83 is within 2 m of WGS 84.
+QUALIFIER_PATTERN = re.compile(
+    r"(?:_(?:wgs_?84|nad_?83|deg|degrees|decimal|dd|ddm|dms|utc|coordinates|lat_?(?:long?|lng)))+$"
+)
+DATE_ORDER_PATTERN = re.compile(r"_(d+_?m+_?y+|m+_?d+_?y+|y+_?m+_?d+)$")
+# The headings of a column that holds the whole position, in order of preference.
+POSITION_HEADINGS = (
+    *("utm", "mgrs", "usng", "wkt", "coordinates", "coords"),
+    *("lat_lon", "lat_long", "lat_lng", "latlon", "latlong", "latlng", "latitude_longitude"),
+    *("gps", "grid", "position", "location"),
+)
+UTM_PARTS = {"latitude": "northing", "longitude": "easting", "zone": "zone"}  # By column.
 
 logger = logging.getLogger(__name__)
 
@@ -43,14 +56,30 @@ class Schema:
         return [name for name in first_columns if name not in self.optional_columns]
 
 
+class Notation(StrEnum):
+    """What the columns `latitude` and `longitude` stand for in a table that has neither."""
+
+    POSITION = "position"  # Both are the one cell with the whole position.
+    UTM = "utm"  # They are the northing and the easting, and `zone` is a column too.
+
+
 class Column(NamedTuple):
     cell_index: int
     length_unit: str  # A key of `LENGTH_UNITS_M`, or "" if the header states none.
+    notation: Notation | None = None
 
 
 def normalize_keyword(text: str) -> str:
     """Map "Antenna height (m)" to "antenna_height_m"."""
     return "_".join(re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold()))
+
+
+def split_date_order(text: str) -> tuple[str, str]:
+    """Map "Date (DD/MM/YYYY)" to ("date", "dmy"), and "Date" to ("date", "")."""
+    keyword = normalize_keyword(text)
+    if match := DATE_ORDER_PATTERN.search(keyword):
+        return keyword[: match.start()], "".join(dict.fromkeys(match[1].replace("_", "")))
+    return keyword, ""
 
 
 def split_heading(text: str) -> tuple[str, str]:
@@ -63,19 +92,41 @@ def split_heading(text: str) -> tuple[str, str]:
 
 
 def describe_missing_column(column: str) -> str:
-    return f"the required column {column!r} is missing"
+    advice = "; a position may also be in a column utm, mgrs or coordinates" * (
+        column == "latitude"
+    )
+    return f"the required column {column!r} is missing{advice}"
+
+
+def match_position_columns(candidates: Mapping[str, Column]) -> dict[str, Column]:
+    by_stem = {stem.removeprefix("utm_"): column for stem, column in candidates.items()}
+    if "easting" in by_stem and "northing" in by_stem:
+        return {
+            name: by_stem[stem]._replace(notation=Notation.UTM if name != "zone" else None)
+            for name, stem in UTM_PARTS.items()
+            if stem in by_stem
+        }
+    for stem in POSITION_HEADINGS:
+        if stem in candidates:
+            column = candidates[stem]._replace(notation=Notation.POSITION)
+            return {"latitude": column, "longitude": column}
+    return {}
 
 
 def match_columns(schema: Schema, header: Sequence[str]) -> dict[str, Column]:
     """Return the columns that `header` names exactly, or by a synonym."""
     candidates: dict[str, Column] = {}
-    for index, (stem, unit) in enumerate(map(split_heading, header)):
-        candidates.setdefault(stem, Column(index, unit))
+    unqualified_header = [QUALIFIER_PATTERN.sub("", split_date_order(text)[0]) for text in header]
+    for headings in (header, unqualified_header):
+        for index, (stem, unit) in enumerate(map(split_heading, headings)):
+            candidates.setdefault(stem, Column(index, unit))
     columns: dict[str, Column] = {}
     for name in schema.columns:
         for stem in (name.removesuffix(LENGTH_SUFFIX), *schema.synonyms.get(name, ())):
             if stem in candidates:
                 columns.setdefault(name, candidates[stem])
+    if "latitude" in schema.columns and columns.keys().isdisjoint(("latitude", "longitude")):
+        columns |= match_position_columns(candidates)
     return columns
 
 

@@ -8,12 +8,13 @@ from pathlib import Path
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema
+from cellmesh.scenario.link_snrs import SNR_RANGE_DB, remove_unknown_snrs
 from cellmesh.scenario.model import Link, RadioConfig
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
 
-MEASUREMENT_RANGES = {"path_loss_db": (0, 250), "rssi_dbm": (-160, -10), "snr_db": (-32, 32)}
+MEASUREMENT_RANGES = {"path_loss_db": (0, 250), "rssi_dbm": (-160, -10), "snr_db": SNR_RANGE_DB}
 LINK_SCHEMA = Schema(
     columns=("from", "to", *MEASUREMENT_RANGES, "blocked"),
     required_column_count=2,
@@ -57,7 +58,7 @@ def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link
     refuse_spaced_rows(table, lookup)
     errors = table.errors
     losses_db: defaultdict[tuple[int, int], list[float]] = defaultdict(list)
-    for row in table.rows:
+    for row in remove_unknown_snrs(table, radio):
         sender = errors.try_call(None, lookup.resolve_column, row, "from")
         receiver = errors.try_call(None, lookup.resolve_column, row, "to")
         tx_power_dbm = 0 if sender is None else lookup.nodes[sender].tx_power_dbm

@@ -2,7 +2,7 @@
 
 import logging
 
-from cellmesh.scenario.model import RadioConfig, Scenario
+from cellmesh.scenario.model import NodeKind, RadioConfig, Scenario
 from cellmesh.scenario.sub_bands import find_sub_band
 
 logger = logging.getLogger(__name__)
@@ -39,6 +39,19 @@ def warn_of_message_flags(scenario: Scenario) -> None:
         )
 
 
+def warn_of_unlisted_repeaters(scenario: Scenario) -> None:
+    """Among surveyed sites, one that only the model describes tends to look the best."""
+    listed_nodes = {index for link in scenario.links for index in link[:2]}
+    repeaters = {i for i, node in enumerate(scenario.nodes) if node.kind is NodeKind.REPEATER}
+    if 0 < len(unlisted := repeaters - listed_nodes) <= len(repeaters) / 2:
+        logger.warning(
+            "warning: links.csv has no row for %s, whose links are only modelled, and are not "
+            "comparable with the listed links of the other repeaters",
+            ", ".join(repr(scenario.nodes[index].name) for index in sorted(unlisted)),
+        )
+
+
 def log_notices(scenario: Scenario) -> None:
     log_duty_cycle_source(scenario.settings.radio)
     warn_of_message_flags(scenario)
+    warn_of_unlisted_repeaters(scenario)

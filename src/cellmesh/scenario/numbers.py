@@ -17,22 +17,27 @@ LENGTH_UNITS_M = {
     **dict.fromkeys(("ft", "feet", "foot", "'", "\u2019", "\u2032"), 0.3048),
 }
 LENGTH_UNIT_PATTERN = re.compile(rf"({'|'.join(LENGTH_UNITS_M)})\.?$")
-# Degrees, optional minutes and seconds, and a hemisphere letter before or after them.
-COMPASS_ANGLE_PATTERN = re.compile(
-    r"([NSEW]?) ?(\d{1,3}(?:\.\d+)?)"
-    r"(?:[°º ]+([0-5]?\d(?:\.\d+)?)(?:['\u2019\u2032 ]+([0-5]?\d(?:\.\d+)?))?)?"
-    r"[°º'\"\u2019\u201d\u2032\u2033 ]*([NSEW]?)"
+DEGREE_SIGNS = frozenset("°º\u02da")
+# Degrees, optional minutes and seconds, and a sign before or a hemisphere letter around them.
+ANGLE_PATTERN = re.compile(
+    r"([-NSEW]?) ?(\d{1,3}(?:\.\d+)?)"
+    r"(?:[°º\u02da: ]+([0-5]?\d(?:\.\d+)?)(?:['\u2019\u2032: ]+([0-5]?\d(?:\.\d+)?))?)?"
+    r"[°º\u02da'\"\u2019\u201d\u2032\u2033 ]*([NSEW]?)"
 )
 
 
-def parse_compass_angle(text: str, hemispheres: str) -> float | None:
-    """Return the degrees of "121.5 W" or "N 39° 22.3'". `hemispheres` is "NS" or "EW"."""
-    match = COMPASS_ANGLE_PATTERN.fullmatch(" ".join(text.upper().replace(",", ".").split()))
-    if not match or (hemisphere := match[1] + match[5]) not in tuple(hemispheres):
+def parse_sexagesimal_angle(text: str, hemispheres: str) -> float | None:
+    """Return the degrees of "121.5 W", "N 39° 22.3'" or "-121° 6'". `hemispheres` is NS or EW."""
+    text = " ".join(text.upper().replace(",", ".").replace("\N{MINUS SIGN}", "-").split())
+    if not (match := ANGLE_PATTERN.fullmatch(text)):
         return None
-    degrees, minutes, seconds = (float(part or 0) for part in match.group(2, 3, 4))
-    angle = round(degrees + minutes / 60 + seconds / 3600, 8)
-    return angle if hemisphere == hemispheres[0] else -angle
+    direction = match[1] + match[5]
+    is_signed = direction in ("", "-") and match[3] and not DEGREE_SIGNS.isdisjoint(text)
+    parts = [part for part in match.group(2, 3, 4) if part]
+    if not (is_signed or direction in tuple(hemispheres)) or "." in "".join(parts[:-1]):
+        return None
+    angle = round(sum(float(part) / 60**index for index, part in enumerate(parts)), 8)
+    return -angle if direction in ("-", hemispheres[1]) else angle
 
 
 def list_readings(text: str, allows_grouping: bool) -> dict[str, float]:

@@ -3,26 +3,23 @@
 import itertools
 import logging
 import math
-import re
+import statistics
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import UTC, datetime
 from typing import NamedTuple
 
 from cellmesh.scenario.error_log import ErrorLog
+from cellmesh.scenario.formats.blurred_positions import infer_grid_size_m
 from cellmesh.scenario.geometry import compute_distance_m
 from cellmesh.scenario.limits import MAX_TIME_S
 from cellmesh.scenario.model import Waypoint
-from cellmesh.scenario.source import Location, quote_value, warn_of_skipped
+from cellmesh.scenario.source import Location, format_locations, warn_of_skipped
+from cellmesh.scenario.spikes import MAX_DISTANCE_AT_EQUAL_TIME_M, MAX_SPEED_M_PER_S, find_jumps
 
-# A logger that records faster than its timestamps resolve repeats a time over a short distance.
-MAX_DISTANCE_AT_EQUAL_TIME_M = 100
 DAY_S = 24 * 3600
 # A radio whose clock is not set reports Unix time 0, which a log shows in the local time zone.
 MAX_UNSET_CLOCK_S = DAY_S
-# `fromisoformat` also takes a fraction after the hour or the minute as a fraction of a second.
-FRACTION_PATTERN = re.compile(r"[^.,]*(?:[Tt ]\d\d:?\d\d:?\d\d[.,][^.,]*)?")
-# It also reads the time 10-05 as 10:00 at an offset of -5 hours.
-OFFSET_AFTER_HOUR_PATTERN = re.compile(r"[Tt ]\d\d\D?[+-]")
+MAX_SPEED_TEXT = f"{MAX_SPEED_M_PER_S * 3.6:g} km/h"
+GRID_SAMPLE_COUNT = 20
 
 logger = logging.getLogger(__name__)
 
@@ -41,21 +38,6 @@ class TrackFile(NamedTuple):
 
 def get_time_s(entry: WaypointEntry) -> float:
     return entry.waypoint.time_s
-
-
-def parse_timestamp(location: Location, text: str) -> float:
-    """Return Unix time. A time is UTC unless it carries an offset."""
-    try:
-        if not FRACTION_PATTERN.fullmatch(text):
-            raise ValueError("only the seconds may have a fraction")
-        if OFFSET_AFTER_HOUR_PATTERN.search(text):
-            raise ValueError("a time with an offset must have minutes")
-        time = datetime.fromisoformat(text)
-    except ValueError as error:
-        raise location.create_error(
-            f"time={quote_value(text)} is not in ISO 8601, such as 2026-08-01 14:05:00"
-        ) from error
-    return (time if time.tzinfo else time.replace(tzinfo=UTC)).timestamp()
 
 
 def skip_unset_clock(entries: Sequence[WaypointEntry]) -> list[WaypointEntry]:
@@ -81,6 +63,46 @@ def sort_recording(entries: Sequence[WaypointEntry]) -> list[WaypointEntry]:
         recording.append(last)
     warn_of_skipped(repeated, "point", "with the time of a later point")
     return recording
+
+
+def warn_of_points(entries: Iterable[WaypointEntry], text: str) -> None:
+    locations = sorted(entry.location for entry in entries)
+    for _, group in itertools.groupby(locations, lambda location: location.path):
+        logger.warning("warning: %s: %s", format_locations(list(group)), text)
+
+
+def skip_spikes(recording: Sequence[WaypointEntry]) -> list[WaypointEntry]:
+    """`recording` is one node's, and is sorted by time."""
+    spike_indexes, other_indexes = find_jumps([entry.waypoint for entry in recording])
+    warn_of_skipped(
+        (recording[index].location for index in spike_indexes),
+        "point",
+        f"that the track could reach only at over {MAX_SPEED_TEXT} (a GPS error)",
+    )
+    warn_of_points(
+        (recording[index] for index in other_indexes),
+        f"the track moves here at over {MAX_SPEED_TEXT}; check the positions and the times",
+    )
+    skipped_indexes = set(spike_indexes)
+    return [entry for index, entry in enumerate(recording) if index not in skipped_indexes]
+
+
+def warn_of_spikes(track: Sequence[WaypointEntry]) -> None:
+    """A track with `time_s` may jump on purpose, so its points stay."""
+    warn_of_points(
+        (track[index] for index in find_jumps([entry.waypoint for entry in track]).spike_indexes),
+        f"the track reaches this point only at over {MAX_SPEED_TEXT}; check its position",
+    )
+
+
+def warn_of_approximate_recording(recording: Sequence[WaypointEntry]) -> None:
+    samples = recording[:: 1 + len(recording) // GRID_SAMPLE_COUNT]
+    if grid_size_m := statistics.median_low(infer_grid_size_m(e.waypoint[1:]) for e in samples):
+        warn_of_points(
+            recording[:1],
+            f"the radio shared only approximate positions, on a grid of {grid_size_m / 1000:.1f} "
+            "km, so its links are unreliable",
+        )
 
 
 def validate_span(recording: Sequence[WaypointEntry], origin_s: float, duration_s: float) -> None:
@@ -110,13 +132,14 @@ def align_recordings(
     entries_by_node: dict[int, list[WaypointEntry]] = {}
     for entry in entries:
         entries_by_node.setdefault(entry.node_index, []).append(entry)
-    recordings = map(sort_recording, entries_by_node.values())
+    recordings = map(skip_spikes, map(sort_recording, entries_by_node.values()))
     origin_s = end_s = -math.inf
     for recording in sorted(recordings, key=lambda points: get_time_s(points[0])):
         if get_time_s(recording[0]) > end_s:
             origin_s = get_time_s(recording[0])
         end_s = max(end_s, get_time_s(recording[-1]))
         validate_span(recording, origin_s, duration_s)
+        warn_of_approximate_recording(recording)
         for location, node_index, (time_s, latitude, longitude) in recording:
             waypoint = Waypoint(round(time_s - origin_s, 6), latitude, longitude)
             yield WaypointEntry(location, node_index, waypoint)

@@ -27,7 +27,7 @@ from cellmesh.scenario.numbers import (
     LENGTH_UNITS_M,
     find_decimal_marks,
     list_readings,
-    parse_compass_angle,
+    parse_sexagesimal_angle,
 )
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, warn_of_skipped
 
@@ -50,6 +50,7 @@ NUMERIC_CELL_PATTERN = re.compile(r"[NSEW]?\W*\d[\d\W]*[a-zA-Z]{0,3}")
 COORDINATE_PAIR_PATTERN = re.compile(r"\d[.,]\d{2,}°? ?[NSEW]?\s+\D{0,2}\d+[.,]\d{2,}")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 TIMESTAMP_COLUMNS = ("date", "time")
+MIN_POSITION_DIGIT_COUNT = 6  # Of a whole position, or of an easting.
 
 Choice = TypeVar("Choice")
 
@@ -157,6 +158,8 @@ class Table:
         """The decimal mark that the file's numbers establish, or None if they establish none."""
         marks, has_comma = set(), False
         for column in self.schema.numeric_columns:
+            if column in self.columns and self.columns[column].notation:
+                continue
             texts = {row.split_unit(column)[0] for row in self.rows}
             marks |= find_decimal_marks(texts, allows_grouping(column))
             has_comma |= any("," in text for text in texts)
@@ -333,7 +336,7 @@ def is_space_separated_data(schema: Schema, columns: Mapping[str, Column], text:
 
 
 def is_numeric_cell(text: str) -> bool:
-    is_angle = parse_compass_angle(text, "NS") or parse_compass_angle(text, "EW")
+    is_angle = parse_sexagesimal_angle(text, "NS") or parse_sexagesimal_angle(text, "EW")
     return bool(is_angle or NUMERIC_CELL_PATTERN.fullmatch(text))
 
 
@@ -359,7 +362,11 @@ def resembles_data_row(schema: Schema, columns: Mapping[str, Column], cells: lis
     filled_columns = set()
     for name, column in columns.items():
         text = cells[column.cell_index].strip() if column.cell_index < len(cells) else ""
-        if is_numeric_cell(text) if name in schema.numeric_columns else text:
+        if column.notation:
+            is_filled = len(re.findall(r"\d", text)) >= MIN_POSITION_DIGIT_COUNT
+        else:
+            is_filled = is_numeric_cell(text) if name in schema.numeric_columns else bool(text)
+        if is_filled:
             filled_columns.add(name)
     return filled_columns >= set(schema.required_columns) and not filled_columns.isdisjoint(
         (*schema.numeric_columns, "blocked")

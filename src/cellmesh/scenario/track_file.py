@@ -12,19 +12,21 @@ from cellmesh.scenario.error_log import FileErrors
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.geometry import NO_FIX, compute_distance_m
 from cellmesh.scenario.gpx_file import read_gpx_file
-from cellmesh.scenario.header import Schema
+from cellmesh.scenario.header import Schema, split_date_order
 from cellmesh.scenario.model import Node, NodeKind, Waypoint, compute_centre
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.recordings import (
     TrackFile,
     WaypointEntry,
     align_recordings,
-    parse_timestamp,
+    get_time_s,
     skip_unset_clock,
+    warn_of_spikes,
 )
 from cellmesh.scenario.source import warn_of_skipped
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
-from cellmesh.scenario.table import Row
+from cellmesh.scenario.table import Row, Table
+from cellmesh.scenario.timestamps import find_date_orders, parse_table_timestamp
 
 TRACK_SCHEMA = Schema(
     columns=("name", "time_s", "latitude", "longitude"),
@@ -34,20 +36,38 @@ TRACK_SCHEMA = Schema(
     max_row_count=limits.MAX_WAYPOINT_COUNT,
     max_size_bytes=limits.MAX_TRACK_TABLE_SIZE_BYTES,
 )
-# The position log of Meshtastic's Android app, and of other GPS loggers.
+# The position log of Meshtastic's apps, and of other GPS loggers.
 POSITION_LOG_SCHEMA = replace(
     TRACK_SCHEMA,
-    columns=("latitude", "longitude", "date", "time", "name"),
-    required_column_count=4,
+    columns=("latitude", "longitude", "time", "date", "name"),
+    required_column_count=3,
+    synonyms={"time": ("timestamp", "datetime", "date_time", "date_and_time", "date")},
     is_export=True,
 )
 
 
-def parse_time_s(row: Row) -> float:
-    if row.table.schema is POSITION_LOG_SCHEMA:
-        date = row.get_required_text("date").removesuffix(" 00:00:00")  # As a workbook stores it.
-        return parse_timestamp(row.location, f"{date} {row.get_required_text('time')}")
-    return row.parse_number("time_s", 0, limits.MAX_TIME_S)
+def join_timestamp(row: Row) -> str:
+    columns = row.header.columns
+    if "date" not in columns or columns["date"] == columns.get("time"):
+        return row.get_text("time")
+    date = row.get_text("date").removesuffix(" 00:00:00")  # As a workbook stores it.
+    return f"{date} {row.get_text('time')}"
+
+
+def list_date_orders(table: Table) -> list[str]:
+    """Return the order of day, month and year that the header states, or that the dates allow."""
+    column = table.columns.get("date") or table.columns.get("time")
+    if column and (order := split_date_order(table.grid.header[column.cell_index])[1]):
+        return [order]
+    return find_date_orders(map(join_timestamp, table.rows))
+
+
+def parse_time_s(row: Row, date_orders: Sequence[str]) -> float:
+    if row.table.schema is not POSITION_LOG_SCHEMA:
+        return row.parse_number("time_s", 0, limits.MAX_TIME_S)
+    for column in row.header.columns.keys() & {"date"} | {"time"}:
+        row.get_required_text(column)
+    return parse_table_timestamp(row.location, join_timestamp(row), date_orders)
 
 
 def read_track_table(path: Path, lookup: NodeLookup) -> TrackFile:
@@ -64,12 +84,13 @@ def read_track_table(path: Path, lookup: NodeLookup) -> TrackFile:
                 + lookup.describe_unknown_name(path.stem),
             )
     has_unix_times = table.schema is POSITION_LOG_SCHEMA
+    date_orders = list_date_orders(table) if has_unix_times else []
     entries = []
     for row in table.rows:
         node_index = file_node_index
         if row.get_text("name") or (node_index is None and "name" in row.header.columns):
             node_index = errors.try_call(None, lookup.resolve_column, row, "name")
-        time_s = errors.try_call(None, parse_time_s, row)
+        time_s = errors.try_call(None, parse_time_s, row, date_orders)
         coordinates = parse_fix(row)
         if node_index is not None and time_s is not None and coordinates is not None:
             entries.append(WaypointEntry(row.location, node_index, Waypoint(time_s, *coordinates)))
@@ -98,8 +119,11 @@ class TrackBuilder:
         file.errors.raise_errors()
         warn_of_skipped(without_fix, "point", NO_FIX_CAUSE)
 
-    def attach_tracks(self, duration_s: float) -> tuple[Node, ...]:
+    def attach_tracks(self, duration_s: float, is_stored: bool) -> tuple[Node, ...]:
         tracks = {index: list(entries.values()) for index, entries in self._tracks.items()}
+        if not is_stored:
+            for track in tracks.values():
+                warn_of_spikes(sorted(track, key=get_time_s))
         for entry in align_recordings(self._recorded_entries, duration_s):
             track = tracks.setdefault(entry.node_index, [])
             if entry.node_index in self._tracks:
@@ -148,4 +172,4 @@ def read_tracks(
                 f"{path}: the tracks exceed the limit of {limits.MAX_WAYPOINT_COUNT:,} waypoints"
             )
     errors.raise_errors()
-    return builder.attach_tracks(duration_s)
+    return builder.attach_tracks(duration_s, is_stored)

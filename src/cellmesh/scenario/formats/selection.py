@@ -1,15 +1,16 @@
-"""Which reader a file gets: by its suffix, and for Meshtastic's exports by their content."""
+"""Which reader a file gets: by its suffix, and for the exports of mesh apps by their content."""
 
 import itertools
-import json
 from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.formats import geojson, kml, meshtastic_exports
+from cellmesh.scenario.formats import kml, meshtastic_exports
 from cellmesh.scenario.formats.csv_table import parse_csv_table
+from cellmesh.scenario.formats.gpx_waypoints import iterate_waypoint_records
+from cellmesh.scenario.formats.json_lists import parse_json_list
 from cellmesh.scenario.formats.records import Record, create_grid
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.source import read_text
@@ -18,7 +19,8 @@ from cellmesh.scenario.table import Table
 TABLE_SUFFIXES = (".csv", ".xlsx")
 JSON_SUFFIXES = (".geojson", ".json")
 KML_SUFFIXES = (".kml", ".kmz")
-NODE_LIST_SUFFIXES = (*TABLE_SUFFIXES, *JSON_SUFFIXES, *KML_SUFFIXES, ".txt")
+GPX_SUFFIX = ".gpx"
+NODE_LIST_SUFFIXES = (*TABLE_SUFFIXES, *JSON_SUFFIXES, *KML_SUFFIXES, GPX_SUFFIX, ".txt")
 UNSUPPORTED_SHEET_SUFFIXES = (".xls", ".ods", ".numbers")
 
 
@@ -37,13 +39,15 @@ def read_table(path: Path, *schemas: Schema) -> Table:
 
 
 def read_node_table(path: Path, schema: Schema) -> NodeTable:
-    """Read a node list of any format. That of a Meshtastic export gets `schema.is_export`."""
+    """Read a node list of any format. That of a mesh app gets `schema.is_export`."""
     suffix = path.suffix.lower()
     export_schema = replace(schema, is_export=True)
     if suffix in UNSUPPORTED_SHEET_SUFFIXES:
         raise InputError(f'{path}: {suffix} is not read; save the sheet as .xlsx or "CSV UTF-8"')
     if suffix in KML_SUFFIXES:
         return convert_records(path, kml.iterate_placemark_records(path), schema)
+    if suffix == GPX_SUFFIX:
+        return convert_records(path, iterate_waypoint_records(path), schema)
     if suffix != ".xlsx":
         text = read_text(path)
         if match := meshtastic_exports.INFO_PATTERN.search(text):
@@ -53,22 +57,13 @@ def read_node_table(path: Path, schema: Schema) -> NodeTable:
             records = meshtastic_exports.parse_node_table(path, text)
             return convert_records(path, records, export_schema)
         if suffix in JSON_SUFFIXES:
-            document = parse_json(path, text)
-            if isinstance(document, dict) and "nodes" in document:
-                records = meshtastic_exports.list_database_records(path, document)
-                return convert_records(path, records, export_schema)
-            return convert_records(path, geojson.iterate_point_records(path, document), schema)
+            json_list = parse_json_list(path, text)
+            json_schema = export_schema if json_list.is_export else schema
+            return convert_records(path, json_list.records, json_schema)
     table = read_table(path, schema, meshtastic_exports.PACKET_LOG_SCHEMA)
     if table.schema is schema:
         return NodeTable(table, is_spreadsheet=True)
     return convert_records(path, meshtastic_exports.list_packet_log_records(table), export_schema)
-
-
-def parse_json(path: Path, text: str) -> object:
-    try:
-        return json.loads(text)
-    except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: invalid JSON: {error}") from error
 
 
 def convert_records(path: Path, records: Iterable[Record], schema: Schema) -> NodeTable:
