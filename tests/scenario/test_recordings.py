@@ -21,6 +21,8 @@ def load_times_s(create_directory, header, *timestamps):
         ("date;time", "2026/08/03;14:05"),
         ("date;time", "2026.8.3;14:05:00"),
         ("date;time", "20260803;140500"),
+        ("date;time", "03.08.2026;14:05"),
+        ("date;time", "46237;14:05"),
         ("date;time", "3 Aug 2026;2:05 PM"),
         ("date;time", "03-Aug-26;14:05:00 UTC"),
         ("date;time", "2026-08-03;7:05-07:00"),

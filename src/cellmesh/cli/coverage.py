@@ -15,6 +15,7 @@ from cellmesh.scenario.model import COVERAGE_SEED_COUNT
 
 if TYPE_CHECKING:
     from cellmesh.analysis.coverage import Coverage, RadioCoverage, RepeaterCoverage
+    from cellmesh.planning.link_sources import RepeaterSources
     from cellmesh.planning.repeater_links import RepeaterLink
 
 JSON_FORMAT_VERSION = 2
@@ -107,6 +108,24 @@ def _iterate_sections(coverage: "Coverage", max_row_count: int | None) -> Iterat
     )
 
 
+def _iterate_source_sections(
+    sources: Sequence["RepeaterSources"], max_row_count: int | None
+) -> Iterator[str]:
+    if sources:
+        yield _format_section(
+            "Repeaters' radios at the start, by links.csv or only by the model",
+            ("REPEATER", "LISTED", "MODELLED", "MODELLED, WITH NO LISTED REPEATER"),
+            [
+                (
+                    *(each.name, str(each.listed_radio_count), str(each.modelled_radio_count)),
+                    _format_names(each.dependent_radios),
+                )
+                for each in sources
+            ],
+            max_row_count,
+        )
+
+
 def _format_margin(margin_db: float | None) -> str:
     return "-" if margin_db is None else f"{margin_db:+.1f} dB"
 
@@ -158,12 +177,14 @@ def coverage_command(
     SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
     """
     from cellmesh.analysis.coverage import compute_coverage, list_seeds
+    from cellmesh.planning.link_sources import list_repeater_sources
     from cellmesh.planning.repeater_links import list_repeater_links
 
     if map_path and map_path.suffix.lower() not in MAP_SUFFIXES:
         raise InputError(f"--map {map_path}: the suffix must be one of {', '.join(MAP_SUFFIXES)}")
     scenario = load_edited_scenario(scenario_source, seed, name_lists)
     seeds = list_seeds(scenario, seed_count)
+    sources = list_repeater_sources(scenario, seeds)
     coverage = compute_coverage(scenario, seeds)
     links = list_repeater_links(scenario, seeds)
     seed_text = f"seeds {seeds[0]} to {seeds[-1]}" if seed_count > 1 else f"seed {seeds[0]}"
@@ -181,6 +202,7 @@ def coverage_command(
             "seeds": seeds,
             **dataclasses.asdict(coverage),
             "repeater_links": list(map(dataclasses.asdict, links)),
+            "repeater_sources": list(map(dataclasses.asdict, sources)),
         }
         click.echo(json.dumps(document, indent=2))
         return
@@ -188,6 +210,7 @@ def coverage_command(
     sections = [
         f"{title}, all running. Sampled times: {coverage.sample_count // seed_count}.",
         *_iterate_sections(coverage, max_row_count),
+        *_iterate_source_sections(sources, max_row_count),
         _format_links(
             "The best links that join all repeaters, the weakest first",
             [link for link in links if link.is_backbone],

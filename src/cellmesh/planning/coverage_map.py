@@ -14,6 +14,7 @@ from cellmesh.analysis.coverage import Coverage, RadioCoverage, list_sample_time
 from cellmesh.channel.draws import Floats
 from cellmesh.channel.propagation import CONNECTED_MARGIN_DB, Propagation
 from cellmesh.errors import InputError
+from cellmesh.planning.link_sources import is_model_contradicted
 from cellmesh.planning.repeater_links import LinkSource, RepeaterLink
 from cellmesh.scenario.model import (
     DEFAULT_ANTENNA_HEIGHTS_M,
@@ -91,7 +92,10 @@ def draw_coverage_map(
         / 1000
     )
     repeaters = [scenario.node_index_by_name[repeater.name] for repeater in coverage.repeaters]
-    _draw_zones(axes, half_size_km, paths_km[repeaters, 0], ranges_km[repeaters])
+    if is_model_contradicted(scenario):
+        axes.plot([], [], " ", label="Range is not shaded: links.csv contradicts the model")
+    else:
+        _draw_zones(axes, half_size_km, paths_km[repeaters, 0], ranges_km[repeaters])
     _draw_radios(axes, points, coverage.radios)
     _label_weak_radios(axes, tracks, coverage.radios, 2 * MIN_LABEL_SPACING * half_size_km.max())
     _draw_links(axes, points, links)

@@ -40,6 +40,8 @@ def parse_other_notation(row: Row, notation: Notation) -> Coordinates:
     is_utm = notation is Notation.UTM
     columns = ("zone", "longitude", "latitude") if is_utm else ("latitude",)
     text = " ".join(map(row.get_text, columns)).strip()
+    if not text:
+        raise row.create_error("the position is empty")
     try:
         coordinates = parse_utm_columns(row) if is_utm else parse_position(text)
         if not is_within_limits(coordinates):

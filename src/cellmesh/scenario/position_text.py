@@ -4,6 +4,7 @@ The datum is WGS 84. Each parser raises `ValueError` with the cause as a predica
 """
 
 import re
+import warnings
 
 from cellmesh.scenario.geometry import Coordinates
 from cellmesh.scenario.numbers import list_readings, parse_sexagesimal_angle
@@ -76,8 +77,9 @@ def convert_mgrs(square: str, first_digits: str, second_digits: str) -> Coordina
     if len(digits) < MIN_MGRS_DIGIT_COUNT:
         raise ValueError(f"is a square of 1 km or more; give {MIN_MGRS_DIGIT_COUNT} to 10 digits")
     try:
-        latitude, longitude = mgrs.MGRS().toLatLon(square.replace(" ", "") + digits)
-    except mgrs.core.MGRSError as error:
+        with warnings.catch_warnings(action="error"):  # It warns of a square outside its band.
+            latitude, longitude = mgrs.MGRS().toLatLon(square.replace(" ", "") + digits)
+    except (mgrs.core.MGRSError, RuntimeWarning) as error:
         raise ValueError("is not an MGRS position; check its zone, band and square") from error
     return round(latitude, 6), round(longitude, 6)
 
