@@ -266,7 +266,9 @@ class Inbox:
         if not is_direct(message.recipient):
             return self._codec.open_body(message.id, message.body, None)
         member = self._directory.get_member(message.owner)
-        return member and self._codec.open_body(message.id, message.body, member.public_key)
+        if member is None:
+            return None
+        return self._codec.open_body(message.id, message.body, member.public_key)
 
     def _deliver_late_message(self, cursor: Cursor, message: Message, now_us: int) -> None:
         if (text := self._open_text(message)) is not None:

@@ -606,7 +606,7 @@ class Gossip:
 
     def _return_lost_cells(self, row: Row, demand: float, now_us: int) -> None:
         """Take an owner's own row. A cell that is older than the held one is from an old disk."""
-        for kind, cell in zip(ROW_KINDS, row[3 : 3 + row.form], strict=False):
+        for kind, cell in zip(ROW_KINDS[: row.form], (row.position, row.telemetry), strict=False):
             held = self._state.store.cells[kind][row.address]
             if held is not None and is_newer_cell(held, cell) and self.relay is not None:
                 self.relay.queue.request_record(held, demand, now_us)

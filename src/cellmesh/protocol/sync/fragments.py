@@ -53,7 +53,7 @@ class Fragmenter:
         fingerprint, size_bytes, offset, data = fragment
         if (record := self._records.get(fingerprint)) is not None:
             return record
-        buffer, mask = self._parts.pop(fragment[:2], None) or (bytearray(size_bytes), 0)
+        buffer, mask = self._parts.pop(fragment[:2], (bytearray(size_bytes), 0))
         buffer[offset : offset + len(data)] = data
         mask |= (1 << len(data)) - 1 << offset
         if mask.bit_count() < size_bytes:
