@@ -41,6 +41,7 @@ class Cursor(msgspec.Struct, array_like=True):
     gaps: list[Gap] = []
     reset_sessions: list[int] = []  # Those that revealed a fork.
     due_reset_count: int = 0  # The last so many have no notice, since the inbox has no message.
+    receipt_link: Link | None = None  # The first direct message that the next receipt may cover.
     is_forked: bool = False  # No delivery since a fork is proven to be the newest.
 
 
@@ -300,7 +301,24 @@ class Inbox:
         self._delivered_us[sender] = now_us
         _append_bounded(cursor.delivered_links, message.link)
         if is_direct(message.recipient):
-            self._publish_record(Receipt(*message[:4]))
+            self._publish_record(self._extend_receipt(cursor, message))
+
+    def _extend_receipt(self, cursor: Cursor, message: Message) -> Receipt:
+        """Return a receipt for `message` and the deliveries before it, back to the last gap."""
+        session_id, first_number = cursor.receipt_link or message.link
+        if (
+            session_id != message.session_id
+            or first_number > message.number
+            or message.recipient != self._context.address
+            or any(
+                gap.after_number < message.number and first_number <= gap.last_number
+                for gap in cursor.gaps
+            )
+        ):
+            first_number = message.number
+        if message.recipient == self._context.address:
+            cursor.receipt_link = (message.session_id, first_number)
+        return Receipt(*message[:2], first_number, message.stamp, message.number, message.recipient)
 
 
 def _get_rank(message: Message) -> tuple[int, ...]:

@@ -132,10 +132,11 @@ class NodeState:
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
         if message_id.sender != self._context.address:
             return None
-        has_receipt = self.store.get_record((*message_id, 0)) is not None
-        return self._outbox.get_state(message_id[1:]) or (
-            WriteState.DELIVERED if has_receipt else None
-        )
+        if state := self._outbox.get_state(message_id[1:]):
+            return state
+        recovered = self.store.get_record(message_id)  # It was sent from a lost disk.
+        has_receipt = isinstance(recovered, Message) and self.store.has_receipt(recovered)
+        return WriteState.DELIVERED if has_receipt else None
 
     def view_owner(self, member: Member, now_us: int) -> OwnerView:
         context = self._context
@@ -198,7 +199,7 @@ class NodeState:
         else:
             self.store.add_receipt(record)
             if record.owner == self._context.address:
-                self._outbox.confirm_delivery(record[1:3])
+                self._outbox.confirm_deliveries(record)
         is_new = self.store.get_record(record.key) != old
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
@@ -213,8 +214,9 @@ class NodeState:
     def note_held_elsewhere(self, record: Record) -> None:
         """Take proof that a relay has stored `record`."""
         if isinstance(record, Receipt):
-            if self._pending_receipts.pop(record.key, None) is None:
+            if self._pending_receipts.get(record.key) != record:
                 return
+            del self._pending_receipts[record.key]
             self._context.defer_record(PENDING_RECEIPTS_KEY, list(self._pending_receipts.values()))
         elif record.owner != self._context.address:
             return

@@ -1,5 +1,6 @@
 """This node's own ring: sends, acknowledgements, receipts, and the messages of its lost disks."""
 
+from collections import deque
 from collections.abc import Iterator
 
 import msgspec
@@ -14,6 +15,7 @@ from cellmesh.protocol.core.records import (
     SECOND_MS,
     Link,
     Message,
+    Receipt,
 )
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
@@ -65,7 +67,7 @@ class Outbox:
         # By recipient: the number of this boot's last message to it, since the last other link.
         self._last_numbers: dict[int, int] = {}
         self._run_start: tuple[int, tuple[Link, ...]] | None = None  # Its number and its links.
-        self._expired_links: dict[Link, None] = {}  # Since the boot, without a receipt.
+        self._expired_messages: deque[Message] = deque(maxlen=RING_SIZE)  # Without a receipt.
 
     def get_state(self, link: Link) -> WriteState | None:
         sent = self._sent.get(link)
@@ -147,13 +149,15 @@ class Outbox:
             self._store_sent(SentMessage(link, WriteState.ACKNOWLEDGED))
             self._context.emit_event(MessageAcknowledged(self._get_id(link)))
 
-    def confirm_delivery(self, link: Link) -> None:
-        self.acknowledge_message(link)
-        if self.get_state(link) is WriteState.ACKNOWLEDGED:
-            self._store_sent(SentMessage(link, WriteState.DELIVERED))
-        elif self._expired_links.pop(link, True):
-            return
-        self._context.emit_event(ReceiptReceived(self._get_id(link)))
+    def confirm_deliveries(self, receipt: Receipt) -> None:
+        for message in filter(receipt.covers_message, list(self._expired_messages)):
+            self._expired_messages.remove(message)
+            self._context.emit_event(ReceiptReceived(message.id))
+        for message in sorted(filter(receipt.covers_message, self._ring.values())):
+            self.acknowledge_message(message.link)
+            if self.get_state(message.link) is WriteState.ACKNOWLEDGED:
+                self._store_sent(SentMessage(message.link, WriteState.DELIVERED))
+                self._context.emit_event(ReceiptReceived(message.id))
 
     def _get_id(self, link: Link) -> MessageId:
         return MessageId(self._context.address, *link)
@@ -243,9 +247,7 @@ class Outbox:
             self._context.store_record(self._get_store_key(sent), None)
             if is_direct(oldest.recipient) and sent.state is not WriteState.DELIVERED:
                 self._context.emit_event(MessageExpired(oldest.id))
-                self._expired_links[oldest.link] = None
-                if len(self._expired_links) > RING_SIZE:
-                    del self._expired_links[next(iter(self._expired_links))]
+                self._expired_messages.append(oldest)
 
     def _get_store_key(self, sent: SentMessage) -> str:
         return f"{SENT_KEY_PREFIX}{sent.link[0]}/{sent.link[1]}"

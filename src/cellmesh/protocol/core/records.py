@@ -92,16 +92,21 @@ class Message(NamedTuple):
 
 
 class Receipt(NamedTuple):
-    """The recipient of a direct message has it in its inbox. All fields are the message's."""
+    """The inbox of `recipient` has each direct message to it among these numbers of a session."""
 
-    owner: int
+    owner: int  # The messages' sender.
     session_id: int
-    number: int
-    stamp: int
+    number: int  # The first.
+    stamp: int  # Of the last.
+    last_number: int
+    recipient: int
 
-    @property
-    def id(self) -> MessageId:
-        return MessageId(*self[:3])
+    def covers_message(self, message: Message) -> bool:
+        return (
+            self.number <= message.number <= self.last_number
+            and self.session_id == message.session_id
+            and self.recipient == message.recipient
+        )
 
     @property
     def key(self) -> Key:
@@ -109,7 +114,7 @@ class Receipt(NamedTuple):
 
     @property
     def order(self) -> tuple[int, ...]:
-        return (self.stamp,)
+        return self.last_number, self.stamp
 
     @property
     def rank(self) -> tuple[int, ...]:

@@ -63,13 +63,8 @@ class RecordStore:
         return self._sent_us.get(record.key, DISTANT_PAST_US)
 
     def has_receipt(self, message: Message) -> bool:
-        return message.link in self._receipts.get(message.owner, ())
-
-    def find_newest_record(self, record: Message | Receipt) -> Message | Receipt:
-        """Return the highest record of the ring, which is not empty, that `record` belongs in."""
-        if isinstance(record, Message):
-            return max(self.rings[record.owner].values(), key=lambda each: each.rank)
-        return max(self._receipts[record.owner].values(), key=lambda each: each.rank)
+        receipts = self._receipts.get(message.owner, {}).values()
+        return any(each.covers_message(message) for each in receipts)
 
     def iterate_records(self) -> Iterator[Record]:
         """Yield all records except row cells."""

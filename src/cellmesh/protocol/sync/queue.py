@@ -5,7 +5,7 @@ overheard one. A pushed item is due until its exposure reaches a limit. An answe
 has had as much exposure as the request demanded.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from cellmesh.protocol.core.records import Key, Message, Record
@@ -159,13 +159,30 @@ class GossipQueue:
                 -item.deficit,
             )
         )
-        return _interleave_owners(fresh_items), other_items
+        other_items.sort(key=lambda item: item.is_repeat)
+        return _sort_messages(_interleave_owners(fresh_items)), _sort_messages(other_items)
 
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)
 
     def _is_needed_on_path(self, item: QueuedItem) -> bool:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
+
+
+def _sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
+    """Put each sender's due messages in order, since its readers wait for the lowest."""
+    indexes: defaultdict[tuple[int, bool], list[int]] = defaultdict(list)
+    for index, item in enumerate(items):
+        if isinstance(item.record, Message) and not item.is_repeat:
+            indexes[item.record.owner, item.is_overheard and item.demand <= 0].append(index)
+    for stream in indexes.values():
+        ordered = sorted(
+            (items[index] for index in stream),
+            key=lambda item: (item.record.stamp, item.record[1:3]),
+        )
+        for index, item in zip(stream, ordered, strict=True):
+            items[index] = item
+    return items
 
 
 def _interleave_owners(items: list[QueuedItem]) -> list[QueuedItem]:

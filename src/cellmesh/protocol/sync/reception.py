@@ -105,11 +105,7 @@ class RecordReceiver:
         """The owner of a receipt is the message's sender, but its author is the recipient."""
         if not isinstance(record, Receipt):
             return address == record.owner
-        message = self._state.store.get_record(record.id)
-        return not isinstance(message, Message) or message.recipient in (
-            address,
-            get_name_code(self._state.directory.get_name(address)),
-        )
+        return record.recipient in (address, get_name_code(self._state.directory.get_name(address)))
 
     def _is_covered(self, record: Record) -> bool:
         """Return whether this node holds `record`, or needs it no more than any other node does."""
@@ -122,11 +118,11 @@ class RecordReceiver:
         """Offer what supersedes a record that a neighbour still sends."""
         store = self._state.store
         held = store.get_record(record.key)
-        if held is not None and held.stamp > record.stamp:
+        is_header = isinstance(record, Message) and record.body is None
+        if held is not None and (
+            held.stamp > record.stamp if is_header else held.order > record.order
+        ):
             self.offer_record(held, demand, now_us)
-        elif isinstance(record, Cell):
-            if held is not None and held != record:
-                self.offer_record(held, demand, now_us)
         elif isinstance(record, Message) and held is None and store.is_below_ring(record):
             self._repair.offer_ring_proof(record, demand, now_us)
 

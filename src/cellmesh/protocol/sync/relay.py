@@ -123,9 +123,9 @@ class Relay:
         for topic in map_recipient_names(self._context.network, member):
             self._topics_us[topic] = now_us
             if is_returned:
-                self._repair.summarizer.note_need(topic, now_us)
+                self._repair.summarizer.note_need(topic, False, now_us)
         for topic in (CELLS_TOPIC, LAST_ROWS_TOPIC, ALL_TOPIC) if is_returned else ():
-            self._repair.summarizer.note_need(topic, now_us)
+            self._repair.summarizer.note_need(topic, False, now_us)
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
@@ -161,9 +161,11 @@ class Relay:
             self._repair.summarizer.note_change(topic, settled_us)
         limit = self._get_exposure_limit(record, now_us)
         if isinstance(record, Receipt):
-            if isinstance(message := store.get_record(record.id), Message):
+            for message in filter(
+                record.covers_message, store.rings.get(record.owner, {}).values()
+            ):
                 queue.remove_item(message.key)
-                self._repair.summarizer.note_change(message.recipient, DISTANT_PAST_US)
+            self._repair.summarizer.note_change(record.recipient, DISTANT_PAST_US)
         elif isinstance(record, Cell) and record.kind == END:
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
         if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:

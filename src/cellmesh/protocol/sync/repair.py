@@ -120,18 +120,16 @@ class Repair:
         return due_us
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
-        topic, salt = item.topic, reception.origin.salt
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
-        elif topic == ALL_TOPIC or (topic >= 0 and topic not in self._own_topics):
-            return
-        differences = []
-        for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
-            digest = compute_digest(self.index.list_entries(topic, start, end))
-            if compute_range_hash(digest, salt) != value:
-                differences.append(Difference(start, end, digest))
-        if differences or not self.is_relay:  # A relay may still differ from a third one.
-            self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
+        range_count = len(item.bounds) - 1
+        for index in range(len(item.hashes) // range_count):
+            topic = item.topic + index
+            if self.is_relay or topic in self._own_topics or topic < ALL_TOPIC:
+                hashes = item.hashes[index : index + range_count]
+                self._compare_hashes(
+                    Summary(topic, item.bounds, hashes), reception.origin.salt, now_us
+                )
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -150,7 +148,7 @@ class Repair:
         if not self.is_relay:
             return
         if not origin.is_turn:
-            self.summarizer.note_need(topic, now_us)
+            self.summarizer.note_need(topic, True, now_us)
         if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
             self._set_differences(topic, start, end, [], now_us)
         elif bits & ~own_bits:
@@ -224,6 +222,15 @@ class Repair:
         start = split_range(entries, 0, end, [SWEEP_RECORD_COUNT])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+
+    def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
+        differences = []
+        for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
+            digest = compute_digest(self.index.list_entries(item.topic, start, end))
+            if compute_range_hash(digest, salt) != value:
+                differences.append(Difference(start, end, digest))
+        if differences or not self.is_relay:  # A relay may still differ from a third one.
+            self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
 
     def _draw_delay_us(self, topic: int) -> int:
         """Return how long a radio leaves a request to the topic's other readers."""

@@ -1,7 +1,8 @@
 """Which topics a relay summarizes, and in which ranges.
 
 A topic is summarized soon after a change, and then at intervals that double up to a limit. So a
-reader that missed a push learns of it early, and every topic recurs however long it is unchanged.
+reader that missed a push learns of it early. Recipients' topics are many and mostly unchanged, so
+they also recur in blocks, with one hash each.
 """
 
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ from itertools import chain, count, pairwise, repeat
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, list_roster_channels
 from cellmesh.protocol.sync.index import (
     RecordIndex,
     choose_bound,
@@ -25,7 +27,10 @@ PUSH_ROUNDS = 4  # Most readers have a pushed record by then, so no summary cove
 RANGE_SIZE = 6  # A filter of so many records fits into a report.
 RANGE_SIZE_BITS = 15  # A bound and a hash.
 RANGE_GROWTH = 4  # Of each older range of a summary: a reader seldom lacks an old record.
-MAX_CHANGE_AGE_US = GONE_TIMEOUT_US // 3
+MAX_CHANGE_AGE_US = GONE_TIMEOUT_US // 6
+BLOCK_SIZE = 16
+
+Subject = tuple[int, int]  # Of a summary: the first topic, and the number of topics.
 
 
 def find_settled_bound(topic: int, body: FrameBody, grid: SlotGrid) -> int:
@@ -39,23 +44,25 @@ def find_settled_bound(topic: int, body: FrameBody, grid: SlotGrid) -> int:
 
 class Summarizer:
     def __init__(self, context: NodeContext, grid: SlotGrid, index: RecordIndex) -> None:
+        self._context = context
         self._rng = context.rng
         self._grid = grid
         self._index = index
-        self._changed_us: dict[int, int] = {}  # By topic. It may be in the future.
-        self._summarized_us: dict[int, int] = {}
+        self._changed_us: dict[Subject, int] = {}  # It may be in the future.
+        self._summarized_us: dict[Subject, int] = {}
         self._split_ranges: dict[tuple[int, int, int], None] = {}  # (topic, start, end), FIFO.
 
     def note_change(self, topic: int, changed_us: int) -> None:
-        self._changed_us[topic] = changed_us
+        self._changed_us[topic, 1] = changed_us
 
-    def note_need(self, topic: int, now_us: int) -> None:
-        """Take a sign that a reader may lack some of `topic`."""
-        self._changed_us[topic] = max(now_us, self._changed_us.get(topic, 0))
+    def note_need(self, topic: int, is_certain: bool, now_us: int) -> None:
+        """Take a sign that a reader lacks some of `topic`."""
+        subject = (topic, 1) if is_certain else self._get_block(topic)
+        self._changed_us[subject] = max(now_us, self._changed_us.get(subject, 0))
 
     def note_heard_summary(self, item: Summary, exposure: float, now_us: int) -> None:
         if self._rng.random() < exposure:
-            self._summarized_us[item.topic] = now_us
+            self._summarized_us[item.topic, len(item.hashes) // (len(item.bounds) - 1)] = now_us
             self._split_ranges.pop((item.topic, item.bounds[-1], item.bounds[0]), None)
 
     def request_split(self, topic: int, start: int, end: int) -> None:
@@ -71,26 +78,45 @@ class Summarizer:
             if max_count >= 2:
                 size = max(RANGE_SIZE, 3 * len(entries) // (2 * max_count) + 1)
                 bounds = split_range(entries, start, end, repeat(size, max_count))
-                if self._add_summary(body, topic, list(dict.fromkeys([*bounds, start])), 0):
+                if self._add_summary(
+                    body, range(topic, topic + 1), list(dict.fromkeys([*bounds, start]))
+                ):
                     del self._split_ranges[topic, start, end]
 
     def add_summaries(
-        self, body: FrameBody, topics: Iterable[int], max_count: int, min_score: float, now_us: int
+        self, body: FrameBody, topics: list[int], max_count: int, min_score: float, now_us: int
     ) -> None:
-        """A topic's score is the time since its last summary, over the time since its change."""
-        scores = {}
-        for topic in topics:
-            changed_us = self._changed_us.get(topic, -MAX_CHANGE_AGE_US)
-            summarized_us = self._summarized_us.get(topic, -MAX_CHANGE_AGE_US)
-            if changed_us > now_us and topic >= 0 and summarized_us > now_us - self._grid.lap_us:
-                continue
-            age_us = min(max(0, now_us - changed_us), MAX_CHANGE_AGE_US) + 2 * self._grid.round_us
-            scores[topic] = min(now_us - summarized_us, 4 * GONE_TIMEOUT_US) / age_us
-        for topic in sorted(scores, key=scores.__getitem__, reverse=True)[:max_count]:
-            if scores[topic] >= min_score and self._add_summary(
-                body, topic, self._choose_bounds(topic, body), 0
-            ):
-                self._summarized_us[topic] = now_us
+        """A score is the time since the last summary, over the time since the change."""
+        scores, since_us = {}, now_us - MAX_CHANGE_AGE_US
+        subjects = [
+            (topic, 1) for topic in topics if self._changed_us.get((topic, 1), since_us) > since_us
+        ]
+        for subject in dict.fromkeys([*subjects, *map(self._get_block, topics)]):
+            changed_us = self._changed_us.get(subject, 0 if subject[1] > 1 else since_us)
+            summarized_us = self._summarized_us.get(subject, since_us)
+            if changed_us <= now_us or subject[0] < 0 or summarized_us < now_us - self._grid.lap_us:
+                age_us = min(max(0, now_us - changed_us), MAX_CHANGE_AGE_US)
+                scores[subject] = (now_us - summarized_us) / (age_us + 2 * self._grid.round_us)
+        for subject in sorted(scores, key=scores.__getitem__, reverse=True)[:max_count]:
+            topic, topic_count = subject
+            if scores[subject] < min_score:
+                break
+            if topic_count == 1:
+                bounds = self._choose_bounds(topic, body)
+            else:
+                bounds = [find_settled_bound(topic, body, self._grid), 0]
+            if self._add_summary(body, range(topic, topic + topic_count), bounds):
+                self._summarized_us[subject] = now_us
+
+    def _get_block(self, topic: int) -> Subject:
+        channel_count = len(list_roster_channels(self._context.network))
+        end = (
+            self._grid.owner_count
+            if topic < FIRST_CHANNEL_CODE
+            else FIRST_CHANNEL_CODE + channel_count
+        )
+        first = topic - topic % BLOCK_SIZE
+        return (first, min(BLOCK_SIZE, end - first)) if 0 <= topic < end else (topic, 1)
 
     def _choose_bounds(self, topic: int, body: FrameBody) -> list[int]:
         end = find_settled_bound(topic, body, self._grid)
@@ -110,13 +136,12 @@ class Summarizer:
             entries, 0, end, chain([size], (size * RANGE_GROWTH**n for n in count()))
         )
 
-    def _add_summary(
-        self, body: FrameBody, topic: int, bounds: list[int], reserved_bits: int
-    ) -> bool:
+    def _add_summary(self, body: FrameBody, topics: range, bounds: list[int]) -> bool:
         hashes = tuple(
             compute_range_hash(
                 compute_digest(self._index.list_entries(topic, start, end)), body.origin.salt
             )
+            for topic in topics
             for end, start in pairwise(bounds)
         )
-        return body.add_item(Summary(topic, tuple(bounds), hashes), None, reserved_bits)
+        return body.add_item(Summary(topics[0], tuple(bounds), hashes))

@@ -16,7 +16,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
-BACKLOG_RECEIPT_COUNT = 4  # A report has room for one receipt, and a window for this many.
+BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -47,9 +47,9 @@ class Window:
     def has_due_records(self, is_relay: bool, now_us: int) -> bool:
         """A relay uses the window only until its turn, and never for a backlog or a stream."""
         records = self._state.unacknowledged
-        if not records and now_us < self._offers.due_us:
-            return False
         is_relay &= not (self.are_turns_lost or self.is_echo_unlikely or self._state.is_ended)
+        if not records and (is_relay or now_us < self._offers.due_us):
+            return False
         is_streaming = now_us < self._echoed_us + self._grid.lap_us
         if is_relay and (is_streaming or len(records) >= BACKLOG_RECORD_COUNT):
             return False

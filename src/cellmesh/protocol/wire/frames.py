@@ -56,7 +56,10 @@ class Congestion:
 
 
 class Summary(NamedTuple):
-    """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys."""
+    """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys.
+
+    If there are more hashes than ranges, the others are those of the following topics.
+    """
 
     topic: int
     bounds: tuple[int, ...]  # Descending. A range includes its lower bound.

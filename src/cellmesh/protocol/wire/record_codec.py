@@ -272,6 +272,9 @@ def write_record(
     else:
         _write_id(writer, record, context)
         _write_stamp(writer, record.stamp, context.time_ms)
+        writer.write_unsigned(record.last_number - record.number)
+        if not writer.write_flag(record.recipient == context.sender):
+            write_recipient(writer, record.recipient)
 
 
 def read_record(
@@ -281,4 +284,7 @@ def read_record(
         return _read_cell(reader, network, context)
     if record_type is Message:
         return _read_message(reader, context)
-    return Receipt(*_read_id(reader, context), _read_stamp(reader, context.time_ms))
+    owner, session_id, number = _read_id(reader, context)
+    stamp, last_number = _read_stamp(reader, context.time_ms), number + reader.read_unsigned()
+    recipient = context.sender if reader.read_flag() else read_recipient(reader)
+    return Receipt(owner, session_id, number, stamp, last_number, recipient)

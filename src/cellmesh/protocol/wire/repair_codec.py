@@ -73,7 +73,9 @@ def _read_range(reader: BitReader, count: int, origin: FrameOrigin) -> tuple[int
 
 
 def write_summary(writer: BitWriter, item: Summary, origin: FrameOrigin) -> None:
-    writer.write_unsigned(len(item.hashes) - 1)
+    writer.write_unsigned(len(item.bounds) - 2)
+    if len(item.bounds) == 2:
+        writer.write_unsigned(len(item.hashes) - 1)
     _write_range(writer, item.topic, item.bounds, origin)
     for value in item.hashes:
         writer.write_bits(value, SUMMARY_HASH_BITS)
@@ -81,8 +83,12 @@ def write_summary(writer: BitWriter, item: Summary, origin: FrameOrigin) -> None
 
 def read_summary(reader: BitReader, origin: FrameOrigin) -> Summary:
     count = reader.read_unsigned(0, MAX_RANGE_COUNT - 1) + 1
+    hash_count = count if count > 1 else reader.read_unsigned(0, MAX_RANGE_COUNT - 1) + 1
     topic, bounds = _read_range(reader, count + 1, origin)
-    return Summary(topic, bounds, tuple(reader.read_bits(SUMMARY_HASH_BITS) for _ in range(count)))
+    if topic < 0 and hash_count > count:
+        raise MalformedFrameError(f"{topic=} is followed by no other")
+    hashes = tuple(reader.read_bits(SUMMARY_HASH_BITS) for _ in range(hash_count))
+    return Summary(topic, bounds, hashes)
 
 
 def write_filter(writer: BitWriter, item: Filter, origin: FrameOrigin) -> None:
