@@ -592,6 +592,10 @@ class Gossip:
         else:
             self.uplink.note_rows(rows, frame.slot, now_us)
         new_rows = state.merge_rows(rows, now_us)
+        if self._offers.has_records():
+            for row in rows if origin.is_turn else new_rows:
+                for cell in filter(None, (row.position, row.telemetry)):
+                    self._offers.note_echo(cell, now_us)
         for row in rows:
             if row.address == self._context.address and origin.is_turn:
                 self.uplink.reporter.note_echo(row, is_local)

@@ -13,8 +13,9 @@ from cellmesh.protocol.core.records import Key, Record
 from cellmesh.protocol.sync.repair import SETTLE_ROUNDS
 
 DOUBLING_ROUNDS = 1.5
-MIN_PARALLEL_RELAY_COUNT = 3  # Among so many relays, one that lacks a record gets it from another,
-PARALLEL_LACK_COUNT = 3  # unless it is lacked so many times without being heard in a turn.
+# A relay that lacks a record mostly gets it from another. So a radio offers one only after as many
+# filters as it hears relays, up to this count, have lacked it and no turn has had it.
+MAX_LACK_COUNT = 3
 OFFER_TIMEOUT_ROUNDS = 40  # Without a renewal or an echo.
 MAX_TRACKED_RECORD_COUNT = 1024
 
@@ -30,6 +31,9 @@ class Offers:
         self.due_us = NEVER_US  # Of the first.
         self.relay_count = 0  # Those that this node hears.
 
+    def has_records(self) -> bool:
+        return bool(self._records)
+
     def list_records(self) -> list[Record]:
         return [record for record, _ in self._records.values()]
 
@@ -42,8 +46,7 @@ class Offers:
         counts[record.key] = counts.pop(record.key, 0) + 1
         if len(counts) > MAX_TRACKED_RECORD_COUNT:
             del counts[next(iter(counts))]
-        is_parallel = self.relay_count >= MIN_PARALLEL_RELAY_COUNT
-        if not is_parallel or counts[record.key] >= PARALLEL_LACK_COUNT - is_own:
+        if counts[record.key] >= min(self.relay_count, MAX_LACK_COUNT) - is_own:
             self._add_record(record, None if is_own else 0, now_us)
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:

@@ -56,7 +56,7 @@ class RecordReceiver:
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
-            if is_awaited and self._is_covered(record):
+            if is_awaited and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
         if demand and not is_new:
             self._correct_sender(record, demand, now_us)
@@ -107,12 +107,12 @@ class RecordReceiver:
             return address == record.owner
         return record.recipient in (address, get_name_code(self._state.directory.get_name(address)))
 
-    def _is_covered(self, record: Record) -> bool:
-        """Return whether this node holds `record`, or needs it no more than any other node does."""
+    def _is_covered(self, record: Record, sender: int) -> bool:
+        """An owner must learn that its record is outranked. A carrier only has to stop."""
         held = self._state.store.get_record(record.key)
         if isinstance(record, Message):
             return isinstance(held, Message) and (held.body is not None or record.body is None)
-        return held == record or not isinstance(record, Cell)
+        return held == record or not (isinstance(record, Cell) and sender == record.owner)
 
     def _correct_sender(self, record: Record, demand: float, now_us: int) -> None:
         """Offer what supersedes a record that a neighbour still sends."""

@@ -226,8 +226,14 @@ class Repair:
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
-            digest = compute_digest(self.index.list_entries(item.topic, start, end))
-            if compute_range_hash(digest, salt) != value:
+            entries = self.index.list_entries(item.topic, start, end)
+            if compute_range_hash(digest := compute_digest(entries), salt) == value:
+                continue
+            # The uplink already sends this node's own records.
+            pending = [
+                each for each in entries if each.records[0].key in self._state.unacknowledged
+            ]
+            if not pending or compute_range_hash(digest ^ compute_digest(pending), salt) != value:
                 differences.append(Difference(start, end, digest))
         if differences or not self.is_relay:  # A relay may still differ from a third one.
             self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
