@@ -35,7 +35,10 @@ class MeshClock:
     def compute_stamp(self, time_us: int, resolution_ms: int) -> int:
         """Return the stamp, in milliseconds, of a write at `time_us`. It is not before the boot."""
         stamp = (time_us + self.offset_us) // MILLISECOND_US // resolution_ms * resolution_ms
-        return max(stamp, (min(time_us, 0) + self.offset_us) // MILLISECOND_US)
+        boot_s = -(
+            -(min(time_us, 0) + self.offset_us) // SECOND_US
+        )  # A whole second codes shorter.
+        return max(stamp, boot_s * SECOND_US // MILLISECOND_US)
 
     def note_stamp(self, stamp: int) -> int:
         """Return `stamp`, which the next boot's stamps will exceed."""

@@ -47,6 +47,9 @@ class Directory:
     def count_members(self) -> int:
         return len(self._roster) + len(self._walk_ins)
 
+    def list_addresses(self) -> list[int]:
+        return [*self._roster, *self._walk_ins]
+
     def list_members(self) -> list[Member]:
         members = {**self._roster, **self._walk_ins}
         return [members[address] for address in sorted(members)]

@@ -203,12 +203,8 @@ class NodeState:
         is_new = self.store.get_record(record.key) != old
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
-        if (
-            is_new
-            and created_us < now_us - self.presence.catch_up_us
-            and isinstance(record, Message)
-        ):
-            self._gaps.prospect_us = now_us
+        if isinstance(record, Message) and created_us < now_us - self.presence.catch_up_us:
+            self._gaps.prospect_us = now_us  # Some backlog is being repaired.
         return is_new
 
     def note_held_elsewhere(self, record: Record) -> None:

@@ -63,6 +63,7 @@ class Presence:
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
+        self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
@@ -118,11 +119,12 @@ class Presence:
         store, offset_us, own_address = self._store, self._clock.offset_us, self._context.address
         heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
         positions, vouched_masks = store.cells[POSITION], self._vouched_masks
-        new_rows, new_cells = [], []
+        new_rows, new_cells, last_rows = [], [], self._last_rows
         for row in rows:
-            address, form, tick, position, telemetry, text_hash, undated_kinds = row
-            if address == own_address:
+            if row == last_rows[row[0]] or row[0] == own_address:
                 continue
+            address, form, tick, position, telemetry, text_hash, undated_kinds = row
+            last_rows[address] = row
             time_us = tick * TICK_US - offset_us
             if time_us > heard_us[address]:
                 self._set_evidence(address, time_us, now_us)
@@ -184,10 +186,11 @@ class Presence:
         self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US
         silences_us = []
         overdue_us, ends = now_us - self.catch_up_us, self._store.cells[END]
-        for address, heard_us in enumerate(self.heard_us):
-            if address in self._gone or (heard_us > overdue_us and ends[address] is None):
+        heard_us = self.heard_us
+        for address in self._directory.list_addresses():
+            if heard_us[address] > overdue_us and ends[address] is None:
                 continue
-            if address != self._context.address and self._directory.get_member(address):
+            if address != self._context.address and address not in self._gone:
                 self._review_owner(address, now_us)
                 since_us = self._get_silence_start_us(address)
                 if address not in self._gone and (since_us < overdue_us or since_us < 0):

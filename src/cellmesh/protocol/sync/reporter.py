@@ -49,7 +49,9 @@ class Reporter:
         """Return the row that is due, if any."""
         state = self._state
         row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
-        if self._is_flush_due(row, now_us) or (self._is_full_row_due and row != echoed):
+        if self._is_flush_due(row, now_us) or (
+            self._is_full_row_due and (echoed is None or row[:-1] != echoed[:-1])
+        ):
             return row
         # An unchanged fix still lets a reader that has just booted show the position.
         is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count

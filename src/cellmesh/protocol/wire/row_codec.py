@@ -1,7 +1,7 @@
 """Bit coding of rows and liveness sets, which take most of the air."""
 
 from cellmesh.protocol.core.grid import GridPoint
-from cellmesh.protocol.core.records import POSITION, TELEMETRY, TEXT_HASH_BITS, Cell
+from cellmesh.protocol.core.records import POSITION, SECOND_MS, TELEMETRY, TEXT_HASH_BITS, Cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
@@ -19,7 +19,7 @@ MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 RICE_ORDER_BITS = 3
 TICK_ORDER = 1  # Of the difference from the previous row's tick.
 CELL_TICK_ORDER = 3  # Of the difference from the row's tick.
-SUBTICK_ORDER = 13
+SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
@@ -98,7 +98,8 @@ def _write_stamp(writer: BitWriter, row: Row, cell: Cell) -> None:
     if writer.write_flag(is_undated or subtick_ms > 0):
         writer.write_flag(is_undated)
         if writer.write_flag(subtick_ms > 0):
-            writer.write_unsigned(subtick_ms, SUBTICK_ORDER)
+            writer.write_bits(subtick_ms // SECOND_MS, SUBTICK_BITS)
+            writer.write_unsigned(subtick_ms % SECOND_MS)
 
 
 def _read_stamp(reader: BitReader, row_tick: int, kind: int) -> tuple[int, tuple[int, ...]]:
@@ -107,8 +108,9 @@ def _read_stamp(reader: BitReader, row_tick: int, kind: int) -> tuple[int, tuple
     if not reader.read_flag():
         return stamp, ()
     undated_kinds = (kind,) if reader.read_flag() else ()
-    subtick_ms = reader.read_unsigned(SUBTICK_ORDER, TICK_MS - 1) if reader.read_flag() else 0
-    return stamp + subtick_ms, undated_kinds
+    if reader.read_flag():
+        stamp += reader.read_bits(SUBTICK_BITS) * SECOND_MS + reader.read_unsigned(0, SECOND_MS - 1)
+    return stamp, undated_kinds
 
 
 def _write_point(
