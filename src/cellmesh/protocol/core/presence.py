@@ -293,6 +293,8 @@ class Presence:
             if not self._has_texts(address, end.value[-1]):
                 ended_us += LAST_CELLS_TIMEOUT_US
             deadline_us = min(deadline_us, ended_us)
+        # The host reports copies before events, so a gone report ends what these effects show.
+        is_live = is_live and OwnerGone(address) not in self._context.effects.events
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
             self._is_live[address] = True
             if address in self._gone:
