@@ -4,6 +4,8 @@ A message that a whole ring follows is given up at once. No reader can prove tha
 other, so that needs a timeout, which runs only while no holder is in prospect.
 """
 
+from typing import NamedTuple
+
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.inbox import Hole, Inbox
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
@@ -12,31 +14,54 @@ from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.values import RING_SIZE
 
 
+class MissingMessages(NamedTuple):
+    sender: int
+    numbers: tuple[int, ...]  # Ascending, not empty, and at most a ring.
+    session_id: int | None  # Needed only if a lost disk has given other messages the same numbers.
+
+    def includes_link(self, link: Link) -> bool:
+        return link[1] in self.numbers and self.session_id in (None, link[0])
+
+
 class GapPolicy:
     def __init__(self, store: RecordStore, presence: Presence, inbox: Inbox) -> None:
         self._store = store
         self._presence = presence
         self._inbox = inbox
-        self._awaited_us: dict[int, tuple[Link, int]] = {}  # By sender: its first hole, and since.
-        self._lacked_us: dict[tuple[int, int], int] = {}  # By sender and number: at a relay too.
+        self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
+        self._lacked_us: dict[tuple[int, Link], int] = {}  # When a relay last lacked each too.
         self._reviewed_us = 0
         self.prospect_us = 0  # The last sign that a holder has come, or that repair is under way.
 
-    def note_lacked_numbers(self, sender: int, numbers: tuple[int, ...], now_us: int) -> None:
-        if (awaited := self._awaited_us.get(sender)) and awaited[0][1] in numbers:
-            self._lacked_us[sender, awaited[0][1]] = now_us
+    def note_lacked_messages(self, missing: MissingMessages, now_us: int) -> None:
+        for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
+            self._lacked_us[missing.sender, link] = now_us
 
-    def list_missing_numbers(self, sender: int, needs_all: bool) -> list[int]:
+    def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this reader wait for, or with `needs_all`, any message."""
-        inbox, ring, numbers = self._inbox, self._store.rings.get(sender, {}), set()
+        inbox, ring = self._inbox, self._store.rings.get(sender, {})
         blocked = inbox.blocked_messages.get(sender, [])
-        held_numbers = {each.number for each in blocked}
-        min_number = max(held_numbers, default=0) - RING_SIZE + 1
+        min_number = max((each.number for each in blocked), default=0) - RING_SIZE + 1
+        links: set[Link] = set()
         for hole in inbox.list_holes([m for m in blocked if needs_all or inbox.is_addressed(m)]):
             if hole.link not in ring or hole.message.body is None:
-                first_number, number = max(inbox.find_hole_start(hole), min_number), hole.link[1]
-                numbers |= set(range(first_number, number)) - held_numbers | {number}
-        return sorted(numbers)
+                session_id, number = hole.link
+                links.add(hole.link)
+                for lower in range(
+                    number - 1, max(inbox.find_hole_start(hole), min_number) - 1, -1
+                ):
+                    if (session_id, lower) in ring:
+                        break
+                    links.add((session_id, lower))
+        held_numbers = {link[1] for link in ring.keys() - links}
+        is_ambiguous = any(link[1] in held_numbers for link in links)
+        groups: dict[int | None, set[int]] = {}
+        for session_id, number in sorted(links):
+            groups.setdefault(session_id if is_ambiguous else None, set()).add(number)
+        return [
+            MissingMessages(sender, tuple(sorted(numbers)[-RING_SIZE:]), session_id)
+            for session_id, numbers in groups.items()
+        ]
 
     def skip_expired_holes(self, sender: int, now_us: int) -> None:
         while (hole := self._find_first_hole(sender)) and self._is_below_ring(hole):
@@ -56,16 +81,18 @@ class GapPolicy:
         if now_us > self._reviewed_us + timeout_us:  # This node was paused, and has asked nobody.
             self._awaited_us.clear()
         self._reviewed_us, previous_us, self._awaited_us = now_us, self._awaited_us, {}
-        for sender in list(self._inbox.blocked_messages):
-            if (hole := self._find_first_hole(sender)) is None:
-                continue
-            link, since_us = previous_us.get(sender, (None, now_us))
-            since_us = since_us if link == hole.link else now_us
-            if self._may_give_up(hole, since_us, heard_us, now_us):
-                self._inbox.skip_hole(hole, now_us)
-                self.skip_expired_holes(sender, now_us)
-            else:
-                self._awaited_us[sender] = (hole.link, since_us)
+        inbox = self._inbox
+        for sender, blocked in list(inbox.blocked_messages.items()):
+            since_us = previous_us.get(sender, {})
+            holes = inbox.list_holes(list(filter(inbox.is_addressed, blocked)))
+            since_us = {hole.link: since_us.get(hole.link, now_us) for hole in holes}
+            while (hole := self._find_first_hole(sender)) and (
+                self._is_below_ring(hole)
+                or self._may_give_up(hole, since_us.get(hole.link, now_us), heard_us, now_us)
+            ):
+                inbox.skip_hole(hole, now_us)
+            if hole:
+                self._awaited_us[sender] = since_us
         self._lacked_us = {
             key: each for key, each in self._lacked_us.items() if key[0] in self._awaited_us
         }
@@ -94,5 +121,5 @@ class GapPolicy:
             return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
         # In a large mesh some node is always in prospect, so the extension has a limit.
         prospect_us = min(max(self.prospect_us, presence.returned_us), since_us + GONE_TIMEOUT_US)
-        lacked_us = self._lacked_us.get((sender, hole.link[1]), DISTANT_PAST_US)
+        lacked_us = self._lacked_us.get((sender, hole.link), DISTANT_PAST_US)
         return now_us > max(since_us, prospect_us) + timeout_us and lacked_us > now_us - timeout_us

@@ -7,7 +7,7 @@ clients get right answers, provided that each time it is given is a lower bound.
 |---|---|
 | passes on what it hears | `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact` |
 | reports what others have | `note_held_elsewhere`, `note_lacked_elsewhere` |
-| asks what to send | `take_changes`, `unacknowledged`, `list_missing_numbers`, `get_row` |
+| asks what to send | `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row` |
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them.
 """
@@ -19,7 +19,7 @@ from typing import Any
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
-from cellmesh.protocol.core.gaps import GapPolicy
+from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
@@ -226,18 +226,18 @@ class NodeState:
             self._outbox.acknowledge_message(self._copied_messages.pop(key).link)
         self._update_unacknowledged()
 
-    def note_lacked_elsewhere(self, sender: int, numbers: tuple[int, ...], now_us: int) -> None:
+    def note_lacked_elsewhere(self, missing: MissingMessages, now_us: int) -> None:
         """Take a relay's request for those messages."""
-        self._gaps.note_lacked_numbers(sender, numbers, now_us)
+        self._gaps.note_lacked_messages(missing, now_us)
 
     def take_changes(self) -> list[tuple[Record | None, Record | None]]:
         """Return (old, new) for each change of the store since the last call, except row cells."""
         changes, self.store.changes = self.store.changes, []
         return changes
 
-    def list_missing_numbers(self, sender: int, needs_all: bool) -> list[int]:
+    def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""
-        return self._gaps.list_missing_numbers(sender, needs_all)
+        return self._gaps.list_missing_messages(sender, needs_all)
 
     def get_row(self, address: int, form: Form, now_us: int) -> Row:
         """Return the held row in `form`, or in the fullest form that is held."""

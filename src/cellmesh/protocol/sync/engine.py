@@ -10,6 +10,7 @@ from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSU
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import ROW_KINDS, SITE, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_US, Row
@@ -29,7 +30,6 @@ from cellmesh.protocol.wire.frames import (
     Congestion,
     Filter,
     LivenessSet,
-    MessageRequest,
     Reservation,
     Route,
     Rows,
@@ -186,7 +186,7 @@ class Gossip:
             elif isinstance(item, Filter):
                 self.uplink.note_request(frame.slot, now_us)
                 self._repair.receive_filter(item, reception, now_us)
-            elif isinstance(item, MessageRequest):
+            elif isinstance(item, MissingMessages):
                 self.uplink.note_request(frame.slot, now_us)
                 self._repair.receive_request(item, reception, now_us)
             elif not isinstance(item, Congestion):
@@ -220,7 +220,7 @@ class Gossip:
         else:
             self.uplink.voucher.note_neighbour(sender)
             item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
-            is_request = bool(item_types) and item_types <= {Filter, MessageRequest}
+            is_request = bool(item_types) and item_types <= {Filter, MissingMessages}
             # Advertisements take idle slots, so they must not hold back the other extra frames.
             is_advertisement = self._discovery.is_cut_off and item_types <= {Route}
             if not is_advertisement or self.grid.get_kind(frame.slot) is SlotKind.WINDOW:

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
@@ -41,7 +42,6 @@ from cellmesh.protocol.wire.frames import (
     ROW_TOPICS,
     Filter,
     FrameOrigin,
-    MessageRequest,
     Summary,
 )
 from cellmesh.protocol.wire.repair_codec import FILTER_SIZE_UNIT_BITS, MAX_FILTER_SIZE_BITS
@@ -90,7 +90,7 @@ class Repair:
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
-        self._forwarded_requests: dict[int, MessageRequest] = {}  # Of radios, by sender.
+        self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.is_relay = False
         self.has_progress = False  # A request has had an answer.
@@ -108,7 +108,7 @@ class Repair:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
         for sender in self._state.store.rings if is_new_relay else ():
-            if self._state.list_missing_numbers(sender, True):
+            if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
 
     def get_due_us(self, is_mail_only: bool = False) -> int:
@@ -155,10 +155,10 @@ class Repair:
             difference = Difference(start, end, compute_digest(entries))
             self._set_differences(topic, start, end, [difference], now_us)
 
-    def receive_request(self, item: MessageRequest, reception: Reception, now_us: int) -> None:
+    def receive_request(self, item: MissingMessages, reception: Reception, now_us: int) -> None:
         state, (origin, _, demand) = self._state, reception
         if origin.is_turn:
-            state.note_lacked_elsewhere(item.sender, item.numbers, now_us)
+            state.note_lacked_elsewhere(item, now_us)
             if self._forwarded_requests.get(item.sender) == item:
                 del self._forwarded_requests[item.sender]
         elif not self.is_relay:
@@ -166,7 +166,7 @@ class Repair:
         member = None if origin.is_turn else state.directory.get_member(origin.sender)
         ring = sorted(state.store.rings.get(item.sender, {}).values(), key=lambda each: each.rank)
         lacked_numbers = set(item.numbers)
-        for message in (each for each in ring if each.number in item.numbers):
+        for message in (each for each in ring if item.includes_link(each.link)):
             needs_body = member is None or message.recipient in map_recipient_names(
                 self._context.network, member
             )
@@ -180,8 +180,10 @@ class Repair:
             self.offer_ring_proof(
                 newest._replace(number=max(lacked_numbers), body=None), demand, now_us
             )
-        # After a lost disk, another branch can have the same numbers, so a radio may still lack one.
-        if not origin.is_turn and (lacked_numbers or state.list_missing_numbers(item.sender, True)):
+        # The same numbers may be on another branch, which a lost disk has made.
+        if not origin.is_turn and (
+            lacked_numbers or state.list_missing_messages(item.sender, True)
+        ):
             self._forwarded_requests[item.sender] = item
 
     def offer_ring_proof(self, message: Message, demand: float, now_us: int) -> None:
@@ -251,7 +253,7 @@ class Repair:
     def _plan_request(self, message: Message, now_us: int) -> None:
         """Each new message of a sender is progress, after which the others may be on their way."""
         sender, round_us = message.owner, self._grid.round_us
-        if not self._state.list_missing_numbers(sender, self.is_relay):
+        if not self._state.list_missing_messages(sender, self.is_relay):
             if self._requests_due_us.pop(sender, None):
                 self.has_progress = True
             return
@@ -268,22 +270,23 @@ class Repair:
         self, body: FrameBody, sender: int, reserved_bits: int, now_us: int
     ) -> None:
         state, grid = self._state, self._grid
-        own_numbers = state.list_missing_numbers(sender, False)
-        numbers = tuple(own_numbers or state.list_missing_numbers(sender, self.is_relay))[
-            :RING_SIZE
-        ]
-        if not numbers:
+        own_requests = state.list_missing_messages(sender, False)
+        if not (requests := own_requests or state.list_missing_messages(sender, self.is_relay)):
             del self._requests_due_us[sender]
             return
-        while not body.add_item(MessageRequest(sender, numbers), None, reserved_bits):
-            if not (numbers := numbers[: len(numbers) // 2]):
-                return
-        if body.origin.is_turn:
-            state.note_lacked_elsewhere(sender, numbers, now_us)
+        self._context.rng.shuffle(requests)
+        item_count = len(body.items)
+        for item in requests:
+            while item.numbers and not body.add_item(item, None, reserved_bits):
+                item = item._replace(numbers=item.numbers[: len(item.numbers) // 2])
+            if body.origin.is_turn:
+                state.note_lacked_elsewhere(item, now_us)
+        if len(body.items) == item_count:
+            return
         self._awaited_topics.add(sender)
         max_interval_us = (
             state.presence.catch_up_us // 4
-            if own_numbers
+            if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )
         interval_us = min(2 * self._requests_due_us[sender][1], max_interval_us)

@@ -4,6 +4,7 @@ from collections import Counter
 from functools import lru_cache
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.records import Cell, Message, Receipt, Record
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
@@ -20,7 +21,6 @@ from cellmesh.protocol.wire.frames import (
     FrameOrigin,
     Item,
     LivenessSet,
-    MessageRequest,
     Reservation,
     Route,
     Rows,
@@ -57,7 +57,7 @@ PURPOSES: dict[type, Purpose] = {
     Fragment: Purpose.MESSAGES,
     Route: Purpose.SCHEDULING,
     TurnUsage: Purpose.SCHEDULING,
-    MessageRequest: Purpose.REPAIR,
+    MissingMessages: Purpose.REPAIR,
     Reservation: Purpose.SCHEDULING,
     Congestion: Purpose.SCHEDULING,
 }
@@ -199,7 +199,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_summary(reader, origin))
         elif item_type is Filter:
             items.append(read_filter(reader, origin))
-        elif item_type is MessageRequest:
+        elif item_type is MissingMessages:
             items.append(read_request(reader))
         elif item_type is LivenessSet:
             items.append(read_liveness_set(reader, origin))
@@ -260,7 +260,7 @@ class FrameBody:
                 write_summary(writer, item, origin)
             case Filter():
                 write_filter(writer, item, origin)
-            case MessageRequest():
+            case MissingMessages():
                 write_request(writer, item)
             case LivenessSet():
                 write_liveness_set(writer, item, origin)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.records import Record
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
@@ -79,13 +80,6 @@ class Filter(NamedTuple):
     bits: int
 
 
-class MessageRequest(NamedTuple):
-    """The frame's sender lacks these messages of `sender`."""
-
-    sender: int
-    numbers: tuple[int, ...]  # Ascending, not empty, and within one ring.
-
-
 class Rows(NamedTuple):
     """In a turn, rows in address order. Elsewhere, the sender's own, after its predecessors'."""
 
@@ -137,7 +131,7 @@ Item = (
     | Congestion
     | Summary
     | Filter
-    | MessageRequest
+    | MissingMessages
     | Rows
     | LivenessSet
     | Route

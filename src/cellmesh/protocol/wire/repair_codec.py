@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.gaps import MissingMessages
+from cellmesh.protocol.core.records import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
@@ -13,7 +15,6 @@ from cellmesh.protocol.wire.frames import (
     SUMMARY_HASH_BITS,
     Filter,
     FrameOrigin,
-    MessageRequest,
     Summary,
 )
 from cellmesh.protocol.wire.record_codec import NUMBER_ORDER, read_recipient, write_recipient
@@ -104,7 +105,7 @@ def read_filter(reader: BitReader, origin: FrameOrigin) -> Filter:
     return Filter(topic, start, end, size_bits, reader.read_bits(size_bits))
 
 
-def write_request(writer: BitWriter, item: MessageRequest) -> None:
+def write_request(writer: BitWriter, item: MissingMessages) -> None:
     """Write the runs of successive numbers."""
     runs: list[list[int]] = []
     for number in item.numbers:
@@ -113,6 +114,8 @@ def write_request(writer: BitWriter, item: MessageRequest) -> None:
         else:
             runs.append([number, number + 1])
     writer.write_bits(item.sender, ADDRESS_BITS)
+    if writer.write_flag(item.session_id is not None):
+        writer.write_bits(item.session_id or 0, SESSION_ID_BITS)
     writer.write_unsigned(len(runs) - 1)
     previous_end = 0
     for start, end in runs:
@@ -121,11 +124,12 @@ def write_request(writer: BitWriter, item: MessageRequest) -> None:
         previous_end = end
 
 
-def read_request(reader: BitReader) -> MessageRequest:
+def read_request(reader: BitReader) -> MissingMessages:
     sender, end = reader.read_bits(ADDRESS_BITS), 0
+    session_id = reader.read_bits(SESSION_ID_BITS) if reader.read_flag() else None
     numbers: list[int] = []
     for _ in range(reader.read_unsigned(0, RING_SIZE - 1) + 1):
         start = end + 1 + reader.read_unsigned(NUMBER_ORDER)
         end = start + 1 + reader.read_unsigned(0, RING_SIZE - len(numbers) - 1)
         numbers += range(start, end)
-    return MessageRequest(sender, tuple(numbers))
+    return MissingMessages(sender, tuple(numbers), session_id)
