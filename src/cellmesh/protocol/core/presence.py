@@ -87,7 +87,7 @@ class Presence:
                 self._set_evidence(address, time_us, now_us)
 
     def note_member(self, address: int, now_us: int) -> None:
-        self._silences_us[address] = now_us
+        self._silences_us[address], self._is_live[address] = now_us, False
         self._context.effects.changed_owners.append(address)
         self._review_owner(address, now_us)
 
@@ -283,6 +283,7 @@ class Presence:
 
     def _review_owner(self, address: int, now_us: int) -> None:
         if self._directory.get_member(address) is None:
+            self._is_live[address] = True  # No client sees it before `note_member`.
             return
         heard_us, end = self.heard_us[address], self._get_end(address)
         deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US

@@ -17,10 +17,10 @@ from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
-from cellmesh.protocol.sync.repair import SETTLE_ROUNDS, Reception, Repair
+from cellmesh.protocol.sync.repair import Reception, Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
@@ -70,11 +70,11 @@ class Gossip:
         self._fragmenter = Fragmenter(context.network)
         self._liveness = Liveness(context, state)
         self._discovery = GroupDiscovery(context, grid, state.presence)
+        self._offers = Offers(context, grid)
         self._repair = Repair(
-            context, grid, state, lambda *offer: self._records.offer_record(*offer)
+            context, grid, state, self._offers, lambda *offer: self._records.offer_record(*offer)
         )
         self._borrower = TurnBorrower(context, grid)
-        self._offers = Offers(context, grid)
         self._window = Window(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window

@@ -26,7 +26,9 @@ def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
 
 class ExpiryRisks:
     def __init__(self) -> None:
-        self._risks = np.full(MAX_NODE_COUNT, np.inf)
+        self._risks = np.full(
+            MAX_NODE_COUNT, _compute_risks(1)
+        )  # Readers' timeouts start at a boot.
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
 
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
@@ -53,6 +55,8 @@ class ExpiryRisks:
 
     def _advance_to(self, step: int) -> None:
         if step > self._step:
-            factor = 2 ** (min(step - self._step, MAX_AGE_STEPS) / DOUBLING_STEPS)
-            max_risk = _compute_risks(min(step + 1, MAX_AGE_STEPS))
+            step_count = step - self._step
+            # A larger difference is the first call, or a jump of the clock.
+            factor = 2 ** ((step_count if step_count <= MAX_AGE_STEPS else 0) / DOUBLING_STEPS)
+            max_risk = _compute_risks(MAX_AGE_STEPS)
             self._risks, self._step = np.minimum(self._risks * factor, max_risk), step

@@ -19,6 +19,7 @@ from functools import reduce
 from operator import itemgetter, xor
 from typing import NamedTuple
 
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import (
     POSITION,
@@ -128,18 +129,25 @@ class RecordIndex:
 
     def list_entries(self, topic: int, start: int, end: int) -> list[IndexEntry]:
         if topic in ROW_TOPICS:
-            return self._list_row_entries(topic, range(start, min(end, MAX_NODE_COUNT)))
+            return self.list_silent_rows(
+                start, end, NEVER_US if topic == ROWS_TOPIC else DISTANT_PAST_US
+            )
         entries = self._entries.get(topic, [])
         return entries[bisect.bisect_left(entries, (start,)) : bisect.bisect_left(entries, (end,))]
 
-    def _list_row_entries(self, topic: int, addresses: range) -> list[IndexEntry]:
+    def list_silent_rows(self, start: int, end: int, since_us: int) -> list[IndexEntry]:
+        """Return the rows of the owners that are not alive, or are unheard since `since_us`."""
         cells, is_live = self._state.store.cells, self._state.is_live
-        positions, telemetry = cells[POSITION], cells[TELEMETRY]
+        positions, telemetry, heard_us = (
+            cells[POSITION],
+            cells[TELEMETRY],
+            self._state.presence.heard_us,
+        )
         rows = (
             (address, tuple(filter(None, (positions[address], telemetry[address]))))
-            for address in addresses
+            for address in range(start, min(end, MAX_NODE_COUNT))
             if (positions[address] or telemetry[address])
-            and (topic == ROWS_TOPIC or not is_live(address))
+            and (since_us == NEVER_US or 0 <= heard_us[address] < since_us or not is_live(address))
         )
         return [IndexEntry(address, compute_fingerprint(row), row) for address, row in rows]
 

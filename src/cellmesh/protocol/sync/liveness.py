@@ -129,7 +129,8 @@ class Liveness:
             if max_size_bits >= LIVENESS_SIZE_BITS:
                 reserved_bits = message_bits  # The set may be longer than its estimate.
         max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
-        if self._add_partial_set(body, steps, max_size_bits):
+        is_starting = now_us < MAX_AGE_STEPS * LIVENESS_STEP_US  # Its evidence is incomplete.
+        if self._add_partial_set(body, steps, max_size_bits) or is_starting:
             return
         # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
         share = min(1, SENDER_COUNT / (1 + self.relay_count))

@@ -8,14 +8,18 @@ do before its echo.
 import math
 
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.records import Key, Record
-from cellmesh.protocol.sync.repair import SETTLE_ROUNDS
 
+SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
 DOUBLING_ROUNDS = 1.5
-# A relay that lacks a record mostly gets it from another. So a radio offers one only after as many
-# filters as it hears relays, up to this count, have lacked it and no turn has had it.
-MAX_LACK_COUNT = 3
+# A relay that lacks a record mostly gets it from another. So a radio offers one only after it has
+# been lacked for a lap for each further relay in range, up to this count, and no relay has had it.
+MAX_LACK_LAPS = 8
+MAX_PARALLEL_ATTEMPT_COUNT = (
+    4  # Among many relays, an offer without an echo then has to be renewed.
+)
 OFFER_TIMEOUT_ROUNDS = 40  # Without a renewal or an echo.
 MAX_TRACKED_RECORD_COUNT = 1024
 
@@ -25,14 +29,14 @@ class Offers:
         self._context = context
         self._grid = grid
         self._records: dict[Key, tuple[Record, int]] = {}  # With the time from which each is due.
-        self._lack_counts: dict[Key, int] = {}
+        self._lacked_us: dict[Key, int] = {}  # Since when no relay has been heard with each.
         self._delay_us = 0  # One draw for all present offers, so that one holder sends them all.
         self._renewed_us = 0
         self.due_us = NEVER_US  # Of the first.
         self.relay_count = 0  # Those that this node hears.
 
     def has_records(self) -> bool:
-        return bool(self._records)
+        return bool(self._records or self._lacked_us)
 
     def list_records(self) -> list[Record]:
         return [record for record, _ in self._records.values()]
@@ -42,12 +46,25 @@ class Offers:
 
     def note_lack(self, record: Record, now_us: int) -> None:
         """Take a relay's filter or request, which lacks `record`."""
-        counts, is_own = self._lack_counts, record.owner == self._context.address
-        counts[record.key] = counts.pop(record.key, 0) + 1
-        if len(counts) > MAX_TRACKED_RECORD_COUNT:
-            del counts[next(iter(counts))]
-        if counts[record.key] >= min(self.relay_count, MAX_LACK_COUNT) - is_own:
+        lacked_us, is_own = self._lacked_us, record.owner == self._context.address
+        since_us = lacked_us.setdefault(record.key, now_us)
+        if len(lacked_us) > MAX_TRACKED_RECORD_COUNT:
+            del lacked_us[next(iter(lacked_us))]
+        lap_count = min(self.relay_count - 1, 1 if is_own else MAX_LACK_LAPS)
+        if now_us >= since_us + lap_count * self._grid.lap_us:
             self._add_record(record, None if is_own else 0, now_us)
+
+    def note_presence(self, record: Record) -> None:
+        """Take a relay's filter, which probably has `record`."""
+        if self.relay_count >= MAX_SPARSE_COUNT:
+            self._lacked_us.pop(record.key, None)
+
+    def note_attempts(self, attempt_count: int) -> None:
+        """Take the number of this node's windows without an echo."""
+        if self.relay_count >= MAX_SPARSE_COUNT and attempt_count >= MAX_PARALLEL_ATTEMPT_COUNT:
+            for key in self._records:
+                self._lacked_us.pop(key, None)
+            self.clear_records()
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Take a new record from outside the turns. Its sender may stop before a relay has it."""
@@ -55,7 +72,7 @@ class Offers:
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether it was offered."""
-        self._lack_counts.pop(record.key, None)
+        self._lacked_us.pop(record.key, None)
         offer = self._records.get(record.key)
         if is_offered := offer is not None and record.order >= offer[0].order:
             self._renewed_us = now_us

@@ -69,7 +69,7 @@ class GossipQueue:
             created_us + FRESH_ROUNDS * self._round_us,
             deficit=limit,
             is_pushed=True,
-            retry_count=max(self._retry_count, 1),
+            retry_count=self._retry_count,
         )
 
     def request_record(self, record: Record, demand: float, now_us: int) -> None:

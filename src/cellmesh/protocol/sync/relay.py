@@ -260,6 +260,8 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
+        if are_answers_first and any(item.demand > 0 for item in mail[1:]):
+            return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         repair.summarizer.add_summaries(
             body, self._list_topics(now_us), summary_count, min_score, now_us

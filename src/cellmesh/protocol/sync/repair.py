@@ -23,6 +23,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
 from cellmesh.protocol.sync.index import (
@@ -34,19 +35,22 @@ from cellmesh.protocol.sync.index import (
     list_topics,
     split_range,
 )
+from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.summaries import PUSH_ROUNDS, Summarizer, find_settled_bound
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
+    CELLS_TOPIC,
+    LAST_ROWS_TOPIC,
     ROW_TOPICS,
+    ROWS_TOPIC,
     Filter,
     FrameOrigin,
     Summary,
 )
 from cellmesh.protocol.wire.repair_codec import FILTER_SIZE_UNIT_BITS, MAX_FILTER_SIZE_BITS
 
-SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
 MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records,
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
@@ -78,11 +82,13 @@ class Repair:
         context: NodeContext,
         grid: SlotGrid,
         state: NodeState,
+        offers: Offers,
         offer_record: Callable[[Record, float, int], None],
     ) -> None:
         self._context = context
         self._grid = grid
         self._state = state
+        self._offers = offers
         self._offer_record = offer_record
         self._own_topics = map_recipient_names(context.network, context.member).keys()
         self.index = RecordIndex(state)
@@ -125,7 +131,11 @@ class Repair:
         range_count = len(item.bounds) - 1
         for index in range(len(item.hashes) // range_count):
             topic = item.topic + index
-            if self.is_relay or topic in self._own_topics or topic < ALL_TOPIC:
+            # A relay finds all its differences in the topic of all records.
+            if (
+                topic in ((ALL_TOPIC, *ROW_TOPICS) if self.is_relay else (CELLS_TOPIC, *ROW_TOPICS))
+                or topic in self._own_topics
+            ):
                 hashes = item.hashes[index : index + range_count]
                 self._compare_hashes(
                     Summary(topic, item.bounds, hashes), reception.origin.salt, now_us
@@ -143,8 +153,11 @@ class Repair:
         entries, own_bits = self.index.list_entries(topic, start, end), 0
         for entry in entries:
             own_bits |= (entry_bits := compute_filter_bits(entry, size_bits, origin.salt))
-            for record in entry.records if entry_bits & ~bits else ():
-                self._offer_record(record, demand, now_us)
+            for record in entry.records:
+                if not entry_bits & ~bits:
+                    self._offers.note_presence(record)
+                elif self.is_relay or topic != ROWS_TOPIC or not self._state.is_live(record.owner):
+                    self._offer_record(record, demand, now_us)
         if not self.is_relay:
             return
         if not origin.is_turn:
@@ -226,6 +239,8 @@ class Repair:
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
+        if item.topic == LAST_ROWS_TOPIC and now_us < self._state.presence.catch_up_us:
+            return  # Most owners only seem silent to a node that has just booted.
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
             entries = self.index.list_entries(item.topic, start, end)
@@ -321,6 +336,8 @@ class Repair:
                     Filter(topic, start, end, 0, 0),
                     index.list_entries(topic, start, end),
                 )
+                if topic == LAST_ROWS_TOPIC:  # The relay may have timed these owners out already.
+                    entries = index.list_silent_rows(start, end, now_us - GONE_TIMEOUT_US * 2 // 3)
                 if self._add_filter(body, item, entries, reserved_bits):
                     break
             else:

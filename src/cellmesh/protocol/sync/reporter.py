@@ -6,7 +6,8 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Cell, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
-from cellmesh.protocol.wire.frames import PREDECESSOR_COUNT
+from cellmesh.protocol.sync.liveness import MAX_AGE_STEPS
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
@@ -14,6 +15,7 @@ MAX_FULL_ROW_CYCLE_COUNT = 4
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
+FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -72,7 +74,7 @@ class Reporter:
     def is_expiring(self, now_us: int) -> bool:
         """Return whether half of the gone timeout has passed without an echo."""
         is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
-        return is_overdue
+        return is_overdue and now_us > FIRST_SET_US
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""

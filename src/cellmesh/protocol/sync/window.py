@@ -9,9 +9,8 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receipt, Record
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
-from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.relay import create_update
-from cellmesh.protocol.sync.repair import SETTLE_ROUNDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
@@ -90,7 +89,8 @@ class Window:
         counts = (
             each.size_bytes // size_bytes + 2 for each in contents if isinstance(each, Fragment)
         )
-        self.backoff.note_attempt(max(counts, default=1), slot)
+        self.backoff.note_attempt(part_count := max(counts, default=1), slot)
+        self._offers.note_attempts(self.backoff.attempt_count // part_count)
 
     def draw_access(self, slot: int, is_relay: bool, now_us: int) -> bool:
         share = 1.0

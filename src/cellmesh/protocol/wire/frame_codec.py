@@ -50,7 +50,7 @@ PURPOSES: dict[type, Purpose] = {
     Message: Purpose.MESSAGES,
     Summary: Purpose.SUMMARIES,
     Filter: Purpose.REPAIR,
-    Cell: Purpose.LIVENESS,
+    Cell: Purpose.TELEMETRY,
     Receipt: Purpose.MESSAGES,
     LivenessSet: Purpose.LIVENESS,
     Acknowledgement: Purpose.MESSAGES,
