@@ -109,6 +109,9 @@ class Inbox:
                 index = 0
             else:
                 index += 1
+        for message in reversed(blocked):
+            if self._is_on_other_branch(cursor, message, message.number):
+                self._cross_fork(cursor, message)
         if blocked:
             self.blocked_messages[sender] = blocked
         else:
@@ -148,15 +151,8 @@ class Inbox:
             self.find_hole_start(hole),
             cursor.passed_numbers.get(session_id),
         )
-        tip = cursor.tip
-        if passed_number is None and tip is not None:
-            is_fork = (
-                not self._follows_tip(cursor, message)
-                if hole.link == message.link
-                else cursor.chain_id != message.chain_id or tip[1] >= number
-            )
-            if is_fork:
-                self._cross_fork(cursor, message)
+        if passed_number is None and self._is_on_other_branch(cursor, message, number):
+            self._cross_fork(cursor, message)
         is_exact = passed_number is not None or hole.link == message.link
         self._flush_resets(sender, cursor)
         self._context.emit_event(
@@ -204,6 +200,14 @@ class Inbox:
             cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
         )
 
+    def _is_on_other_branch(self, cursor: Cursor, message: Message, number: int) -> bool:
+        """Return whether `number` of the chain of `message` cannot follow the last that passed."""
+        return (
+            cursor.tip is not None
+            and message.session_id not in cursor.passed_numbers
+            and (cursor.chain_id != message.chain_id or cursor.tip[1] >= number)
+        )
+
     def _pass_message(
         self, cursor: Cursor, message: Message, blocked: list[Message], now_us: int
     ) -> bool:
@@ -240,10 +244,15 @@ class Inbox:
         self._store_cursor(sender)
 
     def _cross_fork(self, cursor: Cursor, message: Message) -> None:
+        """A return to a branch, or to one below the last notice, is no further fork."""
+        fork, session_id = self._store.cells[FORK][message.owner], message.session_id
+        is_noticed = session_id in cursor.passed_numbers or (
+            cursor.is_forked and fork is not None and fork.stamp >= message.stamp
+        )
         cursor.is_forked = True
-        if message.session_id not in cursor.reset_sessions:
-            self._add_reset(message.owner, cursor, message.session_id)
-            self._publish_record(Cell(message.owner, FORK, message.stamp, message.session_id))
+        if not (is_noticed and cursor.reset_sessions) and session_id not in cursor.reset_sessions:
+            self._add_reset(message.owner, cursor, session_id)
+            self._publish_record(Cell(message.owner, FORK, message.stamp, session_id))
 
     def _add_reset(self, sender: int, cursor: Cursor, session_id: int) -> None:
         if session_id not in cursor.reset_sessions:

@@ -121,7 +121,7 @@ class NodeState:
         return create_copy(self._context.network, cell)
 
     def send_message(self, recipient: str, text: str, now_us: int) -> MessageId:
-        message = self._outbox.send_message(recipient, text, self._has_unknown_walk_in(), now_us)
+        message = self._outbox.send_message(recipient, text, self._may_lack_walk_in(now_us), now_us)
         self._update_unacknowledged()
         return message.id
 
@@ -258,9 +258,12 @@ class NodeState:
         context.store_record(BOOT_COUNT_KEY, boot_count)
         context.emit_event(SessionStarted(boot_count, context.session_id))
 
-    def _has_unknown_walk_in(self) -> bool:
+    def _may_lack_walk_in(self, now_us: int) -> bool:
+        """A walk-in has been heard, or has an address within the roster's and may soon be."""
+        is_starting = now_us < self.presence.catch_up_us
+        end = max(self._context.network.roster, default=0) * is_starting
         return any(
-            heard_us > DISTANT_PAST_US and self.directory.get_member(address) is None
+            (heard_us > DISTANT_PAST_US or address < end) and not self.directory.get_member(address)
             for address, heard_us in enumerate(self.presence.heard_us)
         )
 

@@ -124,8 +124,8 @@ class RecordIndex:
             entries, entry = self._entries[topic], _create_entry(new)
             entries.insert(bisect.bisect_left(entries, entry[:2]), entry)
 
-    def has_records(self, topic: int) -> bool:
-        return bool(self._entries.get(topic))
+    def count_records(self, topic: int) -> int:
+        return len(self._entries.get(topic, ()))
 
     def list_entries(self, topic: int, start: int, end: int) -> list[IndexEntry]:
         if topic in ROW_TOPICS:

@@ -277,7 +277,7 @@ class Relay:
         topics = [
             topic
             for topic, heard_us in self._topics_us.items()
-            if heard_us > since_us and self._repair.index.has_records(topic)
+            if heard_us > since_us and self._repair.index.count_records(topic)
         ]
         is_quiet = now_us > self.rows.changed_us + PUSH_ROUNDS * self._grid.round_us
         if is_quiet:

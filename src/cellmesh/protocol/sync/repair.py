@@ -55,7 +55,8 @@ MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
-READERS_PER_ROUND = 50  # The readers of a topic spread their requests over time at this rate.
+READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
+MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_RANGE_COUNT = 12  # The differences that a node keeps for one topic.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
@@ -72,6 +73,7 @@ class Difference(NamedTuple):
     start: int
     end: int
     digest: int  # Of this node's records in the range, when it was found to differ.
+    request_count: int = 0
 
 
 class Repair:
@@ -328,6 +330,7 @@ class Repair:
             for each in differences
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
         ]
+        repeats = []
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
@@ -347,8 +350,14 @@ class Repair:
                     self.summarizer.request_split(topic, start, end)
                 elif not body.add_item(item, None, reserved_bits):
                     break
+            for each in differences[:count] if topic >= 0 and not self.is_relay else ():
+                if each.request_count + 1 < MAX_REQUEST_COUNT:
+                    repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
             self._awaited_topics.add(topic)
+        if repeats and not differences:
+            self._topics_due_us[topic] = now_us + PUSH_ROUNDS * self._grid.round_us
+        differences += repeats
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
         elif topic in ROW_TOPICS and not self.is_relay:

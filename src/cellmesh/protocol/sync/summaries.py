@@ -89,7 +89,10 @@ class Summarizer:
         """A score is the time since the last summary, over the time since the change."""
         scores, since_us = {}, now_us - MAX_CHANGE_AGE_US
         subjects = [
-            (topic, 1) for topic in topics if self._changed_us.get((topic, 1), since_us) > since_us
+            (topic, 1)
+            for topic in topics
+            if self._changed_us.get((topic, 1), since_us) > since_us
+            or self._index.count_records(topic) > RANGE_SIZE
         ]
         for subject in dict.fromkeys([*subjects, *map(self._get_block, topics)]):
             changed_us = self._changed_us.get(subject, 0 if subject[1] > 1 else since_us)

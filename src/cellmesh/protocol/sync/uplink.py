@@ -95,6 +95,13 @@ class Uplink:
             ):
                 self._needs_window = True
                 self.add_token()
+        if (
+            self._repair.unanswered_count >= MAX_UNANSWERED_COUNT
+            and not self._backbone.is_relay
+            and self._has_mail_requests(now_us)
+            and self._are_windows_idle(first_slot)
+        ):
+            self._request_window(now_us)
         if self.window.has_due_records(self._backbone.is_relay, now_us) or (
             (self._needs_window or self._usage) and self._has_token(now_us)
         ):
