@@ -5,7 +5,6 @@ import pytest
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
 from cellmesh.scenario.model import RadioConfig
 from cellmesh.simulation.provisioning import create_radio_settings
-from tests.support.protocol_stack import ProtocolStack
 from tests.support.small_mesh import start_mesh
 
 __all__ = ["start_mesh"]
@@ -29,23 +28,3 @@ def provisionings():
 @pytest.fixture(scope="session")
 def network(provisionings):
     return provisionings["ana"].network
-
-
-@pytest.fixture
-def ana(provisionings):
-    return ProtocolStack(provisionings["ana"])
-
-
-@pytest.fixture
-def ben(provisionings):
-    return ProtocolStack(provisionings["ben"])
-
-
-@pytest.fixture
-def cho(provisionings):
-    return ProtocolStack(provisionings["cho"])
-
-
-@pytest.fixture
-def ridge(provisionings):
-    return ProtocolStack(provisionings["ridge"])

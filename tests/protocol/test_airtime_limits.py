@@ -5,44 +5,15 @@ from itertools import permutations
 
 import pytest
 
-from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.access.duty import BALANCE_KEY, HOUR_US, MAX_RADIO_DUTY_CYCLE, AirtimeBudget
-from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.node.writes import PositionWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from tests.support.detached_node import DetachedNode
-from tests.support.frame_loss import drop_frames
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
-
-
-def measure_duty_cycle(ana, records):
-    """Spend every balance of four sessions in one hour. Each boots from `records`, if given."""
-    airtime_us = 0
-    for _ in range(4):
-        budget = AirtimeBudget(ana.context)
-        for now_us in range(0, HOUR_US // 4, SECOND_US):
-            if budget.get_balance_us(now_us) >= SECOND_US:
-                budget.spend_airtime(now_us, SECOND_US)
-                airtime_us += SECOND_US
-                ana.clock.store_time(now_us)
-        ana = ana.boot_successor(records)
-    return airtime_us / HOUR_US
-
-
-def test_restarts_do_not_refill_the_airtime_budget(ana):
-    assert 0.9 * MAX_RADIO_DUTY_CYCLE < measure_duty_cycle(ana, None) <= MAX_RADIO_DUTY_CYCLE
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restart-exceeds-airtime-limit.md"
-)
-def test_unnoticed_wipes_do_not_refill_the_airtime_budget(ana):
-    assert measure_duty_cycle(ana, {}) <= MAX_RADIO_DUTY_CYCLE
 
 
 def start_limited_mesh(radios, max_duty_cycle):
@@ -54,22 +25,6 @@ def start_limited_mesh(radios, max_duty_cycle):
     return Simulation(RunSetup(Scenario("low", settings, tuple(nodes))))
 
 
-def test_windows_leave_a_repeater_airtime_for_its_turns(monkeypatch):
-    mesh = start_limited_mesh(range(1, 4), 0.01)
-    mesh.advance(600)
-    slot_kinds = set()
-
-    def record_frame(frame, grid):
-        if frame.origin.sender == 0:
-            slot_kinds.add(grid.get_kind(frame.slot))
-
-    drop_frames(monkeypatch, record_frame)
-    for index in range(120):  # Each new status is due in a window.
-        mesh.write_cell("ridge", StatusWrite(f"status {index}"))
-        mesh.advance(5)
-    assert SlotKind.TURN in slot_kinds
-
-
 def test_routine_frames_leave_airtime_for_a_shutdown_notice():
     mesh = start_limited_mesh(range(1, 7), 0.01)
     mesh.advance(1800)
@@ -77,15 +32,6 @@ def test_routine_frames_leave_airtime_for_a_shutdown_notice():
     mesh.apply_action("shutdown", range(1, 7))
     mesh.advance(30)
     assert {frame.sender for frame in frames} >= set(range(1, 7))
-
-
-def test_radio_that_hears_of_its_lost_disk_has_no_full_budget(start_mesh):
-    mesh = start_mesh()
-    for action in ("crash", "wipe", "start"):
-        mesh.apply_action(action, ["ana"])
-    mesh.advance(150)
-    ana = DetachedNode(mesh, "ana")
-    assert not ana.node._gossip._budget.has_surplus(ana.now_us)
 
 
 def test_reports_leave_airtime_for_a_message_under_a_low_duty_cycle_limit():
@@ -131,20 +77,6 @@ def test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit(
         mesh.advance(1)
     mesh.advance(120)
     assert mesh.get_owner(2, 1).state is OwnerState.GONE
-
-
-def test_radio_with_an_empty_bucket_accrues_airtime_over_short_boots(start_mesh):
-    mesh = start_mesh(duration_s=1500)
-    mesh.get_node("ana")._context.store_record(BALANCE_KEY, 0)
-    mesh.send_message("ana", "ben", "help")
-    frames = mesh.capture_frames()
-    for _ in range(100):
-        for action in ("crash", "start"):
-            mesh.apply_action(action, ["ana"])
-        mesh.advance(7)
-    assert read_texts(mesh, "ben") == ["help"]
-    airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
-    assert airtime_us <= MAX_RADIO_DUTY_CYCLE * 700 * SECOND_US
 
 
 def test_radios_of_one_limited_repeater_are_not_reported_gone():

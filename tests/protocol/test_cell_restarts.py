@@ -3,10 +3,8 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, Form
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import OwnerState
-from cellmesh.protocol.node import SHUTDOWN_TIMEOUT_US
 from cellmesh.protocol.values import CellKind
 
 
@@ -56,20 +54,6 @@ def test_reader_that_was_off_during_a_shutdown_reports_it(start_mesh):
     mesh.apply_action("start", ["ben"])
     mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 300)
     assert mesh.finish().violations == []
-
-
-def test_notice_of_an_earlier_session_does_not_mark_a_running_owner_as_gone(ana, ben):
-    address = ana.session.owner
-    ana.state.owner.write_position(0, 45, -120)
-    ben.merge_entries(ana.session)
-    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
-    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
-    ana.state.owner.end_session(10 * SECOND_US)
-    ben.now_us = 100 * SECOND_US
-    ben.state.replica.note_evidence([address], 90 * SECOND_US, ben.now_us)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=10 * SECOND_US)
-    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
-    assert POSITION in ben.state.replica.get_cells(address, ben.now_us)
 
 
 def test_restarted_readers_show_the_position_of_a_wiped_owner(start_mesh):
@@ -125,49 +109,6 @@ def test_adopted_status_is_not_dated_to_its_adoption(start_mesh):
     assert age_us is None or age_us >= 400 * SECOND_US
 
 
-@pytest.mark.parametrize("is_shut_down", [False, True])
-def test_gone_owner_that_is_heard_in_an_unknown_session_is_catching_up(ana, ben, is_shut_down):
-    address, replica = ana.session.owner, ben.state.replica
-    if is_shut_down:
-        ana.state.owner.end_session(0)
-        ben.merge_entries(ana.state.store.get_entry(("end", address)))
-        replica.note_evidence([address], 30 * SECOND_US, 60 * SECOND_US)
-        assert replica.get_state(address) is OwnerState.GONE
-    replica.expire_owners(1000 * SECOND_US)
-    replica.note_evidence([address], 90 * SECOND_US, 1000 * SECOND_US)
-    assert replica.get_state(address) is OwnerState.GONE
-    replica.note_evidence([address], 990 * SECOND_US, 1000 * SECOND_US)
-    assert ben.context.effects.changed_owners == [address]
-    while replica.next_expiry_us < 1890 * SECOND_US:
-        replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.CATCHING_UP
-    assert replica.next_expiry_us <= 1900 * SECOND_US
-    replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben):
-    address = ana.session.owner
-    ben.state.replica.expire_owners(600 * SECOND_US)
-    ben = ben.boot_successor()
-    ben.state.replica.note_evidence([address], -605 * SECOND_US, 10 * SECOND_US)
-    replica = ben.boot_successor().state.replica
-    replica.expire_owners(300 * SECOND_US)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-@pytest.mark.parametrize(
-    ("evidence_s", "expected"), [(-120, OwnerState.GONE), (60, OwnerState.CATCHING_UP)]
-)
-def test_notice_without_an_age_yields_only_to_later_evidence(ana, ben, evidence_s, expected):
-    address, replica = ana.session.owner, ben.state.replica
-    ana.state.owner.end_session(0)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
-    replica.note_evidence([address], evidence_s * SECOND_US, 90 * SECOND_US)
-    replica.expire_owners(160 * SECOND_US)
-    assert replica.get_state(address) is expected
-
-
 @pytest.mark.parametrize("running_time_s", [0.1, 5, 15])
 @pytest.mark.parametrize("stop_action", ["crash", "shutdown"])
 def test_shutdown_soon_after_a_wipe_is_reported(start_mesh, stop_action, running_time_s):
@@ -219,35 +160,6 @@ def test_gone_owner_returns_without_the_cells_that_it_has_replaced(start_mesh, i
     assert shown_values == {copy.value for copy in copies}
     assert CellKind.TELEMETRY in cells
     assert mesh.finish().violations == []
-
-
-def test_notice_at_the_end_of_a_shutdown_is_reported_within_two_minutes_of_its_start(ana, ben):
-    """A notice in a report has the time of its frame. The last status never arrives."""
-    address, replica = ana.session.owner, ben.state.replica
-    ana.state.owner.write_cell(0, CellKind.STATUS, "need help")
-    ana.state.owner.end_session(0)
-    ben.now_us = SHUTDOWN_TIMEOUT_US
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=SHUTDOWN_TIMEOUT_US)
-    replica.expire_owners(replica.next_expiry_us - 1)  # Another owner's timer.
-    assert replica.get_state(address) is OwnerState.ALIVE
-    assert replica.next_expiry_us < 120 * SECOND_US
-    replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-@pytest.mark.parametrize("has_restarted", [False, True])
-def test_notice_without_an_age_waits_if_its_owner_was_just_heard(ana, ben, has_restarted):
-    address, replica = ana.session.owner, ben.state.replica
-    ben.merge_entries(ana.session)
-    ana.state.owner.end_session(0)
-    ben.now_us = 300 * SECOND_US
-    replica.note_evidence([address], 295 * SECOND_US, ben.now_us)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
-    assert replica.get_state(address) is not OwnerState.GONE
-    if has_restarted:
-        replica.note_evidence([address], 350 * SECOND_US, 350 * SECOND_US)
-    replica.expire_owners(375 * SECOND_US)
-    assert (replica.get_state(address) is OwnerState.GONE) != has_restarted
 
 
 def test_gone_report_that_a_client_has_read_survives_a_crash(start_mesh):

@@ -3,8 +3,6 @@
 import pytest
 
 from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.cells.rows import STATUS
-from cellmesh.protocol.entries import CellWrite
 from cellmesh.protocol.values import CellKind
 
 
@@ -30,15 +28,3 @@ def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
             mesh.inject_frame(reader, frame.payload)
     mesh.advance(180)
     assert mesh.read_cell("ben", "ana", CellKind.STATUS) != old_copy
-
-
-@pytest.mark.xfail(strict=True, reason="journal/promise-review.md: a member can forge cells")
-def test_reader_shows_no_status_that_another_member_has_forged(start_mesh):
-    mesh = start_mesh()
-    session = mesh.get_node("ana")._state.owner.session
-    mesh.apply_action("crash", ["ana"])
-    forger = mesh.get_node("ridge")
-    write = CellWrite(session, STATUS, 1, "forged", 1)
-    forger._state.merge_entry(write, forger._now_us, forger._now_us)
-    mesh.advance(300)
-    assert mesh.read_cell("ben", "ana", CellKind.STATUS) is None

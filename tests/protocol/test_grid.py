@@ -6,9 +6,8 @@ from dataclasses import replace
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from cellmesh.protocol.cells.grid import is_within_tolerance, quantize_position
-from cellmesh.protocol.cells.rows import POSITION, Cell
-from cellmesh.protocol.entries import Session, create_copy
+from cellmesh.protocol.core.grid import is_within_tolerance, quantize_position
+from cellmesh.protocol.core.records import POSITION, Cell, create_copy
 from cellmesh.protocol.values import unpack_position
 
 EARTH_RADIUS_M = 6_371_000
@@ -42,7 +41,7 @@ def create_network(network, reference, tolerance_m):
 
 
 def read_position(network, point):
-    return unpack_position(create_copy(network, Session(0, 1, 1), POSITION, Cell(0, point)).value)
+    return unpack_position(create_copy(network, Cell(0, POSITION, 0, point)).value)
 
 
 @settings(max_examples=600, deadline=None, derandomize=True, database=None)

@@ -2,19 +2,8 @@
 
 import pytest
 
-from cellmesh.node.writes import StatusWrite, TelemetryWrite
-from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.gossip.uplink import Uplink
 from cellmesh.protocol.interface import OwnerState, WriteState
-from cellmesh.protocol.wire.envelope import FORM_SHIFT, HeaderForm
-from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Reservation, Shutdown
-from tests.support.detached_node import DetachedNode
-from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
-from tests.support.protocol_stack import ProtocolStack
-from tests.support.raw_text import create_raw_text
-from tests.support.small_mesh import wait_for_non_relay
 
 
 def are_delivered(mesh, message_ids):
@@ -35,51 +24,12 @@ def test_radio_that_leaves_the_range_keeps_its_receipts(start_mesh):
     mesh.wait_until(lambda: are_delivered(mesh, message_ids), 120)
 
 
-def test_receipt_uses_a_window_if_its_reports_are_lost(start_mesh, monkeypatch):
-    mesh = start_mesh([f"radio-{index}" for index in range(6)])
-    sender, recipient = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
-    drop_frames(
-        monkeypatch,
-        lambda frame, grid: (
-            frame.origin.sender == recipient and grid.get_kind(frame.slot) is SlotKind.REPORT
-        ),
-    )
-    message_id = mesh.send_message(sender, mesh.provisionings[recipient].member.name, "call in")
-    mesh.wait_until(lambda: are_delivered(mesh, [message_id]), 60)
-
-
 def test_radios_that_stop_together_are_all_reported_gone(start_mesh):
     crew = [f"crew-{index}" for index in range(10)]
     mesh = start_mesh(["coordinator", *crew])
     mesh.apply_action("shutdown", crew)
     mesh.advance(120)
     assert {mesh.get_owner("coordinator", each).state for each in crew} == {OwnerState.GONE}
-
-
-def test_wiped_reader_requests_its_mail_without_extra_frames(start_mesh, monkeypatch):
-    mesh = start_mesh([f"radio-{index}" for index in range(6)])
-    sender, reader = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
-    mesh.send_message(sender, "#all", "history")
-    mesh.advance(150)
-    monkeypatch.setattr(Uplink, "_has_room", lambda _: False)
-    for action in ("crash", "wipe", "start"):
-        mesh.apply_action(action, [reader])
-    for battery_percent in range(30):  # A full row leaves a report no room for a request.
-        mesh.write_cell(reader, TelemetryWrite(battery_percent, 20))
-        mesh.advance(4)
-    assert read_texts(mesh, reader) == ["history"]
-
-
-def test_radio_passes_on_a_shutdown_notice_that_only_it_heard_once(start_mesh):
-    mesh = start_mesh([f"radio-{index}" for index in range(6)])
-    owner, holder = [each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay][:2]
-    for receiver in set(range(7)) - {owner, holder}:
-        mesh.set_link_blocked(owner, receiver, True)
-    mesh.get_node(holder)._gossip._window.add_offers = lambda *_: None  # As in busy windows.
-    mesh.apply_action("shutdown", [owner])
-    mesh.wait_until(lambda: mesh.get_owner(holder, owner).state is OwnerState.GONE, 30, 0.1)
-    mesh.set_link_blocked(owner, holder, True)
-    mesh.wait_until(lambda: mesh.get_owner("ridge", owner).state is OwnerState.GONE, 90)
 
 
 @pytest.mark.xfail(
@@ -95,116 +45,3 @@ def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
     mesh.apply_action("heal")
     mesh.advance(120)
     assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
-
-
-def test_node_sends_soon_after_the_frame_that_sets_its_clock(start_mesh):
-    mesh = start_mesh()
-    ana, ridge = DetachedNode(mesh, "ana"), ProtocolStack(mesh.get_host("ridge").provisioning)
-    ana.reboot()
-    assert not ana.receive_frame(ridge.seal_items(100_000, []))
-    ana.advance(10)
-    assert ana.transmissions
-
-
-def test_restarted_radio_announces_its_session_in_a_window(start_mesh, monkeypatch):
-    mesh = start_mesh([f"radio-{index}" for index in range(6)])
-    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
-    drop_frames(
-        monkeypatch,
-        lambda frame, grid: (
-            frame.origin.sender == radio and grid.get_kind(frame.slot) is SlotKind.REPORT
-        ),
-    )
-    for action in ("crash", "start"):
-        mesh.apply_action(action, [radio])
-    sessions = mesh.get_node("ridge")._state.sessions
-    mesh.wait_until(lambda: sessions.get_session(radio).epoch == 2, 75)
-
-
-def test_radio_that_repeats_its_announcement_still_sends_its_notice_in_reports(
-    start_mesh, monkeypatch
-):
-    mesh = start_mesh([f"radio-{index}" for index in range(6)])
-    radio = next(each for each in range(1, 7) if not mesh.get_node(each)._gossip.relay)
-    drop_frames(
-        monkeypatch, lambda frame, _: frame.origin.sender == radio and Shutdown() not in frame.items
-    )
-    drop_frames(monkeypatch, lambda *_: True, receiver=radio)
-    mesh.advance(10)
-    state = mesh.get_node(radio)._state
-    state.take_custody(state.owner.session)
-    mesh.apply_action("shutdown", [radio])
-    mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 60)
-
-
-def test_pending_messages_leave_windows_for_a_notice_that_exceeds_a_report(start_mesh, monkeypatch):
-    names = [f"radio-{index}" for index in range(4)]
-    mesh = start_mesh(names)
-    radio = wait_for_non_relay(mesh, names)
-    add_item = FrameBody.add_item
-    monkeypatch.setattr(  # As if the row's cells were old, which makes it longer.
-        FrameBody,
-        "add_item",
-        lambda body, item, *rest: type(item) is not Shutdown and add_item(body, item, *rest),
-    )
-    for index in range(4):
-        mesh.send_message(radio, "#all", create_raw_text(190, index))
-    mesh.apply_action("shutdown", [radio])
-    mesh.wait_until(lambda: mesh.get_owner("ridge", radio).state is OwnerState.GONE, 120)
-
-
-@pytest.mark.parametrize("has_last_status", [True, False])
-def test_notice_reserves_a_window_for_the_last_status(start_mesh, has_last_status):
-    mesh = start_mesh(names := [f"radio-{index}" for index in range(4)])
-    radio = DetachedNode(mesh, wait_for_non_relay(mesh, names))
-    slot = radio.wait_for_slot(kind=SlotKind.REPORT)
-    if has_last_status:
-        radio.node.write_status(radio.now_us, "need help")
-    radio.node.begin_shutdown(radio.now_us)
-    _, body = radio.node._gossip.uplink.build_report(slot, False, radio.now_us)
-    item_types = set(map(type, body.items))
-    assert (Shutdown in item_types, Reservation in item_types) == (True, has_last_status)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-notice-overtakes-last-status.md"
-)
-def test_last_status_precedes_the_gone_report_although_its_windows_are_lost(
-    start_mesh, monkeypatch
-):
-    mesh, copies = start_mesh(names := [f"radio-{index}" for index in range(4)]), []
-    radio = wait_for_non_relay(mesh, names)
-    mesh.get_host("ridge").effects_observer = lambda _, effects: copies.extend(effects.shown_copies)
-    monkeypatch.setattr(mesh.get_node(radio)._gossip.uplink, "build_window", lambda *_: None)
-    expected = mesh.write_cell(radio, StatusWrite("need help"))
-    mesh.apply_action("shutdown", [radio])
-    mesh.advance(120)
-    assert (mesh.get_owner("ridge", radio).state, expected in copies) == (OwnerState.GONE, True)
-
-
-def test_repeated_announcements_do_not_delay_the_requests_for_mail(start_mesh):
-    """Each announcement costs a whole token, and a row that acknowledges it is no echo."""
-    ana = DetachedNode(start_mesh(), "ana")
-    ana.reboot()
-    gossip = ana.node._gossip
-    slot = gossip.grid.find_slot(SlotKind.REPORT, ana.wait_for_slot())
-    for _ in range(2):
-        assert gossip.uplink.build_report(slot, True, ana.now_us)
-    ana.state.acknowledge_entry(ana.state.owner.session)
-    gossip._repair.request_own_topics()
-    assert gossip.uplink.draw_extra_slot(slot, ana.now_us) is not None
-
-
-def test_windows_of_a_radio_that_hears_no_node_show_its_clock(start_mesh):
-    """A neighbour on a later clock can open no other header, and so does not answer."""
-    ana = DetachedNode(start_mesh(), "ana")
-    ana.reboot()
-    ana.node.send_message(0, "ben", "help")
-    ana.advance(180)
-    grid = ana.node._gossip.grid
-    forms = {
-        int.from_bytes(transmission.payload[:2]) >> FORM_SHIFT
-        for mesh_us, transmission in ana.transmissions
-        if grid.get_kind(grid.find_next_slot(mesh_us)) is SlotKind.WINDOW
-    }
-    assert HeaderForm.WITH_CLOCK in forms

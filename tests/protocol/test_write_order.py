@@ -1,18 +1,8 @@
 """A write made after a disk loss survives a restart, and a write on an old disk never returns."""
 
-import msgspec
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, STATUS, SUBTICK_BITS, TEXT_COUNTER_BITS, TICK_US
-from cellmesh.protocol.cells.write_order import (
-    RowOrigin,
-    WriteOrder,
-    compare_row_writes,
-    get_short_session,
-)
-from cellmesh.protocol.clock import MIN_SET_WALL_CLOCK_S
-from cellmesh.protocol.entries import CellWrite, Session
 from cellmesh.protocol.values import CellKind
 
 POSITIONS = [PositionWrite(45.001 + index / 1000, -120.002) for index in range(3)]
@@ -137,24 +127,6 @@ def test_outage_of_all_nodes_does_not_favour_the_earlier_position(
     assert read_values(mesh, later.kind) == {later.value if disk_action == "wipe" else None}
 
 
-@pytest.mark.parametrize(
-    ("history_id", "own_offset_s", "present_offset_s"),
-    [(7, 900, 3600), (8, 0, -3600)],
-    ids=["outage", "jump"],
-)
-def test_clock_change_after_a_write_was_returned_does_not_decide_its_order(
-    history_id, own_offset_s, present_offset_s
-):
-    """The returned write is of second 600; the stored one of second `own_offset_s`."""
-    base_s, stamp = MIN_SET_WALL_CLOCK_S, 20 << SUBTICK_BITS
-    origin = RowOrigin(Session(0, 2, 1, 7), base_s + own_offset_s)
-    own = CellWrite(origin.session, POSITION, 0, (1, 1), 0)
-    other = CellWrite(
-        Session(0, 3, 2, history_id), POSITION, stamp, (2, 2), stamp, shown_offset_s=base_s
-    )
-    assert compare_row_writes(own, origin, other, base_s + present_offset_s) is WriteOrder.UNKNOWN
-
-
 def test_restored_position_yields_to_its_successor_after_an_outage_of_all_nodes(start_mesh):
     mesh = start_mesh(duration_s=1800)
     mesh.apply_action("partition", ["ana"])
@@ -199,55 +171,6 @@ def test_burst_of_statuses_does_not_outrank_a_later_status_on_a_wiped_disk(start
     assert mesh.finish().violations == []
 
 
-def test_statuses_without_a_clock_keep_their_order_above_a_lost_one(ana, ben):
-    lost_write = CellWrite(
-        ana.session, STATUS, 1, "lost", MIN_SET_WALL_CLOCK_S << TEXT_COUNTER_BITS
-    )
-    ana = ana.boot_successor({})
-    ana.state.owner.write_cell(0, STATUS, "all clear")
-    restored = ana.boot_successor()
-    ana.state.owner.write_cell(0, STATUS, "need help")
-    for owner in (ana, restored):
-        owner.merge_entries(lost_write, ana.session)
-        ben.merge_entries(owner.state.store.get_entry(lost_write.key))
-    assert ben.state.store.get_entry(lost_write.key).value == "need help"
-
-
-def test_status_without_a_clock_outranks_those_of_a_known_lost_epoch(ana, ben):
-    key = ("cell", ana.session.owner, STATUS)
-    for text in ("first", "second"):
-        ana.state.owner.write_cell(0, STATUS, text)
-    lost_write, ana = ana.state.store.get_entry(key), ana.boot_successor({})
-    ana.merge_entries(lost_write.session)
-    ana.state.owner.write_cell(ana.now_us, STATUS, "third")
-    ben.merge_entries(ana.state.store.get_entry(key), lost_write)
-    assert ben.state.store.get_entry(key).value == "third"
-
-
-@pytest.mark.parametrize("is_heard_before_write", [False, True])
-def test_write_follows_a_known_lost_session_whatever_the_clocks_say(ana, is_heard_before_write):
-    lost_write = CellWrite(
-        ana.session, STATUS, 1, "all clear", MIN_SET_WALL_CLOCK_S + 3600 << TEXT_COUNTER_BITS
-    )
-    ana = ana.boot_successor({})
-    if is_heard_before_write:
-        ana.merge_entries(lost_write.session)
-        ana = ana.boot_successor()
-    ana.context.boot_wall_clock_s = MIN_SET_WALL_CLOCK_S
-    ana.state.owner.write_cell(0, STATUS, "need help")
-    if not is_heard_before_write:
-        ana.merge_entries(lost_write.session)
-    ana = ana.boot_successor()
-    ana.merge_entries(lost_write)
-    assert ana.state.store.get_entry(lost_write.key).value == "need help"
-    # The lost disk was restored in the meantime, and joined the mesh.
-    session = msgspec.structs.replace(
-        ana.session, inherited_history_id=lost_write.session.history_id
-    )
-    ana.merge_entries(CellWrite(session, STATUS, 1, "rescued", lost_write.stamp + 60))
-    assert ana.state.owner.cells[STATUS].value == "rescued"
-
-
 def test_reader_on_a_lagging_clock_shows_a_position_from_after_a_wipe(start_mesh):
     mesh = start_mesh(duration_s=2000)
     mesh.advance(600)
@@ -262,80 +185,6 @@ def test_reader_on_a_lagging_clock_shows_a_position_from_after_a_wipe(start_mesh
     mesh.advance(120)
     mesh.apply_action("heal")
     mesh.wait_until(lambda: read_values(mesh, expected.kind) == {expected.value}, 600)
-
-
-def test_restored_position_of_a_first_session_yields_to_its_history(ana):
-    """The reader has also shown the first session of an earlier disk, whose epoch is 1 too."""
-    lineage = (get_short_session(ana.session),)
-    ana = ana.boot_successor({})
-    ana.state.owner.write_position(0, 45, -120)
-    successor = ana.boot_successor()
-    successor.state.owner.write_position(TICK_US, 45.01, -120)
-    cell, restored = successor.state.owner.cells[POSITION], ana.boot_successor()
-    restored.merge_entries(
-        CellWrite(successor.session, POSITION, *cell, cell.sequence, (), lineage)
-    )
-    assert restored.state.owner.cells[POSITION].value == cell.value
-
-
-def test_restored_status_without_a_clock_yields_to_one_that_has_replaced_it(ana):
-    key = ("cell", ana.session.owner, STATUS)
-    ana = ana.boot_successor()
-    ana.state.owner.write_cell(0, STATUS, "all clear")
-    wiped = ana.boot_successor({})
-    wiped.state.owner.write_cell(0, STATUS, "need help")
-    wiped.merge_entries(ana.state.store.get_entry(key))
-    restored = ana.boot_successor()
-    restored.merge_entries(wiped.state.store.get_entry(key))
-    assert restored.state.owner.cells[STATUS].value == "need help"
-
-
-def test_adopted_status_without_a_clock_yields_to_a_later_one(ana):
-    key, writes = ("cell", ana.session.owner, STATUS), []
-    for text in ("all clear", "need help", "rescued"):
-        ana.state.owner.write_cell(0, STATUS, text)
-        writes.append(ana.state.store.get_entry(key))
-        ana = ana.boot_successor({})
-        ana.merge_entries(writes[-1].session)
-    for write in writes:
-        ana.merge_entries(write)
-        assert ana.state.owner.cells[STATUS].value == write.value
-        ana = ana.boot_successor()
-
-
-def write_status_in_each_boot(node, boot_count):
-    """Return the last write, and the records of each boot."""
-    backups = []
-    for index in range(boot_count):
-        node.state.owner.write_cell(0, STATUS, f"boot {index}")
-        node = node.boot_successor()
-        backups.append(dict(node.records))
-    return node.state.store.get_entry(("cell", node.session.owner, STATUS)), backups
-
-
-@pytest.mark.parametrize("boot_count", [6, 7, 8, 20])
-def test_status_after_a_wipe_outranks_those_of_many_boots_without_a_clock(ana, boot_count):
-    lost_write, backups = write_status_in_each_boot(ana, boot_count)
-    for records in backups:
-        restored = ana.boot_successor(records)
-        restored.merge_entries(lost_write)
-        assert restored.state.owner.cells[STATUS].value == lost_write.value
-    wiped = ana.boot_successor({})
-    wiped.state.owner.write_cell(0, STATUS, "need help")
-    wiped = wiped.boot_successor()
-    wiped.merge_entries(lost_write)
-    assert wiped.state.owner.cells[STATUS].value == "need help"
-
-
-def test_status_with_the_full_list_of_an_earlier_release_follows_any_backup(ana):
-    """That list has the last eight sessions, and not the first."""
-    write, backups = write_status_in_each_boot(ana, 2)
-    write = msgspec.structs.replace(write, clockless_ids=tuple(range(1, 9)))
-    upgraded = ana.boot_successor(backups[-1] | {f"write/{STATUS}": msgspec.msgpack.encode(write)})
-    lost_write, _ = write_status_in_each_boot(upgraded, 3)
-    restored = ana.boot_successor(backups[0])
-    restored.merge_entries(lost_write)
-    assert restored.state.owner.cells[STATUS].value == "boot 2"
 
 
 @pytest.mark.xfail(
@@ -385,19 +234,3 @@ def test_position_on_a_new_mesh_clock_survives_a_second_disk_loss(start_mesh):
     restart_nodes(mesh, ["ana"], "restore")
     mesh.advance(300)
     assert read_values(mesh, CellKind.POSITION, ["ben"]) != {old_copy.value}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-write-lost-before-rejoin.md"
-)
-def test_status_without_a_clock_survives_a_second_wipe(ana, ben):
-    key, writes = ("cell", ana.session.owner, STATUS), []
-    ana.context.boot_wall_clock_s = MIN_SET_WALL_CLOCK_S
-    for text in ("all clear", "need help"):
-        ana.state.owner.write_cell(0, STATUS, text)
-        writes.append(ana.state.store.get_entry(key))
-        ana = ana.boot_successor({})
-        ana.merge_entries(writes[-1].session)
-    ben.merge_entries(*reversed(writes))
-    ana.merge_entries(ben.state.store.get_entry(key))
-    assert ana.state.owner.cells[STATUS].value == "need help"

@@ -60,7 +60,7 @@ def send_later_message_and_crash(mesh):
         mesh.set_link_blocked(node, "ana", True)
     mesh.apply_action("heal")
     message_id = mesh.send_message("ana", "ben", "later")
-    mesh.wait_until(lambda: mesh.get_node("ridge")._state.store.get_message(message_id), 180)
+    mesh.wait_until(lambda: mesh.get_node("ridge")._state.store.get_record(message_id), 180)
     mesh.apply_action("crash", ["ana"])
     for node in ("ridge", "ben"):
         mesh.set_link_blocked(node, "ana", False)

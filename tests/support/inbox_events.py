@@ -1,6 +1,5 @@
-"""The inbox entries of a `ProtocolStack`, as short strings."""
+"""Inbox entries as short strings."""
 
-from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 
 
@@ -24,12 +23,3 @@ def describe_events(events):
             case HistoryReset():
                 descriptions.append("reset")
     return descriptions
-
-
-def deliver_messages(reader, *messages, created_us=DISTANT_PAST_US):
-    return describe_events(reader.merge_entries(*messages, created_us=created_us))
-
-
-def skip_gap(reader, sender):
-    reader.state.skip_gap(sender.session.owner, reader.now_us)
-    return describe_events(reader.take_events())
